@@ -1,0 +1,121 @@
+// Package config reads and validates the file that describes a cluster. Every
+// node can use the same file.
+package config
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// Config is a validated configuration with defaults applied. It is immutable.
+type Config struct {
+	// Cluster and Generation are checked on every connection between nodes.
+	Cluster string
+	// Generation is raised by the operator for each restore from a backup.
+	Generation uint32
+	Timing     Timing
+	TLS        TLS
+	Nodes      []Node
+	// Namespaces are created when the cluster is initialized.
+	Namespaces []Namespace
+}
+
+// Timing holds the cluster's timeouts.
+type Timing struct {
+	MaxClockDrift clock.Drift
+	// DelegationDuration is the initial duration of delegation leases.
+	DelegationDuration      time.Duration
+	RegionalElectionTimeout time.Duration
+	GlobalElectionTimeout   time.Duration
+	// UnreachableTimeout is how long a gateway waits for a silent or leaderless
+	// group before it refuses requests for that group's namespaces.
+	UnreachableTimeout time.Duration
+	// FailbackHoldDown is how long a home group must renew after one lapse
+	// before its namespaces move back.
+	FailbackHoldDown time.Duration
+}
+
+// DefaultTiming returns the timeouts of a file that sets none.
+func DefaultTiming() Timing {
+	return Timing{
+		MaxClockDrift:           0.1,
+		DelegationDuration:      15 * time.Second,
+		RegionalElectionTimeout: 240 * time.Millisecond,
+		GlobalElectionTimeout:   2500 * time.Millisecond,
+		UnreachableTimeout:      3 * time.Second,
+		FailbackHoldDown:        time.Minute,
+	}
+}
+
+// TLS locates the certificates.
+type TLS struct {
+	// Directory holds ca.crt, and NODE.crt and NODE.key for the local node.
+	// Empty turns TLS off.
+	Directory string
+	// AllowPlaintext permits a non-loopback listener without TLS.
+	AllowPlaintext bool
+}
+
+// Node describes one server process.
+type Node struct {
+	Name string
+	// Region is the node's region, or the site of a witness.
+	Region string
+	// Group makes the node a replica of that regional group.
+	Group string
+	// Voter makes the node a member of the global group. It is set for witnesses.
+	Voter   bool
+	Witness bool
+	// PeerAddress is where other nodes connect. PeerListenAddress defaults to it.
+	PeerAddress       string
+	PeerListenAddress string
+	// ClientAddress makes the node a gateway that listens there.
+	ClientAddress string
+	// HTTPAddress is the optional listener for gRPC, HTTP/JSON and monitoring.
+	HTTPAddress   string
+	DataDirectory string
+}
+
+// IsGateway reports whether the node accepts clients.
+func (n *Node) IsGateway() bool { return n.ClientAddress != "" }
+
+// Namespace describes an initial namespace.
+type Namespace struct {
+	Name  string
+	Group string
+	// Policy is "any-peer", "majority", "pinned", or empty for the default.
+	Policy          string
+	FailoverRegions []string
+}
+
+// FindNode returns the node called name, or nil.
+func (c *Config) FindNode(name string) *Node {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &c.Nodes[index]
+}
+
+// SelectNodes returns the names of the nodes that match, in file order.
+func (c *Config) SelectNodes(matches func(*Node) bool) []string {
+	var names []string
+	for i := range c.Nodes {
+		if matches(&c.Nodes[i]) {
+			names = append(names, c.Nodes[i].Name)
+		}
+	}
+	return names
+}
+
+// ListReplicas returns the names of the replicas of group, in file order.
+func (c *Config) ListReplicas(group string) []string {
+	return c.SelectNodes(func(node *Node) bool { return node.Group == group })
+}
+
+// ListVoters returns the names of the voters and witnesses, in file order.
+func (c *Config) ListVoters() []string {
+	return c.SelectNodes(func(node *Node) bool { return node.Voter })
+}

@@ -1,0 +1,37 @@
+// Package protocol holds what clients, gateways and replicas must agree on:
+// limits, validation, the token layout and the framing of messages.
+package protocol
+
+import "time"
+
+// Limits on client input.
+const (
+	MaxNamespaceLength = 63
+	MaxNameLength      = 512
+	MaxLabelLength     = 128
+	MaxValueSize       = 4096
+	// MaxLocksPerAcquire bounds one all-or-nothing acquisition.
+	MaxLocksPerAcquire = 32
+	// MaxSessionsPerRenewal bounds one RENEW request.
+	MaxSessionsPerRenewal = 8192
+	// MaxWaitersPerSession bounds one session's queue positions in a namespace.
+	MaxWaitersPerSession = 16384
+	// MaxLocksPerSession bounds one session's locks in a namespace.
+	MaxLocksPerSession = 1 << 20
+	MaxNamespaceCount  = 4096
+	MaxPageSize        = 1000
+	// MaxFrameSize bounds the payload of a frame on a client connection.
+	MaxFrameSize = 1 << 20
+	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.
+	MinSessionTTL = time.Second
+)
+
+// WatchSubscriptionTTL is how long a leader sends a gateway the changes of a
+// lock after that gateway's last WATCH for it.
+const WatchSubscriptionTTL = 10 * time.Second
+
+// GetLeaseRenewalInterval returns how often a group renews a delegation lease
+// of the given duration.
+func GetLeaseRenewalInterval(duration time.Duration) time.Duration {
+	return min(time.Second, duration/8)
+}
