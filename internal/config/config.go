@@ -20,6 +20,9 @@ type Config struct {
 	Nodes      []Node
 	// Namespaces are created when the cluster is initialized.
 	Namespaces []Namespace
+	// Access grants rights to client identities. Whatever it omits is denied.
+	Access []AccessRule
+	Limits []IdentityLimits
 }
 
 // Timing holds the cluster's timeouts.
@@ -88,6 +91,34 @@ type Namespace struct {
 	// Policy is "any-peer", "majority", "pinned", or empty for the default.
 	Policy          string
 	FailoverRegions []string
+}
+
+// The rights that an AccessRule can grant.
+const (
+	RightRead  = "read"
+	RightLock  = "lock"
+	RightAdmin = "admin"
+)
+
+// Wildcard matches every identity, or every suffix of a namespace's name.
+const Wildcard = "*"
+
+// AccessRule grants rights to a client identity.
+type AccessRule struct {
+	// Identity is the name in a client certificate, or Wildcard.
+	Identity string
+	// Namespaces holds names, and prefixes that end in Wildcard.
+	Namespaces []string
+	Rights     []string
+}
+
+// IdentityLimits bounds an identity's use of one gateway. 0 selects the default.
+type IdentityLimits struct {
+	// Identity is the name in a client certificate, or Wildcard.
+	Identity             string
+	MaxConnections       int
+	MaxRequestsPerSecond int
+	MaxWatches           int
 }
 
 // FindNode returns the node called name, or nil.
