@@ -1,0 +1,54 @@
+// Package vfs is the file system interface of the storage layer. OS is the real
+// file system. Memory is a deterministic one that simulates power loss,
+// corruption and I/O errors.
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrLocked reports a directory that is already locked.
+var ErrLocked = errors.New("directory is locked by another process")
+
+// FS is a file system. Its methods are safe for concurrent use. A missing path
+// gives an error that matches fs.ErrNotExist.
+//
+// Create, Rename and RemoveAll are durable only after SyncDirectory on the
+// parent. Until then a power loss may keep any subset of them.
+type FS interface {
+	// Create creates an empty file. It fails if path exists.
+	Create(path string) (File, error)
+	// Open opens an existing file for writing.
+	Open(path string) (File, error)
+	// ReadFile returns a copy of a file's contents.
+	ReadFile(path string) ([]byte, error)
+	// Rename atomically renames a file or directory within its parent directory.
+	// It replaces a file at newPath.
+	Rename(oldPath, newPath string) error
+	// RemoveAll removes a file or a directory tree. A missing path is not an error.
+	RemoveAll(path string) error
+	// CreateDirectory durably creates a directory and its parents, if missing.
+	CreateDirectory(path string) error
+	// ListDirectory returns the sorted names in a directory.
+	ListDirectory(path string) ([]string, error)
+	// SyncDirectory makes the names in a directory durable.
+	SyncDirectory(path string) error
+	// LockDirectory takes an exclusive lock, which lasts until it is closed or the
+	// process exits. It fails with ErrLocked instead of blocking.
+	LockDirectory(path string) (io.Closer, error)
+	// GenerateSalt returns 64 random bits. It is part of FS so that file contents
+	// are unpredictable on a real disk and reproducible on a simulated one.
+	GenerateSalt() uint64
+}
+
+// File is a file that is open for writing. It is not safe for concurrent use.
+type File interface {
+	io.WriterAt
+	io.Closer
+	// Truncate sets the size of the file.
+	Truncate(size int64) error
+	// Sync makes the contents and the size durable. After a failure, earlier writes
+	// may be readable although no later Sync will make them durable.
+	Sync() error
+}
