@@ -1,0 +1,86 @@
+// Package backup reads and writes the file that a cluster is restored from.
+//
+// A backup holds the directory only. Locks are leases, so none outlives the
+// loss of a cluster.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+const (
+	formatName    = "meridian-backup"
+	formatVersion = 1
+)
+
+type document struct {
+	Format    string          `json:"format"`
+	Version   int             `json:"version"`
+	CreatedAt time.Time       `json:"created_at"`
+	Directory json.RawMessage `json:"directory"`
+}
+
+// Write replaces the file at path with a backup of directory, atomically and durably.
+func Write(path string, directory *meridianv1.Directory) error {
+	encodedDirectory, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(directory)
+	if err != nil {
+		return fmt.Errorf("encode directory: %w", err)
+	}
+	data, err := json.MarshalIndent(document{formatName, formatVersion, time.Now().UTC(), encodedDirectory}, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode backup: %w", err)
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("write backup %s: %w", path, err)
+	}
+	defer parent.Close()
+	if err := renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithTempDir(parent.Name())); err != nil {
+		return fmt.Errorf("write backup %s: %w", path, err)
+	}
+	return parent.Sync() // renameio syncs the file, but not its directory entry.
+}
+
+// Read returns the directory in the backup at path.
+func Read(path string) (*meridianv1.Directory, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read backup: %w", err)
+	}
+	directory, err := decodeDocument(data)
+	if err != nil {
+		return nil, fmt.Errorf("read backup %s: %w", path, err)
+	}
+	return directory, nil
+}
+
+func decodeDocument(data []byte) (*meridianv1.Directory, error) {
+	var decoded document
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return nil, fmt.Errorf("invalid JSON: %w", err)
+	}
+	if decoded.Format != formatName {
+		return nil, fmt.Errorf("format (%q) must be %q", decoded.Format, formatName)
+	}
+	if decoded.Version != formatVersion {
+		return nil, fmt.Errorf("version (%d) must be %d; use the release that wrote the file", decoded.Version, formatVersion)
+	}
+	directory := new(meridianv1.Directory)
+	if err := protojson.Unmarshal(decoded.Directory, directory); err != nil {
+		return nil, fmt.Errorf("invalid directory: %w", err)
+	}
+	if len(directory.Voters) == 0 {
+		return nil, errors.New("invalid directory: it has no voters")
+	}
+	return directory, nil
+}

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func TestWriteReplacesFileAndReadsBack(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.json")
+	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	expected := &meridianv1.Directory{
+		Index:      1<<63 + 1, // Not representable as a JSON number.
+		Generation: 2,
+		Voters:     []*meridianv1.Voter{{Node: "a", Region: "us-east"}},
+		Namespaces: []*meridianv1.Namespace{{Name: "orders", Epoch: 7, Policy: meridianv1.Policy_POLICY_PINNED, Deleted: true}},
+	}
+	require.NoError(t, Write(path, expected))
+
+	actual, err := Read(path)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(expected, actual))
+	entries, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
+
+func TestReadRejectsInvalidFiles(t *testing.T) {
+	for content, expected := range map[string]string{
+		`{"format": "meridian-backup", "vers`:                                   "invalid JSON",
+		`{"version": 1}`:                                                        `format ("")`,
+		`{"format": "meridian-backup", "version": 2}`:                           "version (2) must be 1",
+		`{"format": "meridian-backup", "version": 1}`:                           "invalid directory",
+		`{"format": "meridian-backup", "version": 1, "directory": {"typo": 1}}`: "typo",
+		`{"format": "meridian-backup", "version": 1, "directory": {}}`:          "no voters",
+	} {
+		path := filepath.Join(t.TempDir(), "backup.json")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := Read(path)
+		require.ErrorContains(t, err, expected)
+	}
+}
