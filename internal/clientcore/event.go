@@ -1,0 +1,57 @@
+package clientcore
+
+import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+
+func (c *Core) handleEvent(event *meridianv1.Response) {
+	switch event.Event {
+	case meridianv1.Event_EVENT_GRANTED:
+		c.handleGrantEvent(event)
+	case meridianv1.Event_EVENT_RESYNC:
+		for _, a := range c.attachments {
+			if a.commands.length > 0 {
+				c.scheduleRenewal(a, c.now)
+			}
+		}
+	default: // Events of later protocol revisions are ignored.
+	}
+}
+
+func (c *Core) handleGrantEvent(event *meridianv1.Response) {
+	a := c.attachmentsByID[event.SessionId]
+	if a == nil {
+		return
+	}
+	acquisition := c.waiters[event.AcquireId]
+	isWaiting := acquisition != nil && acquisition.attachment == a
+	switch {
+	case !a.isConfirmed():
+		// An event carries no validity, and a has none yet. A response has both.
+		if isWaiting {
+			c.transmit(&acquisition.call)
+		}
+	case event.Incarnation != a.incarnation:
+		c.endAttachment(a, errIncarnationChanged)
+	default:
+		if isWaiting {
+			acquisition.acceptGrant(event.Token)
+		}
+		c.recordNotifications(a, event.NotificationCount, 1)
+	}
+}
+
+// recordNotifications takes the server's notificationCount, from a message that
+// itself delivers deliveredCount notifications. If any other is missing, every
+// waiter is sent again. That includes those in flight, whose QUEUED response may
+// predate the missing notification.
+func (c *Core) recordNotifications(a *attachment, notificationCount, deliveredCount uint64) {
+	hasGap := notificationCount > a.notificationCount+deliveredCount
+	a.notificationCount = max(a.notificationCount, notificationCount)
+	if !hasGap {
+		return
+	}
+	for _, call := range a.commands.collect() {
+		if acquisition, ok := call.operation.(*Acquisition); ok && acquisition.Wait && acquisition.phase == phaseAcquiring {
+			c.transmit(call)
+		}
+	}
+}
