@@ -1,0 +1,160 @@
+// Package postgrestest runs a temporary PostgreSQL server for tests and examples.
+// The server listens only on a Unix socket in a private directory, and does not
+// sync its writes.
+package postgrestest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	debianInitdbPattern = "/usr/lib/postgresql/*/bin/initdb"
+	// parentDirectory is not TMPDIR, which may be too long for a socket path or
+	// inaccessible to the postgres user.
+	parentDirectory = "/tmp"
+	// socketPort only names the socket file. It is explicit to override PGPORT.
+	socketPort   = "5432"
+	startTimeout = 2 * time.Minute
+	pollInterval = 20 * time.Millisecond
+	// stopSignal requests PostgreSQL's immediate shutdown.
+	stopSignal = syscall.SIGQUIT
+)
+
+// ErrNotInstalled reports that the PostgreSQL server programs were not found.
+var ErrNotInstalled = errors.New("PostgreSQL is not installed: found no initdb in PATH or at " +
+	debianInitdbPattern + "; on Debian, run `apt-get install postgresql`")
+
+// Server is a running PostgreSQL server.
+type Server struct {
+	// URL connects to an empty database as a superuser.
+	URL string
+
+	directory string
+	stop      context.CancelFunc
+	// exited is closed after exitError is set.
+	exited    chan struct{}
+	exitError error
+}
+
+// Start creates a database cluster and returns once it accepts connections. ctx
+// bounds only the start. PostgreSQL refuses to run as root, so for root it runs as
+// the postgres user. The caller must call Close.
+func Start(ctx context.Context) (*Server, error) {
+	programDirectory, err := findProgramDirectory()
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(parentDirectory, "meridian-postgres-")
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{
+		URL:       "postgres:///postgres?user=postgres&sslmode=disable&port=" + socketPort + "&host=" + directory,
+		directory: directory,
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err = server.startProcess(ctx, programDirectory); err == nil {
+		err = server.waitUntilReady(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start PostgreSQL: %w", err), server.Close())
+	}
+	return server, nil
+}
+
+func findProgramDirectory() (string, error) {
+	if path, err := exec.LookPath("initdb"); err == nil {
+		path, err = filepath.EvalSymlinks(path)
+		return filepath.Dir(path), err
+	}
+	paths, _ := filepath.Glob(debianInitdbPattern) // Glob fails only on a malformed pattern.
+	if len(paths) == 0 {
+		return "", ErrNotInstalled
+	}
+	return filepath.Dir(paths[len(paths)-1]), nil
+}
+
+// assignDirectory gives directory to the user that will run the server, and
+// returns that user's credential, or nil for the current user.
+func assignDirectory(directory string) (*syscall.Credential, error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	account, err := user.Lookup("postgres")
+	if err != nil {
+		return nil, fmt.Errorf("the server cannot run as root: %w", err)
+	}
+	var credential syscall.Credential
+	if _, err := fmt.Sscan(account.Uid+" "+account.Gid, &credential.Uid, &credential.Gid); err != nil {
+		return nil, fmt.Errorf("parse uid %q and gid %q: %w", account.Uid, account.Gid, err)
+	}
+	return &credential, os.Chown(directory, int(credential.Uid), int(credential.Gid))
+}
+
+func (s *Server) startProcess(ctx context.Context, programDirectory string) error {
+	credential, err := assignDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	runProgram := func(ctx context.Context, name string, arguments ...string) error {
+		// Linux sends the parent-death signal when the creating thread exits.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		command := exec.CommandContext(ctx, filepath.Join(programDirectory, name), append(arguments, "-D", s.directory)...)
+		command.Dir = s.directory
+		command.SysProcAttr = newProcessAttributes(credential)
+		command.Cancel = func() error { return command.Process.Signal(stopSignal) }
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output))
+		}
+		return nil
+	}
+	if err := runProgram(ctx, "initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"); err != nil {
+		return err
+	}
+	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	s.exited = make(chan struct{})
+	go func() {
+		defer close(s.exited)
+		s.exitError = runProgram(ctx, "postgres", "-k", s.directory, "-p", socketPort, "-c", "listen_addresses=", "-c", "fsync=off")
+	}()
+	return nil
+}
+
+func (s *Server) waitUntilReady(ctx context.Context) error {
+	for {
+		connection, err := pgconn.Connect(ctx, s.URL)
+		if err == nil {
+			return connection.Close(ctx)
+		}
+		select {
+		case <-s.exited:
+			return errors.Join(s.exitError, err)
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// Close stops the server and deletes its data.
+func (s *Server) Close() error {
+	if s.stop != nil {
+		s.stop()
+		<-s.exited
+	}
+	return os.RemoveAll(s.directory)
+}
