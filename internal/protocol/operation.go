@@ -11,3 +11,15 @@ func IsSessionCommand(operation meridianv1.Operation) bool {
 func IsLogged(operation meridianv1.Operation) bool {
 	return operation >= meridianv1.Operation_OPERATION_ACQUIRE && operation <= meridianv1.Operation_OPERATION_DISCONNECT
 }
+
+// HasPriority reports whether operation keeps a session alive or frees
+// resources. Under overload such operations are refused last.
+func HasPriority(operation meridianv1.Operation) bool {
+	switch operation {
+	case meridianv1.Operation_OPERATION_RENEW, meridianv1.Operation_OPERATION_RELEASE, meridianv1.Operation_OPERATION_CANCEL,
+		meridianv1.Operation_OPERATION_CLOSE_SESSION, meridianv1.Operation_OPERATION_DISCONNECT, meridianv1.Operation_OPERATION_UNWATCH:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,198 @@
+package routing
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	maxAdminCalls = 4096
+	// maxAdminCallsPerIdentity keeps one identity's status queries from excluding operators.
+	maxAdminCallsPerIdentity = maxAdminCalls / 2
+	leaderCallTimeout        = 8 * time.Second
+	nodeCallTimeout          = 2 * time.Second
+	// adminRetryInterval exceeds the time to forward, commit and answer over a WAN.
+	adminRetryInterval = 900 * time.Millisecond
+)
+
+// adminRelay sends admin requests to their recipients and waits for the replies.
+type adminRelay struct {
+	router *Router
+	calls  []*adminCall
+	// lastVoter answered the last call for the global leader.
+	lastVoter string
+}
+
+type adminCall struct {
+	connection *Connection
+	requestID  uint64
+	message    *peerpb.AdminCall
+	// recipients are tried in turn. target describes them in an error message.
+	recipients   []string
+	role         meridianv1.Role
+	target       string
+	attemptCount int
+	timeout      time.Duration
+	startedAt    clock.Instant
+	sentAt       clock.Instant
+}
+
+func (a *adminRelay) startCall(connection *Connection, requestID uint64, request *meridianv1.AdminRequest) {
+	router := a.router
+	call := &adminCall{
+		connection: connection,
+		requestID:  requestID,
+		message:    &peerpb.AdminCall{Id: router.allocateID(), Gateway: router.environment.Node().Name, Request: request},
+		timeout:    leaderCallTimeout,
+		startedAt:  router.now,
+	}
+	response := a.resolveRecipients(call)
+	if response == nil && !a.hasCapacity(connection) {
+		response = newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the gateway has too many admin requests in progress (%d)", len(a.calls))
+	}
+	if response != nil {
+		call.finish(response)
+		return
+	}
+	a.calls = append(a.calls, call)
+	a.sendCall(call)
+}
+
+func (a *adminRelay) hasCapacity(connection *Connection) bool {
+	identityCallCount := 0
+	for _, call := range a.calls {
+		if call.connection.options.Identity == connection.options.Identity {
+			identityCallCount++
+		}
+	}
+	return len(a.calls) < maxAdminCalls && identityCallCount < maxAdminCallsPerIdentity
+}
+
+// resolveRecipients sets the recipients of call, or returns its response.
+func (a *adminRelay) resolveRecipients(call *adminCall) *meridianv1.Response {
+	request := call.message.Request
+	isForThisGateway := request.Role == meridianv1.Role_ROLE_GATEWAY && (request.Node == "" || request.Node == call.message.Gateway)
+	switch {
+	case isForThisGateway, request.Node == "" && request.GetGetDirectory().GetCached():
+		return a.router.answerAdminRequest(request)
+	case request.Node != "":
+		return a.resolveNode(call)
+	case request.Group != "":
+		call.role, call.target = meridianv1.Role_ROLE_REPLICA, fmt.Sprintf("the leader of group %q", request.Group)
+		call.recipients = a.router.environment.Config().ListReplicas(request.Group)
+		if group := a.router.findGroup(request.Group); group != nil {
+			call.attemptCount = max(0, slices.Index(call.recipients, group.leader))
+		}
+	default:
+		call.role, call.target, call.recipients = meridianv1.Role_ROLE_VOTER, "the global leader", a.rankVoters()
+	}
+	if len(call.recipients) == 0 {
+		return newFailure(meridianv1.Status_STATUS_NOT_FOUND, "no node in the gateway's configuration can be %s", call.target)
+	}
+	return nil
+}
+
+func (a *adminRelay) resolveNode(call *adminCall) *meridianv1.Response {
+	request := call.message.Request
+	node := a.router.environment.Config().FindNode(request.Node)
+	if node == nil {
+		return newFailure(meridianv1.Status_STATUS_NOT_FOUND, "node %q is not in the gateway's configuration", request.Node)
+	}
+	roles := listRoles(node)
+	if call.role = request.Role; call.role == meridianv1.Role_ROLE_UNSPECIFIED && len(roles) == 1 {
+		call.role = roles[0]
+	}
+	if !slices.Contains(roles, call.role) {
+		return newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, "role (%s) must be one of the roles of node %q: %v", call.role, node.Name, roles)
+	}
+	call.recipients, call.target, call.timeout = []string{node.Name}, fmt.Sprintf("node %q", node.Name), nodeCallTimeout
+	return nil
+}
+
+// rankVoters lists the voter that last answered, then the others from nearest to farthest.
+func (a *adminRelay) rankVoters() []string {
+	configuration := a.router.environment.Config()
+	getDistance := func(voter string) time.Duration {
+		region := configuration.FindNode(voter).Region
+		switch {
+		case voter == a.lastVoter:
+			return -2
+		case region == a.router.region:
+			return -1
+		}
+		for _, group := range a.router.groups {
+			if group.region == region && group.leader != "" {
+				return group.roundTrip
+			}
+		}
+		return math.MaxInt64
+	}
+	voters := configuration.ListVoters()
+	slices.SortStableFunc(voters, func(x, y string) int { return cmp.Compare(getDistance(x), getDistance(y)) })
+	return voters
+}
+
+func (a *adminRelay) sendCall(call *adminCall) {
+	a.router.environment.Send(&peerpb.Envelope{
+		To:     call.recipients[call.attemptCount%len(call.recipients)],
+		ToRole: call.role,
+		Body:   &peerpb.Envelope_AdminCall{AdminCall: call.message},
+	})
+	call.attemptCount++
+	call.sentAt = a.router.now
+}
+
+func (a *adminRelay) tick() {
+	now := a.router.now
+	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
+		if now.Sub(call.startedAt) >= call.timeout {
+			call.finish(newFailure(meridianv1.Status_STATUS_UNAVAILABLE, "%s did not answer within %s", call.target, call.timeout))
+			return true
+		}
+		if now.Sub(call.sentAt) >= adminRetryInterval && !call.connection.isClosed {
+			a.sendCall(call)
+		}
+		return false
+	})
+}
+
+func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
+	// The client may use a namespace as soon as it sees the reply that created it.
+	a.router.acceptDirectory(reply.GetResponse().GetAdmin().GetDirectory())
+	index := slices.IndexFunc(a.calls, func(call *adminCall) bool { return call.message.Id == reply.GetId() })
+	if index < 0 || reply.Response == nil {
+		return
+	}
+	call := a.calls[index]
+	a.calls = slices.Delete(a.calls, index, index+1)
+	if call.role == meridianv1.Role_ROLE_VOTER && call.message.Request.Node == "" {
+		a.lastVoter = from
+	}
+	call.finish(reply.Response)
+}
+
+// handleCall answers a call from another gateway.
+func (a *adminRelay) handleCall(call *peerpb.AdminCall) {
+	reply := &peerpb.AdminReply{Id: call.GetId(), Response: a.router.answerAdminRequest(call.GetRequest())}
+	a.router.environment.Send(&peerpb.Envelope{
+		To:     call.GetGateway(),
+		ToRole: meridianv1.Role_ROLE_GATEWAY,
+		Body:   &peerpb.Envelope_AdminReply{AdminReply: reply},
+	})
+}
+
+// finish answers the client with a copy of response, which may be shared.
+func (c *adminCall) finish(response *meridianv1.Response) {
+	response = response.CloneVT()
+	if finishAdmin := c.connection.options.FinishAdmin; finishAdmin != nil {
+		finishAdmin(c.message.Request, response)
+	}
+	c.connection.sendResponse(c.requestID, response)
+}

@@ -1,0 +1,108 @@
+package routing
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	// leaderQueryInterval applies while the leader answers.
+	leaderQueryInterval = 500 * time.Millisecond
+	// After leaderSilenceTimeout, or with no leader, all replicas are queried
+	// every searchInterval, or every unreachableSearchInterval once the group
+	// is unreachable.
+	leaderSilenceTimeout      = 800 * time.Millisecond
+	searchInterval            = 50 * time.Millisecond
+	unreachableSearchInterval = 250 * time.Millisecond
+)
+
+// leaderState is what the router knows about a group's leader. Only a replica's
+// statement about itself counts: a follower's hint shows neither that the leader
+// accepts batches nor that this gateway can reach it.
+type leaderState struct {
+	// leader is empty while batches are held back. Otherwise every unanswered
+	// batch has been sent to it in term.
+	leader        string
+	term          uint64
+	isUnreachable bool
+	heardAt       clock.Instant
+	queriedAt     clock.Instant
+	// clearedAt is when the leader of term last denied that it leads.
+	clearedAt clock.Instant
+	roundTrip time.Duration
+}
+
+func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
+	if info.Leader != from {
+		if from == g.leader && info.Term >= g.term {
+			g.clearLeader()
+		}
+		return
+	}
+	// A lower term is accepted only from an unreachable group, which may have been
+	// initialized again. The same term needs a query that was sent after the
+	// denial, or a leader that rejects batches would get them back in a tight loop.
+	sentAt := clock.Instant(info.SentAt)
+	isStale := info.Term < g.term || info.Term == g.term && g.leader == "" && sentAt <= g.clearedAt
+	if isStale && !g.isUnreachable {
+		return
+	}
+	g.heardAt = g.router.environment.Now()
+	if sentAt != 0 && sentAt <= g.heardAt {
+		g.roundTrip = g.heardAt.Sub(sentAt)
+	}
+	if from != g.leader || info.Term != g.term {
+		g.setLeader(from, info.Term)
+	}
+}
+
+func (g *group) setLeader(leader string, term uint64) {
+	if g.isUnreachable {
+		g.router.environment.Logger().Info("group is reachable", "group", g.name, "leader", leader, "term", term)
+	}
+	g.leader, g.term, g.isUnreachable = leader, term, false
+	g.router.counters.leaderChangeCount++
+	g.sendAllBatches()
+	g.router.recoverEvents(g.ownsNamespace)
+}
+
+// clearLeader holds batches back, and starts a search at the next tick.
+func (g *group) clearLeader() {
+	g.leader, g.clearedAt, g.queriedAt = "", g.router.environment.Now(), 0
+}
+
+func (g *group) checkLeader() {
+	environment := g.router.environment
+	silence, sinceQuery := g.router.now.Sub(g.heardAt), g.router.now.Sub(g.queriedAt)
+	timeout := environment.Config().Timing.UnreachableTimeout
+	if !g.isUnreachable && silence >= timeout {
+		environment.Logger().Warn("group is unreachable or has no leader", "group", g.name, "owner_region", g.region, "silence", silence)
+		g.refuseAllBatches()
+		g.router.watches.refreshSubscriptions(g.ownsNamespace)
+	}
+	switch {
+	case g.isUnreachable:
+		if sinceQuery >= unreachableSearchInterval {
+			g.queryReplicas()
+		}
+	case g.leader == "" || silence >= min(leaderSilenceTimeout, timeout/2):
+		if sinceQuery >= searchInterval {
+			g.queryReplicas()
+		}
+	case sinceQuery >= leaderQueryInterval:
+		g.sendQueries(g.leader)
+	}
+}
+
+func (g *group) queryReplicas() { g.sendQueries(g.router.environment.Config().ListReplicas(g.name)...) }
+
+func (g *group) sendQueries(replicas ...string) {
+	g.queriedAt = g.router.environment.Now()
+	body := &peerpb.Envelope_LeaderQuery{LeaderQuery: &peerpb.LeaderQuery{SentAt: int64(g.queriedAt)}}
+	for _, replica := range replicas {
+		g.router.environment.Send(&peerpb.Envelope{To: replica, ToRole: meridianv1.Role_ROLE_REPLICA, Body: body})
+	}
+}

@@ -1,0 +1,229 @@
+// Package routing is the deterministic part of a gateway. It forwards clients'
+// requests, in batches, to the leader of the group that owns each namespace,
+// fans out watches, and relays admin requests.
+//
+// The router keeps state per batch and none per request. It copies request and
+// response bytes without decoding them, unless it has to refuse a request.
+package routing
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Router is a gateway's actor.Actor. Except for NewConnection, its methods must
+// run on the actor's thread, and take effect at the next Flush.
+type Router struct {
+	environment actor.Environment
+	region      string
+	// now is the time of the last Tick. No timeout here affects safety, so the
+	// request path does not read the clock.
+	now      clock.Instant
+	lastID   uint64
+	follower *directory.Follower
+	// routes and groups mirror the follower's directory.
+	routes       map[string]route
+	groups       []*group
+	unrouted     []unroutedRun
+	unroutedSize int
+	connections  map[protocol.ConnectionID]*Connection
+	// batches holds the unanswered batches of all groups, by ID.
+	batches       map[uint64]*batch
+	watches       *watchTable
+	admin         *adminRelay
+	counters      counters
+	counterSource func(counters map[string]uint64)
+}
+
+// NewRouter returns a router that has no directory yet.
+func NewRouter(environment actor.Environment) *Router {
+	r := &Router{
+		environment: environment,
+		region:      environment.Node().Region,
+		now:         environment.Now(),
+		lastID:      environment.Random().Uint64() >> 1,
+		follower:    directory.NewFollower(environment),
+		connections: map[protocol.ConnectionID]*Connection{},
+		batches:     map[uint64]*batch{},
+	}
+	r.watches = newWatchTable(r)
+	r.admin = &adminRelay{router: r}
+	return r
+}
+
+// Submit routes the requests in submission, and does not retain it.
+func (r *Router) Submit(submission *Submission) {
+	data, sessionUpdates := submission.data, submission.sessionUpdates
+	for i := range submission.runs {
+		run := &submission.runs[i]
+		end := run.namespaceSize + run.itemsSize
+		if !run.connection.isClosed {
+			r.submitRun(run, data[:run.namespaceSize], data[run.namespaceSize:end], sessionUpdates[:run.sessionUpdateCount])
+		}
+		data, sessionUpdates = data[end:], sessionUpdates[run.sessionUpdateCount:]
+	}
+}
+
+// SubmitFrame combines Submission.AddFrame and Submit, for a client that runs on
+// the router's thread. It may call Deliver before it returns.
+func (r *Router) SubmitFrame(connection *Connection, frame []byte) error {
+	var submission Submission
+	responses, err := submission.AddFrame(connection, frame)
+	if len(responses) > 0 && !connection.isClosed {
+		connection.options.Deliver(responses)
+	}
+	r.Submit(&submission)
+	return err
+}
+
+func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []sessionUpdate) {
+	connection := run.connection
+	if connection.id == 0 {
+		connection.id = protocol.ConnectionID(r.allocateID())
+		r.connections[connection.id] = connection
+	}
+	if run.kind == kindLocal {
+		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })
+		return
+	}
+	// The directory's copy of the name saves an allocation.
+	name := r.routes[string(namespace)].namespace.GetName()
+	if name == "" {
+		name = string(namespace)
+	}
+	for _, update := range sessionUpdates {
+		connection.updateSession(name, update)
+	}
+	r.forward(name, run.kind, connection.newSegment(items), run.cost)
+}
+
+func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.Request, item []byte) {
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_WATCH:
+		r.watches.addWatch(connection, request)
+	case meridianv1.Operation_OPERATION_UNWATCH:
+		if watch := connection.watches[request.WatchId]; watch != nil {
+			r.watches.removeWatch(watch)
+		}
+	default:
+		// The call outlives item, so it is decoded from a copy.
+		forEachRequest(append([]byte(nil), item...), func(request *meridianv1.Request, _ []byte) {
+			r.admin.startCall(connection, request.Id, request.Admin)
+		})
+	}
+}
+
+// Receive implements actor.Actor.
+func (r *Router) Receive(envelope *peerpb.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *peerpb.Envelope_BatchReply:
+		r.handleBatchReply(envelope.From, body.BatchReply)
+	case *peerpb.Envelope_LeaderInfo:
+		if group := r.findGroup(body.LeaderInfo.GetGroup()); group != nil {
+			group.handleLeaderInfo(envelope.From, body.LeaderInfo)
+		}
+	case *peerpb.Envelope_Directory:
+		r.acceptDirectory(body.Directory)
+	case *peerpb.Envelope_AdminCall:
+		r.admin.handleCall(body.AdminCall)
+	case *peerpb.Envelope_AdminReply:
+		r.admin.handleReply(envelope.From, body.AdminReply)
+	}
+}
+
+// Tick implements actor.Actor.
+func (r *Router) Tick() {
+	r.now = r.environment.Now()
+	r.follower.Tick()
+	r.expireUnrouted()
+	for _, group := range r.groups {
+		group.checkLeader()
+		group.checkBatches()
+	}
+	r.watches.tick()
+	r.admin.tick()
+}
+
+// Flush implements actor.Actor.
+func (r *Router) Flush() {
+	r.watches.sendReads()
+	for _, group := range r.groups {
+		group.sealBatches()
+	}
+}
+
+func (r *Router) handleBatchReply(from string, reply *peerpb.BatchReply) {
+	for _, id := range reply.GetBatchIds() {
+		if batch := r.batches[id]; batch != nil {
+			batch.group.handleOutcome(from, batch, reply.Outcome)
+		}
+	}
+	// Changes go first, because a read in the same reply may have a higher
+	// revision, which would suppress them.
+	for _, change := range reply.GetChanges() {
+		r.watches.handleChange(change)
+	}
+	for segments := reply.GetSegments(); len(segments) > 0; {
+		segment, rest, err := protocol.CutSegment(segments)
+		if err != nil {
+			r.environment.Logger().Error("discarding the rest of a batch reply", "from", from, "error", err)
+			return
+		}
+		r.deliver(segment.Connection, segment.Items)
+		segments = rest
+	}
+}
+
+// deliver passes response items to a connection, if it is still open.
+func (r *Router) deliver(id protocol.ConnectionID, items []byte) {
+	if id == 0 {
+		r.watches.handleResponses(items)
+	} else if connection := r.connections[id]; connection != nil && len(items) > 0 {
+		connection.options.Deliver(items)
+	}
+}
+
+// refuseSegment answers each request in segment with the failure for its namespace.
+func (r *Router) refuseSegment(segment protocol.Segment, describeFailure func(namespace string) *meridianv1.Response) {
+	var (
+		items     []byte
+		namespace string
+		failure   *meridianv1.Response
+	)
+	forEachRequest(segment.Items, func(request *meridianv1.Request, _ []byte) {
+		if request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
+			return
+		}
+		if request.Namespace != namespace {
+			namespace, failure = request.Namespace, describeFailure(request.Namespace)
+		}
+		failure.Id = request.Id
+		items = protocol.AppendItem(items, failure)
+		r.counters.countRefusal(failure.Status)
+	})
+	r.deliver(segment.Connection, items)
+}
+
+// allocateID returns an ID for a connection, batch, read or admin call. IDs
+// count from a random value, so a reply to an earlier process matches nothing.
+func (r *Router) allocateID() uint64 {
+	r.lastID++
+	return r.lastID
+}
+
+// retryAfterMilliseconds is about the time that a full local window takes to drain.
+const retryAfterMilliseconds = 50
+
+func newFailure(status meridianv1.Status, format string, arguments ...any) *meridianv1.Response {
+	failure := &meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)}
+	if status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
+		failure.RetryAfterMs = retryAfterMilliseconds
+	}
+	return failure
+}

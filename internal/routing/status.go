@@ -1,0 +1,90 @@
+package routing
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+)
+
+type counters struct {
+	batchCount          uint64
+	retransmissionCount uint64
+	leaderChangeCount   uint64
+	overloadedCount     uint64
+	unavailableCount    uint64
+}
+
+func (c *counters) countRefusal(status meridianv1.Status) {
+	switch status {
+	case meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
+		c.overloadedCount++
+	case meridianv1.Status_STATUS_UNAVAILABLE:
+		c.unavailableCount++
+	default:
+	}
+}
+
+// SetCounterSource makes GetStatus call source to add counters from outside the router.
+func (r *Router) SetCounterSource(source func(counters map[string]uint64)) { r.counterSource = source }
+
+// GetStatus describes the gateway role of this node.
+func (r *Router) GetStatus() *meridianv1.NodeStatus {
+	status := &meridianv1.NodeStatus{
+		Node:           r.environment.Node().Name,
+		Region:         r.region,
+		Role:           meridianv1.Role_ROLE_GATEWAY,
+		DirectoryIndex: r.follower.Current().GetIndex(),
+		Counters: map[string]uint64{
+			"gateway_batches_total":               r.counters.batchCount,
+			"gateway_batch_retransmissions_total": r.counters.retransmissionCount,
+			"gateway_leader_changes_total":        r.counters.leaderChangeCount,
+			"gateway_requests_overloaded_total":   r.counters.overloadedCount,
+			"gateway_requests_unavailable_total":  r.counters.unavailableCount,
+		},
+	}
+	if r.counterSource != nil {
+		r.counterSource(status.Counters)
+	}
+	for _, group := range r.groups {
+		status.Routes = append(status.Routes, &meridianv1.RouteStatus{
+			Group:       group.name,
+			Region:      group.region,
+			Leader:      group.leader,
+			Reachable:   group.leader != "",
+			RoundTripUs: uint32(group.roundTrip.Microseconds()),
+		})
+	}
+	for _, node := range r.environment.Config().Nodes {
+		status.Topology = append(status.Topology,
+			&meridianv1.NodeDescription{Node: node.Name, Region: node.Region, Group: node.Group, Roles: listRoles(&node)})
+	}
+	return status
+}
+
+// answerAdminRequest answers a request for this node's gateway role.
+func (r *Router) answerAdminRequest(request *meridianv1.AdminRequest) *meridianv1.Response {
+	switch request.GetAction().(type) {
+	case *meridianv1.AdminRequest_GetNodeStatus:
+		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.GetStatus()}}
+	case *meridianv1.AdminRequest_GetDirectory:
+		if r.follower.Current() == nil {
+			return r.describeMissingDirectory()
+		}
+		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: r.follower.Current()}}
+	default:
+		return newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, "the action for ROLE_GATEWAY must be get_node_status or get_directory")
+	}
+}
+
+func listRoles(node *config.Node) []meridianv1.Role {
+	var roles []meridianv1.Role
+	if node.IsGateway() {
+		roles = append(roles, meridianv1.Role_ROLE_GATEWAY)
+	}
+	if node.Group != "" {
+		roles = append(roles, meridianv1.Role_ROLE_REPLICA)
+	}
+	if node.Voter {
+		roles = append(roles, meridianv1.Role_ROLE_VOTER)
+	}
+	return roles
+}

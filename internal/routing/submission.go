@@ -1,0 +1,186 @@
+package routing
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// maxRunCost keeps runs well below maxBatchCost, because a run is not divided.
+	maxRunCost = 32 << 10
+	// listCost is charged for a LIST in addition to its size, because its
+	// response is thousands of times as large.
+	listCost = 32 << 10
+	// maxPaddingSize bounds a request's unknown and repeated fields, which would
+	// be forwarded and logged with it.
+	maxPaddingSize = 128
+)
+
+// kindLocal marks a run of requests that the router handles itself.
+const kindLocal peerpb.BatchKind = -1
+
+// run is a sequence of consecutive requests with one connection, namespace and
+// kind. Its parts follow those of the previous run in the Submission's slices.
+type run struct {
+	connection         *Connection
+	kind               peerpb.BatchKind
+	namespaceSize      int
+	itemsSize          int
+	cost               int
+	sessionUpdateCount int
+}
+
+// sessionUpdate reports a session's waiting ACQUIRE, or else its CLOSE_SESSION.
+type sessionUpdate struct {
+	sessionID uint64
+	isWaiting bool
+}
+
+// Submission accumulates validated requests for Router.Submit. Any one goroutine
+// may fill it, which keeps decoding off the router's thread. The zero value is empty.
+type Submission struct {
+	runs []run
+	// data holds each run's namespace and then its items.
+	data           []byte
+	sessionUpdates []sessionUpdate
+	request        meridianv1.Request
+	responses      []byte
+}
+
+// AddFrame splits the payload of a client's frame into runs. It returns the
+// response items for pings and for invalid or refused requests, which are valid
+// until the next call. After an error the connection must be closed; the
+// requests before the malformed one have been added.
+func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses []byte, err error) {
+	s.responses = s.responses[:0]
+	for index := 0; len(frame) > 0; index++ {
+		item, err := decodeRequest(frame, &s.request)
+		if err != nil {
+			return s.responses, fmt.Errorf("requests[%d] of the frame cannot be decoded: %w", index, err)
+		}
+		frame = frame[len(item):]
+		if response := connection.screenRequest(&s.request, len(item)); response != nil {
+			response.Id = s.request.Id
+			s.responses = protocol.AppendItem(s.responses, response)
+		} else {
+			s.addRequest(connection, &s.request, item)
+		}
+	}
+	return s.responses, nil
+}
+
+// Append adds a copy of the requests in other.
+func (s *Submission) Append(other *Submission) {
+	s.runs = append(s.runs, other.runs...)
+	s.data = append(s.data, other.data...)
+	s.sessionUpdates = append(s.sessionUpdates, other.sessionUpdates...)
+}
+
+// Size returns the number of bytes held, which is 0 only without requests.
+func (s *Submission) Size() int { return len(s.data) }
+
+// Reset removes all requests and keeps the memory.
+func (s *Submission) Reset() {
+	clear(s.runs)
+	s.runs, s.data, s.sessionUpdates = s.runs[:0], s.data[:0], s.sessionUpdates[:0]
+}
+
+func (s *Submission) addRequest(connection *Connection, request *meridianv1.Request, item []byte) {
+	kind := getBatchKind(request.Operation)
+	if !s.canExtendRun(connection, kind, request.Namespace) {
+		s.runs = append(s.runs, run{connection: connection, kind: kind, namespaceSize: len(request.Namespace)})
+		s.data = append(s.data, request.Namespace...)
+	}
+	last := &s.runs[len(s.runs)-1]
+	s.data = append(s.data, item...)
+	last.itemsSize += len(item)
+	last.cost += getCost(request, item)
+
+	isWaiting := request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && request.Wait
+	if isWaiting || request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
+		update := sessionUpdate{sessionID: request.SessionId, isWaiting: isWaiting}
+		if last.sessionUpdateCount == 0 || s.sessionUpdates[len(s.sessionUpdates)-1] != update {
+			s.sessionUpdates = append(s.sessionUpdates, update)
+			last.sessionUpdateCount++
+		}
+	}
+}
+
+func (s *Submission) canExtendRun(connection *Connection, kind peerpb.BatchKind, namespace string) bool {
+	if len(s.runs) == 0 {
+		return false
+	}
+	last := &s.runs[len(s.runs)-1]
+	itemsStart := len(s.data) - last.itemsSize
+	return last.connection == connection && last.kind == kind && last.cost < maxRunCost &&
+		string(s.data[itemsStart-last.namespaceSize:itemsStart]) == namespace
+}
+
+// decodeRequest returns the first of items, and overwrites request with its
+// content. The strings and bytes of request alias items.
+func decodeRequest(items []byte, request *meridianv1.Request) (item []byte, err error) {
+	message, rest, err := protocol.CutItem(items)
+	if err != nil {
+		return nil, err
+	}
+	*request = meridianv1.Request{
+		AdditionalNames: request.AdditionalNames[:0],
+		SessionIds:      request.SessionIds[:0],
+		Incarnations:    request.Incarnations[:0],
+	}
+	return items[:len(items)-len(rest)], request.UnmarshalVTUnsafe(message)
+}
+
+// forEachRequest decodes items that AddFrame or the router has produced. The
+// request is valid only during the call of visit.
+func forEachRequest(items []byte, visit func(request *meridianv1.Request, item []byte)) {
+	var request meridianv1.Request
+	for len(items) > 0 {
+		item, err := decodeRequest(items, &request)
+		if err != nil {
+			panic(fmt.Sprintf("a validated request cannot be decoded: %v", err))
+		}
+		visit(&request, item)
+		items = items[len(item):]
+	}
+}
+
+// validatePadding bounds the bytes of an item that carry no known field's value.
+func validatePadding(request *meridianv1.Request, itemSize int) error {
+	if itemSize <= maxPaddingSize {
+		return nil
+	}
+	paddingSize := itemSize - request.SizeVT() + len(request.ProtoReflect().GetUnknown())
+	if request.Attach != nil {
+		paddingSize += len(request.Attach.ProtoReflect().GetUnknown())
+	}
+	if paddingSize > maxPaddingSize {
+		return fmt.Errorf("unknown and duplicate fields (%d bytes) must not exceed %d bytes", paddingSize, maxPaddingSize)
+	}
+	return nil
+}
+
+func getBatchKind(operation meridianv1.Operation) peerpb.BatchKind {
+	if protocol.IsLogged(operation) {
+		return peerpb.BatchKind_BATCH_KIND_WRITE
+	}
+	switch operation {
+	case meridianv1.Operation_OPERATION_RENEW:
+		return peerpb.BatchKind_BATCH_KIND_RENEW
+	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, meridianv1.Operation_OPERATION_LIST:
+		return peerpb.BatchKind_BATCH_KIND_READ
+	default:
+		return kindLocal
+	}
+}
+
+// getCost returns the share of a group's window that a request uses, in bytes.
+func getCost(request *meridianv1.Request, item []byte) int {
+	if request.Operation == meridianv1.Operation_OPERATION_LIST {
+		return len(item) + listCost
+	}
+	return len(item)
+}
