@@ -1,0 +1,119 @@
+package wanproxy
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxBufferedBytes bounds the memory of one direction of one connection.
+	// Like a TCP window, it limits throughput to this much per one-way delay.
+	maxBufferedBytes = 16 << 20
+	// chunkOverhead is charged for each chunk, so that the bound covers small ones.
+	chunkOverhead  = 64
+	readBufferSize = 64 << 10
+)
+
+// chunk is the result of one read. Empty data marks the end of the stream.
+type chunk struct {
+	data        []byte
+	arrivalTime time.Time
+}
+
+// stream is one direction of a connection. Its queue is FIFO, so a delayed
+// chunk blocks those behind it, as in TCP.
+type stream struct {
+	link     *Link
+	capacity *semaphore.Weighted
+	enqueued chan struct{}
+
+	mutex  sync.Mutex
+	chunks []chunk
+}
+
+func newStream(link *Link) *stream {
+	return &stream{link: link, capacity: semaphore.NewWeighted(maxBufferedBytes), enqueued: make(chan struct{}, 1)}
+}
+
+// readChunks fills the queue until source or ctx ends.
+func (s *stream) readChunks(ctx context.Context, source net.Conn) {
+	buffer := make([]byte, readBufferSize)
+	for {
+		size, err := source.Read(buffer)
+		if size > 0 && !s.enqueueChunk(ctx, bytes.Clone(buffer[:size])) {
+			return
+		}
+		if err != nil {
+			s.enqueueChunk(ctx, nil)
+			return
+		}
+	}
+}
+
+func (s *stream) enqueueChunk(ctx context.Context, data []byte) bool {
+	if s.capacity.Acquire(ctx, int64(len(data)+chunkOverhead)) != nil {
+		return false
+	}
+	arrivalTime := s.link.sampleArrivalTime(len(data))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.chunks = append(s.chunks, chunk{data, arrivalTime})
+	select {
+	case s.enqueued <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// writeChunks drains the queue until the stream, destination or ctx ends. All
+// chunks that are due share one system call.
+func (s *stream) writeChunks(ctx context.Context, destination *net.TCPConn) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for s.waitUntilDue(ctx, timer) && s.link.waitUntilRestored(ctx) {
+		buffers, cost := s.dequeueDueChunks()
+		ended := len(buffers[len(buffers)-1]) == 0
+		if _, err := buffers.WriteTo(destination); err != nil || ended {
+			_ = destination.CloseWrite() // Fails only if the destination has closed.
+			return
+		}
+		s.capacity.Release(cost)
+	}
+}
+
+// waitUntilDue waits for the arrival time of the first chunk.
+func (s *stream) waitUntilDue(ctx context.Context, timer *time.Timer) bool {
+	s.mutex.Lock()
+	for len(s.chunks) == 0 {
+		s.mutex.Unlock()
+		if !receive(ctx, s.enqueued) {
+			return false
+		}
+		s.mutex.Lock()
+	}
+	remaining := time.Until(s.chunks[0].arrivalTime)
+	s.mutex.Unlock()
+	if remaining <= 0 {
+		return true
+	}
+	timer.Reset(remaining)
+	return receive(ctx, timer.C)
+}
+
+func (s *stream) dequeueDueChunks() (buffers net.Buffers, cost int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for len(s.chunks) > 0 && !s.chunks[0].arrivalTime.After(now) {
+		buffers = append(buffers, s.chunks[0].data)
+		cost += int64(len(s.chunks[0].data) + chunkOverhead)
+		s.chunks[0] = chunk{}
+		s.chunks = s.chunks[1:]
+	}
+	return buffers, cost
+}
