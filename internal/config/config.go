@@ -56,29 +56,29 @@ func DefaultTiming() Timing {
 type TLS struct {
 	// Directory holds ca.crt, and NODE.crt and NODE.key for the local node.
 	// Empty turns TLS off.
-	Directory string
+	Directory string `toml:"directory,omitempty"`
 	// AllowPlaintext permits a non-loopback listener without TLS.
-	AllowPlaintext bool
+	AllowPlaintext bool `toml:"allow_plaintext,omitempty"`
 }
 
 // Node describes one server process.
 type Node struct {
-	Name string
+	Name string `toml:"name,omitempty"`
 	// Region is the node's region, or the site of a witness.
-	Region string
+	Region string `toml:"region,omitempty"`
 	// Group makes the node a replica of that regional group.
-	Group string
+	Group string `toml:"group,omitempty"`
 	// Voter makes the node a member of the global group. It is set for witnesses.
-	Voter   bool
-	Witness bool
+	Voter   bool `toml:"voter,omitempty"`
+	Witness bool `toml:"witness,omitempty"`
 	// PeerAddress is where other nodes connect. PeerListenAddress defaults to it.
-	PeerAddress       string
-	PeerListenAddress string
+	PeerAddress       string `toml:"peer_address,omitempty"`
+	PeerListenAddress string `toml:"peer_listen_address,omitempty"`
 	// ClientAddress makes the node a gateway that listens there.
-	ClientAddress string
+	ClientAddress string `toml:"client_address,omitempty"`
 	// HTTPAddress is the optional listener for gRPC, HTTP/JSON and monitoring.
-	HTTPAddress   string
-	DataDirectory string
+	HTTPAddress   string `toml:"http_address,omitempty"`
+	DataDirectory string `toml:"data_directory,omitempty"`
 }
 
 // IsGateway reports whether the node accepts clients.
@@ -86,11 +86,11 @@ func (n *Node) IsGateway() bool { return n.ClientAddress != "" }
 
 // Namespace describes an initial namespace.
 type Namespace struct {
-	Name  string
-	Group string
+	Name  string `toml:"name,omitempty"`
+	Group string `toml:"group,omitempty"`
 	// Policy is "any-peer", "majority", "pinned", or empty for the default.
-	Policy          string
-	FailoverRegions []string
+	Policy          string   `toml:"policy,omitempty"`
+	FailoverRegions []string `toml:"failover_regions,omitempty"`
 }
 
 // The rights that an AccessRule can grant.
@@ -106,19 +106,19 @@ const Wildcard = "*"
 // AccessRule grants rights to a client identity.
 type AccessRule struct {
 	// Identity is the name in a client certificate, or Wildcard.
-	Identity string
+	Identity string `toml:"identity,omitempty"`
 	// Namespaces holds names, and prefixes that end in Wildcard.
-	Namespaces []string
-	Rights     []string
+	Namespaces []string `toml:"namespaces,omitempty"`
+	Rights     []string `toml:"rights,omitempty"`
 }
 
 // IdentityLimits bounds an identity's use of one gateway. 0 selects the default.
 type IdentityLimits struct {
 	// Identity is the name in a client certificate, or Wildcard.
-	Identity             string
-	MaxConnections       int
-	MaxRequestsPerSecond int
-	MaxWatches           int
+	Identity             string `toml:"identity,omitempty"`
+	MaxConnections       int    `toml:"max_connections,omitempty"`
+	MaxRequestsPerSecond int    `toml:"max_requests_per_second,omitempty"`
+	MaxWatches           int    `toml:"max_watches,omitempty"`
 }
 
 // FindNode returns the node called name, or nil.

@@ -1,0 +1,57 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// decodeTOML decodes data strictly. Its errors give the line.
+func decodeTOML(data []byte, file *document) error {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return fmt.Errorf("decode text: %w", err)
+	}
+	err = toml.NewDecoder(bytes.NewReader(lowerCaseKeys(text))).DisallowUnknownFields().Decode(file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %.80q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		lines := bytes.Split(text, []byte("\n"))
+		return fmt.Errorf("line %d (%#.80q): %w", line, bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1]), err)
+	}
+	return err
+}
+
+// lowerCaseKeys returns text with every key in lower case. The decoder ignores
+// case when it matches fields but not when it detects duplicates, so without this
+// step "Name" would silently override "name".
+func lowerCaseKeys(text []byte) []byte {
+	result := bytes.Clone(text)
+	var visitNode func(node *unstable.Node)
+	visitNode = func(node *unstable.Node) {
+		if node.Kind == unstable.Key {
+			key := result[node.Raw.Offset:][:node.Raw.Length]
+			if lower := bytes.ToLower(key); len(lower) == len(key) {
+				copy(key, lower)
+			}
+		}
+		for children := node.Children(); children.Next(); {
+			visitNode(children.Node())
+		}
+	}
+	// A syntax error ends the loop, and the decoder then reports it.
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		visitNode(parser.Expression())
+	}
+	return result
+}

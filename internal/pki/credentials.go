@@ -1,0 +1,144 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Credentials are a certificate, its key and the trusted authorities. Handshakes
+// read the files again, and keep the previous contents until the new ones are
+// complete and consistent. Credentials are safe for concurrent use.
+type Credentials struct {
+	caFile, certFile, keyFile string
+	// node, if set, is the node that the certificate must be valid for.
+	node        string
+	reloadMutex sync.Mutex
+	current     atomic.Pointer[keyMaterial]
+}
+
+// keyMaterial is one consistent version of the three files.
+type keyMaterial struct {
+	fileContents [][]byte
+	authorities  *x509.CertPool
+	certificate  tls.Certificate
+}
+
+// LoadCredentials reads PEM files. caFile may hold several authorities.
+func LoadCredentials(caFile, certFile, keyFile string) (*Credentials, error) {
+	return loadCredentials(caFile, certFile, keyFile, "")
+}
+
+// LoadNodeCredentials reads the files of node in directory, and checks that they
+// hold a valid node certificate for it.
+func LoadNodeCredentials(directory, node string) (*Credentials, error) {
+	if err := ValidateName(node); err != nil {
+		return nil, err
+	}
+	return loadCredentials(GetCertificatePath(directory, AuthorityName), GetCertificatePath(directory, node), GetKeyPath(directory, node), node)
+}
+
+func loadCredentials(caFile, certFile, keyFile, node string) (*Credentials, error) {
+	credentials := &Credentials{caFile: caFile, certFile: certFile, keyFile: keyFile, node: node}
+	if err := credentials.Reload(); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// Reload reads the files now. After an error the previous contents stay in use.
+func (c *Credentials) Reload() error {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	return c.readFiles()
+}
+
+// Expiry returns when the certificate in use expires.
+func (c *Credentials) Expiry() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
+
+// ServerConfig returns a new configuration that requires a node or client
+// certificate. Setting ClientAuth to tls.RequestClientCert makes the certificate
+// optional; one that is presented is still verified.
+func (c *Credentials) ServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		// VerifyConnection replaces the built-in check, whose authorities are fixed.
+		ClientAuth:     tls.RequireAnyClientCert,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.refreshMaterial().certificate, nil },
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil // ClientAuth decides.
+			}
+			return verifyChain(state.PeerCertificates, c.current.Load().authorities, x509.ExtKeyUsageClientAuth)
+		},
+	}
+}
+
+// DialConfig returns a new configuration that requires the server to have a node
+// certificate, for node unless it is empty. The host name is not checked, so a
+// node can be reached through any address.
+func (c *Credentials) DialConfig(node string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// VerifyConnection replaces the built-in check, whose authorities are fixed.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities, node)
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.current.Load().certificate, nil
+		},
+	}
+}
+
+// refreshMaterial reloads the files unless a reload is in progress, so that a
+// slow disk delays at most one handshake.
+func (c *Credentials) refreshMaterial() *keyMaterial {
+	if c.reloadMutex.TryLock() {
+		_ = c.readFiles() // Reload reports the error to callers that log it.
+		c.reloadMutex.Unlock()
+	}
+	return c.current.Load()
+}
+
+func (c *Credentials) readFiles() error {
+	var contents [][]byte
+	for _, path := range []string{c.caFile, c.certFile, c.keyFile} {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return fmt.Errorf("load TLS credentials: %w", err)
+		}
+		contents = append(contents, data)
+	}
+	if current := c.current.Load(); current != nil && slices.EqualFunc(current.fileContents, contents, bytes.Equal) {
+		return nil
+	}
+	caPEM, certPEM, keyPEM := contents[0], contents[1], contents[2]
+	authorities, err := parseCertificates(c.caFile, caPEM)
+	if err != nil {
+		return err
+	}
+	chain, err := parseCertificates(c.certFile, certPEM)
+	if err != nil {
+		return err
+	}
+	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities)}
+	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {
+		return fmt.Errorf("load %s with key %s: %w", c.certFile, c.keyFile, err)
+	}
+	material.certificate.Leaf = chain[0]
+	if c.node != "" {
+		if err := verifyNodeChain(chain, material.authorities, c.node); err != nil {
+			return fmt.Errorf("verify %s against %s: %w", c.certFile, c.caFile, err)
+		}
+	}
+	c.current.Store(material)
+	return nil
+}

@@ -1,0 +1,52 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	certificateBlockType = "CERTIFICATE"
+	keyBlockType         = "PRIVATE KEY"
+)
+
+// parseCertificates returns the certificates in data, the contents of path. It
+// rejects data with no certificate or with a partly written last block.
+func parseCertificates(path string, data []byte) ([]*x509.Certificate, error) {
+	var certificates []*x509.Certificate
+	block, rest := pem.Decode(data)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != certificateBlockType {
+			continue
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: %w", path, err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	if len(certificates) == 0 || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
+		return nil, fmt.Errorf("parse %s: expected one or more complete PEM certificates", path)
+	}
+	return certificates, nil
+}
+
+// writePEM replaces path atomically. The file never has wider permissions than mode.
+func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(file.Name())
+	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: der}), file.Chmod(mode), file.Sync(), file.Close())
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return os.Rename(file.Name(), path)
+}
