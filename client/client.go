@@ -1,0 +1,113 @@
+// Package client is the Go client of Meridian, a lock and leader election service.
+//
+// A [Client] keeps one connection to a gateway. A [Session] acquires locks,
+// which are named "namespace/name", and is renewed in the background. A [Grant]
+// is a held lock: it has a fencing token, and a context that ends when the lock
+// is lost. All methods are safe for concurrent use.
+//
+// # Callbacks
+//
+// A method whose name ends in Async calls its callback exactly once, never on
+// the caller's stack. A Client runs its callbacks one at a time and may read no
+// responses meanwhile, so a callback must not block or call a blocking method.
+// It may call Async methods; their requests are written together.
+package client
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// closeTimeout bounds how long Client.Close waits for acknowledgements.
+const closeTimeout = 2 * time.Second
+
+// Client is a connection to a Meridian cluster. It reconnects and fails over
+// between its endpoints by itself, without losing locks.
+type Client struct {
+	config Config
+	// lifetime ends when Close has finished with the connection.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	closeOnce   func() error
+
+	// mutex guards the fields below, and the state of all sessions and grants.
+	mutex sync.Mutex
+	core  *clientcore.Core
+	// connection is nil while no gateway is connected.
+	connection *connection
+	isDialing  bool
+	nextDialAt time.Time
+
+	isDispatching    bool
+	spareCompletions []clientcore.Completion
+
+	timer         *time.Timer
+	timerDeadline clock.Instant
+	// grantContextCount counts the grant contexts that have not ended.
+	grantContextCount int
+}
+
+// Connect returns a client once one of config.Endpoints has answered. If none
+// does, it fails with ErrUnavailable and the cause for each. ctx bounds only
+// this call.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	config, err := config.normalize()
+	if err != nil {
+		return nil, err
+	}
+	connection, err := dialAnyEndpoint(ctx, config, config.Endpoints)
+	if err != nil {
+		return nil, fmt.Errorf("%w: no gateway is reachable: %w", ErrUnavailable, err)
+	}
+
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	c := &Client{config: config, core: clientcore.New(clock.Now(), rand.New(rand.NewChaCha8(seed)))}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.closeOnce = sync.OnceValue(c.shutDown)
+
+	c.beginUpdate()
+	defer c.endUpdate()
+	c.timer, c.timerDeadline = time.AfterFunc(idlePingInterval, c.handleTimer), clock.Never
+	c.adoptConnection(connection)
+	return c, nil
+}
+
+// Region returns the region of the connected gateway, or "" between connections.
+func (c *Client) Region() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection == nil {
+		return ""
+	}
+	return c.connection.region
+}
+
+// Close closes every session, which frees its locks at once, and then the
+// connection. It waits at most 2 s. After an error, the locks that were not freed
+// expire with their sessions. Calls in progress fail with ErrClosed.
+func (c *Client) Close() error { return c.closeOnce() }
+
+func (c *Client) shutDown() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	err := c.awaitCall(ctx, c.core.Close, nil)
+
+	c.beginUpdate()
+	defer c.endUpdate()
+	c.endLifetime()
+	c.timer.Stop()
+	c.dropConnection(ErrClosed)
+	c.core.Abort()
+	if err != nil {
+		return fmt.Errorf("close sessions: %w", err)
+	}
+	return nil
+}

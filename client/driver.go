@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// This file drives the core: it supplies the time, runs completions, and wakes
+// the connection's writer.
+
+const (
+	// suspendPollInterval bounds how late a grant's context ends after the
+	// machine resumes. Go timers do not count the time spent suspended.
+	suspendPollInterval = 250 * time.Millisecond
+	// timerSlack is how early the timer may fire before postponing it is cheaper.
+	timerSlack = 100 * time.Millisecond
+)
+
+// beginUpdate locks the client for a call into the core. Only the first request
+// of a write reads the clock: an earlier send time can only shorten a deadline.
+func (c *Client) beginUpdate() {
+	c.mutex.Lock()
+	if !c.core.HasOutput() {
+		c.core.Advance(clock.Now())
+	}
+}
+
+// endUpdate acts on what the core has produced, and unlocks the client.
+func (c *Client) endUpdate() {
+	if !c.isDispatching { // Otherwise the dispatcher flushes after its batch.
+		c.flushOutput()
+		if c.core.HasCompletions() {
+			c.isDispatching = true
+			go func() {
+				c.mutex.Lock()
+				c.dispatchCompletions()
+				c.mutex.Unlock()
+			}()
+		}
+	}
+	c.mutex.Unlock()
+}
+
+// dispatchCompletions runs completions until none is left. The caller holds the
+// mutex, which is released meanwhile, and has set isDispatching.
+func (c *Client) dispatchCompletions() {
+	for c.flushOutput(); c.core.HasCompletions(); c.flushOutput() {
+		completions := c.core.TakeCompletions(c.spareCompletions)
+		c.mutex.Unlock()
+		for _, completion := range completions {
+			completion.Run()
+		}
+		clear(completions)
+		c.mutex.Lock()
+		c.spareCompletions = completions
+	}
+	c.isDispatching = false
+}
+
+// flushOutput wakes the writer if there are requests, and schedules the timer.
+func (c *Client) flushOutput() {
+	now, deadline := c.core.Now(), c.core.NextDeadline()
+	if c.connection != nil {
+		if c.core.HasOutput() {
+			c.connection.liveness.recordSend(now)
+			c.connection.outputReady.Signal()
+		}
+		deadline = min(deadline, c.connection.liveness.getNextDeadline())
+	} else if c.lifetime.Err() != nil {
+		return
+	}
+	if c.grantContextCount > 0 {
+		deadline = min(deadline, now.Add(suspendPollInterval))
+	}
+	if deadline < c.timerDeadline || deadline.Sub(c.timerDeadline) > timerSlack {
+		c.timerDeadline = deadline
+		c.timer.Reset(deadline.Sub(clock.Now()))
+	}
+}
+
+func (c *Client) handleTimer() {
+	c.mutex.Lock()
+	defer c.endUpdate()
+	c.timerDeadline = clock.Never
+	c.core.Advance(clock.Now())
+	c.checkLiveness()
+	c.flushOutput() // Deadlines must not wait for a slow callback.
+}
+
+// resultChannel passes the result of one call to a blocked goroutine.
+type resultChannel chan error
+
+func (r resultChannel) Complete(err error) { r <- err }
+
+// awaitCall starts a call and waits for its result. If ctx ends first, cancel
+// must complete the call; with a nil cancel the call continues in the background.
+func (c *Client) awaitCall(ctx context.Context, start func(clientcore.Handler), cancel func(cause error)) error {
+	if cancel != nil && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	result := make(resultChannel, 1)
+	c.beginUpdate()
+	start(result)
+	c.endUpdate()
+
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	if cancel == nil {
+		return ctx.Err()
+	}
+	c.cancelCall(cancel, ctx.Err())
+	return <-result
+}
+
+func (c *Client) cancelCall(cancel func(cause error), cause error) {
+	c.beginUpdate()
+	defer c.endUpdate()
+	cancel(cause)
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// LockState describes a lock or an election.
+type LockState = meridianv1.LockState
+
+// Get returns the state of the lock or election at path. The read is linearizable.
+func (c *Client) Get(ctx context.Context, path string, options ...CallOption) (*LockState, error) {
+	query, err := c.queryLock(ctx, meridianv1.Operation_OPERATION_GET, path, 0, options)
+	if err != nil {
+		return nil, err
+	}
+	return query.State, nil
+}
+
+// ValidateToken returns how long the grant of path under token cannot expire, or
+// ErrNotHeld if that grant has ended. The holder can still release it earlier.
+func (c *Client) ValidateToken(ctx context.Context, path string, token int64, options ...CallOption) (time.Duration, error) {
+	query, err := c.queryLock(ctx, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, path, token, options)
+	if err != nil {
+		return 0, err
+	}
+	return max(query.ValidUntil.Sub(clock.Now()), 0), nil
+}
+
+// ForceRelease stops the renewals of the session that holds path, and returns
+// that holder or ErrNotHeld. A token other than 0 must be the holder's. All of
+// that session's locks in the namespace are free once it expires.
+func (c *Client) ForceRelease(ctx context.Context, path string, token int64, options ...CallOption) (*LockState, error) {
+	if token == 0 {
+		// Name the current holder, so that a retry cannot revoke its successor.
+		state, err := c.Get(ctx, path, options...)
+		if err != nil {
+			return nil, err
+		}
+		if !state.GetHeld() {
+			return nil, ErrNotHeld
+		}
+		token = state.Token
+	}
+	query, err := c.queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, path, token, options)
+	if err != nil {
+		return nil, err
+	}
+	return query.State, nil
+}
+
+// Admin performs an operator's action. If a response is lost, the action is sent
+// again, so a creation that succeeded can report ErrAlreadyExists.
+func (c *Client) Admin(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+	query, err := c.runQuery(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: request}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(query.Admin, &meridianv1.AdminResponse{}), nil
+}
+
+func (c *Client) queryLock(ctx context.Context, operation meridianv1.Operation, path string, token int64, options []CallOption) (*clientcore.Query, error) {
+	namespace, name, err := splitPath(path)
+	if err != nil {
+		return nil, err
+	}
+	return c.runQuery(ctx, &meridianv1.Request{Operation: operation, Namespace: namespace, Name: name, Token: token}, options)
+}
+
+func (c *Client) runQuery(ctx context.Context, request *meridianv1.Request, options []CallOption) (*clientcore.Query, error) {
+	query := &clientcore.Query{Request: request, WaitForAvailability: mergeCallOptions(options).waitForAvailability}
+	return query, c.awaitCall(ctx, func(done clientcore.Handler) { c.core.StartQuery(query, done) }, query.Cancel)
+}

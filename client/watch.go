@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/cinderholt/meridian/internal/clientcore"
+)
+
+// Watch yields the current state of the lock at path, and then each change of
+// holder or value, vacancy included. A slow consumer skips to the latest state.
+// Once it has yielded a state, the watch resumes by itself after reconnects and
+// outages. An error, such as that of ctx, ends the sequence.
+func (c *Client) Watch(ctx context.Context, path string, options ...CallOption) iter.Seq2[*LockState, error] {
+	return func(yield func(*LockState, error) bool) {
+		if err := c.runWatch(ctx, path, options, yield); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// Observe is Watch for an election: Held says whether there is a leader, Token is
+// its term, and Value is what it proclaimed.
+func (c *Client) Observe(ctx context.Context, path string, options ...CallOption) iter.Seq2[*LockState, error] {
+	return c.Watch(ctx, path, options...)
+}
+
+// runWatch returns nil only if yield returned false.
+func (c *Client) runWatch(ctx context.Context, path string, options []CallOption, yield func(*LockState, error) bool) error {
+	namespace, name, err := splitPath(path)
+	if err != nil {
+		return err
+	}
+	// The core signals at most once between two calls of TakeState.
+	changed, ended := make(resultChannel, 1), make(resultChannel, 1)
+	watch := &clientcore.Watch{Namespace: namespace, Name: name, WaitForAvailability: mergeCallOptions(options).waitForAvailability, OnChange: changed}
+	c.beginUpdate()
+	c.core.StartWatch(watch, ended)
+	c.endUpdate()
+	defer c.cancelCall(watch.Cancel, context.Canceled)
+
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-ended:
+			return err
+		case <-changed:
+		}
+		c.mutex.Lock()
+		state := watch.TakeState()
+		c.mutex.Unlock()
+		if state != nil && !yield(state, nil) {
+			return nil
+		}
+	}
+}
