@@ -191,6 +191,7 @@ func (a *adminRelay) handleCall(call *peerpb.AdminCall) {
 // finish answers the client with a copy of response, which may be shared.
 func (c *adminCall) finish(response *meridianv1.Response) {
 	response = response.CloneVT()
+	response.Id = c.requestID
 	if finishAdmin := c.connection.options.FinishAdmin; finishAdmin != nil {
 		finishAdmin(c.message.Request, response)
 	}

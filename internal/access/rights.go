@@ -1,0 +1,151 @@
+package access
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+)
+
+// right is a level of access. Each implies the lower ones.
+type right int
+
+const (
+	rightNone right = iota
+	rightRead
+	rightLock
+	rightAdmin
+)
+
+var rightNames = []string{rightNone: "", rightRead: "read", rightLock: "lock", rightAdmin: "admin"}
+
+// Rights is the union of the access rules for one identity. It is immutable.
+type Rights struct {
+	identity string
+	// everywhere applies to every namespace, and highest to at least one.
+	everywhere right
+	highest    right
+	byName     map[string]right
+	byPrefix   []prefixRight
+}
+
+type prefixRight struct {
+	prefix string
+	right  right
+}
+
+func compileRights(identity string, rules []config.AccessRule) *Rights {
+	rights := &Rights{identity: identity, byName: map[string]right{}}
+	for _, rule := range rules {
+		if rule.Identity != identity && rule.Identity != config.Wildcard {
+			continue
+		}
+		granted := rightNone
+		for _, name := range rule.Rights {
+			granted = max(granted, right(slices.Index(rightNames, name)))
+		}
+		for _, pattern := range rule.Namespaces {
+			rights.addRight(pattern, granted)
+		}
+	}
+	return rights
+}
+
+func (r *Rights) addRight(pattern string, granted right) {
+	r.highest = max(r.highest, granted)
+	switch prefix, isPrefix := strings.CutSuffix(pattern, config.Wildcard); {
+	case !isPrefix:
+		r.byName[pattern] = max(r.byName[pattern], granted)
+	case prefix == "":
+		r.everywhere = max(r.everywhere, granted)
+	default:
+		r.byPrefix = append(r.byPrefix, prefixRight{prefix: prefix, right: granted})
+	}
+}
+
+func (r *Rights) hasRight(required right, namespace string) bool {
+	if r.everywhere >= required || r.byName[namespace] >= required {
+		return true
+	}
+	return slices.ContainsFunc(r.byPrefix, func(entry prefixRight) bool {
+		return entry.right >= required && strings.HasPrefix(namespace, entry.prefix)
+	})
+}
+
+// CanRead reports whether the identity may read namespace.
+func (r *Rights) CanRead(namespace string) bool { return r.hasRight(rightRead, namespace) }
+
+// Authorize returns an error that names the right that a valid request lacks, or nil.
+func (r *Rights) Authorize(request *meridianv1.Request) error {
+	required, namespace := rightLock, request.Namespace
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_PING, meridianv1.Operation_OPERATION_UNWATCH:
+		return nil
+	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_VALIDATE_TOKEN,
+		meridianv1.Operation_OPERATION_LIST, meridianv1.Operation_OPERATION_WATCH:
+		required = rightRead
+	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		required = rightAdmin
+	case meridianv1.Operation_OPERATION_ADMIN:
+		if !IsOperatorAction(request) {
+			return r.authorizeQuery()
+		}
+		required, namespace = rightAdmin, getActionScope(request.Admin)
+	default:
+	}
+	if !r.hasRight(required, namespace) {
+		return fmt.Errorf("identity %q needs the %s right on namespace %q", r.identity, rightNames[required], namespace)
+	}
+	return nil
+}
+
+func (r *Rights) authorizeQuery() error {
+	if r.highest < rightRead {
+		return fmt.Errorf("identity %q needs the read right on at least one namespace", r.identity)
+	}
+	return nil
+}
+
+// FilterAdminResponse removes, in place, the namespaces that the identity may not read.
+func (r *Rights) FilterAdminResponse(response *meridianv1.AdminResponse) {
+	if directory := response.GetDirectory(); directory != nil {
+		directory.Namespaces = filterReadable(r, directory.Namespaces)
+	}
+	if status := response.GetNodeStatus(); status != nil {
+		status.Namespaces = filterReadable(r, status.Namespaces)
+	}
+}
+
+func filterReadable[T interface{ GetName() string }](rights *Rights, namespaces []T) []T {
+	return slices.DeleteFunc(namespaces, func(namespace T) bool { return !rights.CanRead(namespace.GetName()) })
+}
+
+// IsOperatorAction reports whether request needs an admin right and is audited.
+func IsOperatorAction(request *meridianv1.Request) bool {
+	if request.Operation != meridianv1.Operation_OPERATION_ADMIN {
+		return request.Operation == meridianv1.Operation_OPERATION_FORCE_RELEASE
+	}
+	switch request.Admin.GetAction().(type) {
+	case *meridianv1.AdminRequest_GetDirectory, *meridianv1.AdminRequest_GetNodeStatus:
+		return false
+	default:
+		return true
+	}
+}
+
+// getActionScope returns the namespace that an operator action changes, or the
+// wildcard if it affects the cluster.
+func getActionScope(request *meridianv1.AdminRequest) string {
+	switch action := request.GetAction().(type) {
+	case *meridianv1.AdminRequest_CreateNamespace:
+		return action.CreateNamespace.GetName()
+	case *meridianv1.AdminRequest_DeleteNamespace:
+		return action.DeleteNamespace.GetName()
+	case *meridianv1.AdminRequest_MoveNamespace:
+		return action.MoveNamespace.GetName()
+	default:
+		return config.Wildcard
+	}
+}

@@ -1,0 +1,185 @@
+// Package gateway accepts client connections and connects them to a router.
+//
+// Each connection has one goroutine, which reads, validates and authorizes
+// requests and appends them to a shared inbox. The router's thread drains the
+// inbox and appends responses to each connection's output queue. A small pool of
+// goroutines writes those queues to the sockets without blocking.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/access"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/routing"
+)
+
+// ErrClosed reports that the gateway or the connection is closed.
+var ErrClosed = errors.New("the gateway connection is closed")
+
+const (
+	defaultIdleTimeout = 10 * time.Second
+	// acceptRetryInterval applies when the process is out of file descriptors.
+	acceptRetryInterval = 250 * time.Millisecond
+)
+
+// Loop is the thread that runs the router. *actor.Loop implements it.
+type Loop interface {
+	actor.Environment
+	// Post calls task on that thread, in order, without blocking.
+	Post(task func())
+}
+
+// Options configures a Gateway.
+type Options struct {
+	// Loop must not be running yet.
+	Loop   Loop
+	Config *config.Config
+	Node   string
+	// Credentials is nil for plaintext.
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+	// GetCounters optionally supplies further counters for the gateway's status.
+	GetCounters func() map[string]uint64
+	// IdleTimeout closes a connection that sends no frame, or accepts no output,
+	// for that long. 0 selects 10 s.
+	IdleTimeout time.Duration
+}
+
+// Gateway serves the client address of one node. It is safe for concurrent use.
+type Gateway struct {
+	options   Options
+	tlsConfig *tls.Config
+	listener  net.Listener
+	router    *routing.Router
+	access    *access.Controller
+	auditLog  *access.AuditLog
+	inbox     *inbox
+	writers   *writerPool
+	counters  counters
+
+	// lifetime ends at Close. goroutines counts the acceptor and the readers.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+}
+
+type counters struct {
+	openedCount           atomic.Uint64
+	closedCount           atomic.Uint64
+	handshakeFailureCount atomic.Uint64
+	requestCount          atomic.Uint64
+	deniedCount           atomic.Uint64
+	rateLimitedCount      atomic.Uint64
+}
+
+// Start listens on the node's client address. Requests are served once the
+// caller runs Actor on options.Loop.
+func Start(options Options) (*Gateway, error) {
+	node := options.Config.FindNode(options.Node)
+	if node == nil || !node.IsGateway() {
+		return nil, fmt.Errorf("node %q must be configured with a client_address", options.Node)
+	}
+	if options.IdleTimeout == 0 {
+		options.IdleTimeout = defaultIdleTimeout
+	}
+	usesTLS := options.Credentials != nil
+	listener, err := pki.Listen(node.ClientAddress, usesTLS, options.Config.TLS.AllowPlaintext)
+	if err != nil {
+		return nil, fmt.Errorf("client_address: %w", err)
+	}
+	auditLog, err := access.OpenAuditLog(node.DataDirectory, options.Logger)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	g := &Gateway{
+		options:  options,
+		listener: listener,
+		router:   routing.NewRouter(options.Loop),
+		access:   access.NewController(options.Config, usesTLS),
+		auditLog: auditLog,
+	}
+	if usesTLS {
+		g.tlsConfig = options.Credentials.ServerConfig()
+	}
+	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.inbox = newInbox(options.Loop, g.router)
+	g.writers = startWriterPool(g.lifetime)
+	g.router.SetCounterSource(g.addCounters)
+	g.goroutines.Go(g.acceptConnections)
+	return g, nil
+}
+
+// Actor returns the actor to run on Options.Loop.
+func (g *Gateway) Actor() actor.Actor { return gatewayActor{Router: g.router, writers: g.writers} }
+
+// Address returns the address of the listener.
+func (g *Gateway) Address() net.Addr { return g.listener.Addr() }
+
+// SetConfig applies new access rules and limits, to open connections too.
+func (g *Gateway) SetConfig(configuration *config.Config) {
+	g.access.SetConfig(configuration)
+	g.options.Loop.Post(g.router.ReauthorizeWatches)
+}
+
+// Close closes the listener, the connections and the audit log. It does not
+// need the loop to be running.
+func (g *Gateway) Close() {
+	g.closeOnce.Do(func() {
+		g.cancel()
+		_ = g.listener.Close()
+		g.inbox.close()
+		g.goroutines.Wait()
+		g.auditLog.Close()
+	})
+}
+
+func (g *Gateway) acceptConnections() {
+	for {
+		conn, err := g.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			g.options.Logger.Warn("cannot accept a client connection", "error", err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		g.goroutines.Go(func() { g.openConnection(conn.(*net.TCPConn)) })
+	}
+}
+
+func (g *Gateway) addCounters(counters map[string]uint64) {
+	counters["gateway_connections_closed_total"] = g.counters.closedCount.Load()
+	counters["gateway_connections_opened_total"] = g.counters.openedCount.Load()
+	counters["gateway_handshake_failures_total"] = g.counters.handshakeFailureCount.Load()
+	counters["gateway_requests_total"] = g.counters.requestCount.Load()
+	counters["gateway_requests_denied_total"] = g.counters.deniedCount.Load()
+	counters["gateway_requests_rate_limited_total"] = g.counters.rateLimitedCount.Load()
+	if g.options.GetCounters != nil {
+		maps.Copy(counters, g.options.GetCounters())
+	}
+}
+
+// gatewayActor starts the socket writes after each flush of the router.
+type gatewayActor struct {
+	*routing.Router
+	writers *writerPool
+}
+
+func (a gatewayActor) Flush() {
+	a.Router.Flush()
+	a.writers.dispatchReady()
+}

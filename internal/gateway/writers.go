@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+)
+
+const (
+	// connectionsPerTask is the number of socket writes that share one wake-up of
+	// a writer. The last of them waits about 0.1 ms for the others.
+	connectionsPerTask = 16
+	maxQueuedTasks     = 4096
+)
+
+// writerPool writes connections' output. A task is a list of connections, linked
+// by nextInTask. No write blocks a pool goroutine, so a slow client delays no other.
+type writerPool struct {
+	tasks chan *connection
+	// ready lists the connections that have needed a writer since the last flush.
+	// It belongs to the router's thread.
+	ready []*connection
+}
+
+func startWriterPool(lifetime context.Context) *writerPool {
+	p := &writerPool{tasks: make(chan *connection, maxQueuedTasks)}
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			for {
+				select {
+				case task := <-p.tasks:
+					runWriteTask(task)
+				case <-lifetime.Done():
+					return
+				}
+			}
+		}()
+	}
+	return p
+}
+
+func (p *writerPool) addReady(connection *connection) { p.ready = append(p.ready, connection) }
+
+func (p *writerPool) dispatchReady() {
+	for start := 0; start < len(p.ready); start += connectionsPerTask {
+		task := p.ready[start:min(start+connectionsPerTask, len(p.ready))]
+		for i, next := range task[1:] {
+			task[i].nextInTask = next
+		}
+		p.dispatchTask(task[0])
+	}
+	clear(p.ready)
+	p.ready = p.ready[:0]
+}
+
+// dispatchTask never blocks, and any goroutine may call it.
+func (p *writerPool) dispatchTask(task *connection) {
+	select {
+	case p.tasks <- task:
+	default:
+		go runWriteTask(task)
+	}
+}
+
+func runWriteTask(connection *connection) {
+	for connection != nil {
+		// After writeOutput the connection may be in another task.
+		next := connection.nextInTask
+		connection.nextInTask = nil
+		connection.writeOutput()
+		connection = next
+	}
+}
