@@ -1,0 +1,81 @@
+package transport
+
+import "time"
+
+const (
+	minDialBackoff = 50 * time.Millisecond
+	maxDialBackoff = 400 * time.Millisecond
+	// An attempt that began during a partition is in TCP's exponential backoff, so
+	// a silent link overlaps attempts. One has handshakeTimeout, to succeed on a
+	// very slow link. The others have overlappingDialTimeout, to notice a heal.
+	overlappingDialTimeout = 1500 * time.Millisecond
+	maxOverlappingDials    = 4
+)
+
+// dialState paces a link's connection attempts.
+type dialState struct {
+	hasPrimaryAttempt bool
+	overlappingCount  int
+	nextAttemptAt     time.Time
+	backoff           time.Duration
+	lastError         error
+}
+
+// startDialLocked starts an attempt, unless the backoff or a running attempt forbids it.
+func (l *link) startDialLocked(now time.Time) {
+	d := &l.dialer
+	isPrimary := !d.hasPrimaryAttempt
+	switch {
+	case now.Before(d.nextAttemptAt):
+		return
+	case isPrimary:
+		d.hasPrimaryAttempt = true
+	case l.isSilentLocked(now) && d.overlappingCount < maxOverlappingDials:
+		d.overlappingCount++
+	default:
+		return
+	}
+	d.backoff = min(max(2*d.backoff, minDialBackoff), maxDialBackoff)
+	d.nextAttemptAt = now.Add(d.backoff)
+	l.expectAnswerLocked(now)
+	l.transport.startGoroutine(func() { l.runAttempt(isPrimary, now) })
+}
+
+// runAttempt dials and, if the link adopts the connection, serves it until it ends.
+func (l *link) runAttempt(isPrimary bool, startedAt time.Time) {
+	timeout := overlappingDialTimeout
+	if isPrimary {
+		timeout = handshakeTimeout
+	}
+	stream, err := l.transport.dialPeer(l.peer, l.lane, timeout)
+	connection := l.finishAttempt(isPrimary, startedAt, stream, err)
+	if connection != nil {
+		connection.run()
+	} else if err == nil {
+		stream.close()
+	}
+}
+
+// finishAttempt returns the link's new connection, or nil if it does not adopt stream.
+func (l *link) finishAttempt(isPrimary bool, startedAt time.Time, stream *stream, err error) *outgoingConnection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isPrimary {
+		l.dialer.hasPrimaryAttempt = false
+	} else {
+		l.dialer.overlappingCount--
+	}
+	if err != nil {
+		l.transport.counters.dialFailures.Add(1)
+		l.dialer.lastError = err
+		return nil
+	}
+	// A connection that answered during the attempt is slow, not broken.
+	if l.connection != nil && (l.unansweredSince.IsZero() || l.unansweredSince.After(startedAt)) {
+		return nil
+	}
+	l.transport.counters.connections.Add(1)
+	l.setConnectionLocked(newOutgoingConnection(l, stream))
+	l.recordAnswerLocked()
+	return l.connection
+}

@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// handshakeTimeout covers three round trips: TCP, TLS and hello.
+	handshakeTimeout      = 15 * time.Second
+	maxHandshakeFrameSize = 4096
+)
+
+// hello is the dialler's first frame, as JSON. The acceptor's first frame is
+// empty, or gives the reason for a rejection as text. A preface precedes each.
+type hello struct {
+	Cluster    string      `json:"cluster"`
+	Generation uint32      `json:"generation"`
+	From       string      `json:"from"`
+	To         string      `json:"to"`
+	Lane       peerpb.Lane `json:"lane"`
+}
+
+func (t *Transport) dialPeer(p *peer, lane peerpb.Lane, timeout time.Duration) (*stream, error) {
+	dialer := net.Dialer{Deadline: time.Now().Add(timeout)}
+	socket, err := dialer.DialContext(p.ctx, "tcp", p.address)
+	if err != nil {
+		return nil, err
+	}
+	stream := newStream(p.ctx, socket)
+	request := hello{Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane}
+	if err := t.sendHello(stream, request, dialer.Deadline); err != nil {
+		stream.close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return stream, nil
+}
+
+func (t *Transport) sendHello(stream *stream, request hello, deadline time.Time) error {
+	if err := stream.socket.SetDeadline(deadline); err != nil {
+		return err
+	}
+	if t.credentials != nil {
+		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(request.To)); err != nil {
+			return err
+		}
+	}
+	payload, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	if err := writeFirstFrame(stream, payload); err != nil {
+		return err
+	}
+	reason, err := readFirstFrame(stream)
+	if err != nil {
+		return err
+	}
+	if len(reason) > 0 {
+		return fmt.Errorf("rejected by the peer: %#q", reason)
+	}
+	return stream.socket.SetDeadline(time.Time{})
+}
+
+// answerHello returns the authenticated dialler and its lane.
+func (t *Transport) answerHello(stream *stream) (*peer, peerpb.Lane, error) {
+	if err := stream.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, 0, err
+	}
+	if t.credentials != nil {
+		if err := stream.startTLS(tls.Server, t.credentials.ServerConfig()); err != nil {
+			return nil, 0, err
+		}
+	}
+	sender, lane, err := t.readHello(stream)
+	if err != nil {
+		_ = writeFirstFrame(stream, []byte(err.Error())) // The rejection is the error to report.
+		return nil, 0, err
+	}
+	return sender, lane, writeFirstFrame(stream, nil)
+}
+
+func (t *Transport) readHello(stream *stream) (*peer, peerpb.Lane, error) {
+	payload, err := readFirstFrame(stream)
+	if err != nil {
+		return nil, 0, err
+	}
+	var request hello
+	if err := json.Unmarshal(payload, &request); err != nil {
+		return nil, 0, fmt.Errorf("decode hello: %w", err)
+	}
+	if err := verifyCertificate(stream, request.From); err != nil {
+		return nil, 0, err
+	}
+	sender := t.findPeer(request.From)
+	switch {
+	case request.Cluster != t.cluster:
+		err = fmt.Errorf("the cluster of node %.80q (%.80q) must be %q", request.From, request.Cluster, t.cluster)
+	case request.Generation != t.generation:
+		err = fmt.Errorf("the generation of node %.80q (%d) must be %d", request.From, request.Generation, t.generation)
+	case request.To != t.name:
+		err = fmt.Errorf("the peer_address of node %.80q leads to node %q", request.To, t.name)
+	case sender == nil:
+		err = fmt.Errorf("node %.80q is not a peer in the configuration of node %q", request.From, t.name)
+	case request.Lane < 0 || request.Lane >= laneCount:
+		err = fmt.Errorf("lane (%d) is unknown", request.Lane)
+	}
+	return sender, request.Lane, err
+}
+
+// verifyCertificate checks that the dialler of a TLS stream is node.
+func verifyCertificate(stream *stream, node string) error {
+	if stream.tls == nil {
+		return nil
+	}
+	switch name, isNode, err := pki.GetPeerIdentity(stream.tls.ConnectionState()); {
+	case err != nil:
+		return err
+	case !isNode:
+		return fmt.Errorf("%q has a client certificate, and a peer needs a node certificate", name)
+	case name != node:
+		return fmt.Errorf("node %.80q presented the certificate of node %q", node, name)
+	}
+	return nil
+}
+
+func writeFirstFrame(stream *stream, payload []byte) error {
+	return stream.writeAll(protocol.AppendFrame(protocol.AppendPreface(nil, protocol.PeerMagic), payload))
+}
+
+func readFirstFrame(stream *stream) ([]byte, error) {
+	if err := protocol.ReadPreface(stream, protocol.PeerMagic); err != nil {
+		return nil, err
+	}
+	return stream.frames.ReadFrame()
+}

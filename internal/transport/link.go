@@ -1,0 +1,223 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	// pingInterval is the minimum time between pings that accompany messages.
+	pingInterval = 200 * time.Millisecond
+	// keepaliveInterval is the time between pings on an idle connection.
+	keepaliveInterval = 4 * time.Second
+	// silenceTimeout is how long a ping or dial is unanswered before the link is
+	// silent. Silence closes nothing, so a false detection loses no message.
+	silenceTimeout = time.Second
+	// connectionTimeout closes a connection that has no acknowledgements.
+	connectionTimeout = 20 * time.Second
+	// idleTimeout is how long after its last message a link dials and probes.
+	idleTimeout = 30 * time.Second
+)
+
+// link sends to one peer on one lane. No goroutine holds two links' mutexes.
+type link struct {
+	transport *Transport
+	peer      *peer
+	lane      peerpb.Lane
+
+	mutex sync.Mutex
+	queue queue
+	// connection is the one that takes messages from queue, or nil.
+	connection *outgoingConnection
+	dialer     dialState
+	relay      relayState
+	// lastSentAt is the time of the local node's last envelope. lastUsedAt also
+	// counts probes and messages that are forwarded for other nodes.
+	lastSentAt, lastUsedAt time.Time
+	lastPingAt             time.Time
+	isPingRequested        bool
+	// unansweredSince is the time of the first ping or dial since the last
+	// answer, or zero.
+	unansweredSince time.Time
+	isSilenceLogged bool
+}
+
+// routeMessage sends an envelope of the local node, directly or through the relay.
+func (l *link) routeMessage(m message) {
+	l.mutex.Lock()
+	l.lastSentAt, l.lastUsedAt = m.createdAt, m.createdAt
+	relay := l.relay.peer
+	if relay == nil {
+		l.enqueueLocked(m)
+	}
+	l.mutex.Unlock()
+	if relay != nil {
+		l.sendThroughRelay(relay, m)
+	}
+}
+
+// sendDirectly bypasses the link's relay, so that no message takes two relays.
+func (l *link) sendDirectly(m message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastUsedAt = time.Now()
+	l.enqueueLocked(m)
+}
+
+func (l *link) enqueueLocked(m message) {
+	wasEmpty := l.queue.isEmpty()
+	switch {
+	case !l.queue.push(m):
+		l.transport.counters.droppedFull.Add(1)
+	case l.connection == nil:
+		l.peer.isUsed.Store(true)
+		l.startDialLocked(l.lastUsedAt)
+	case wasEmpty:
+		l.connection.hasWork.Signal()
+	}
+}
+
+// waitForBatch returns what connection must write next, once there is something.
+// isCurrent is false if connection has failed or was replaced.
+func (l *link) waitForBatch(connection *outgoingConnection, buffer []message) (batch []message, includesPing, isCurrent bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.connection == connection && l.queue.isEmpty() && !l.isPingRequested {
+		connection.hasWork.Wait()
+	}
+	if l.connection != connection {
+		return nil, false, false
+	}
+	if includesPing = l.isPingRequested || time.Since(l.lastPingAt) >= pingInterval; includesPing {
+		l.lastPingAt, l.isPingRequested = time.Now(), false
+		l.expectAnswerLocked(l.lastPingAt)
+	}
+	return l.queue.popBatch(buffer[:0], targetWriteSize), includesPing, true
+}
+
+// requestPingLocked starts the silence timeout at once, so that it also covers a
+// writer that is blocked on a full socket.
+func (l *link) requestPingLocked(now time.Time) {
+	if l.connection != nil {
+		l.isPingRequested = true
+		l.expectAnswerLocked(now)
+		l.connection.hasWork.Signal()
+	}
+}
+
+func (l *link) expectAnswerLocked(now time.Time) {
+	if l.unansweredSince.IsZero() {
+		l.unansweredSince = now
+	}
+}
+
+func (l *link) isSilentLocked(now time.Time) bool {
+	return !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= silenceTimeout
+}
+
+func (l *link) handleAcknowledgement(connection *outgoingConnection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == connection {
+		l.recordAnswerLocked()
+	}
+}
+
+// recordAnswerLocked returns the link to direct operation.
+func (l *link) recordAnswerLocked() {
+	l.unansweredSince, l.relay = time.Time{}, relayState{}
+	l.dialer.backoff, l.dialer.lastError = 0, nil
+}
+
+func (l *link) handleConnectionFailure(connection *outgoingConnection, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == connection {
+		l.setConnectionLocked(nil)
+		l.dialer.lastError = err
+	}
+}
+
+// setConnectionLocked stops the writer of the previous connection. That
+// connection stays open until connectionTimeout, to deliver what it holds.
+func (l *link) setConnectionLocked(connection *outgoingConnection) {
+	if l.connection != nil {
+		l.connection.hasWork.Signal()
+	}
+	l.connection = connection
+}
+
+// handleIncomingConnection uses the evidence that the peer is reachable, and may
+// have restarted without closing its connections.
+func (l *link) handleIncomingConnection(now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.needsConnectionLocked(now) && now.Sub(l.lastUsedAt) < idleTimeout {
+		l.dialer.nextAttemptAt = now
+		l.startDialLocked(now)
+	}
+	l.requestPingLocked(now)
+}
+
+func (l *link) needsConnectionLocked(now time.Time) bool {
+	return l.connection == nil || l.isSilentLocked(now)
+}
+
+func (l *link) addActivity(activity *peerActivity, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	activity.wasSentTo = activity.wasSentTo || !l.lastSentAt.IsZero()
+	activity.hasRecentSend = activity.hasRecentSend || (!l.lastSentAt.IsZero() && now.Sub(l.lastSentAt) < idleTimeout)
+	activity.hasSilentLink = activity.hasSilentLink || l.isSilentLocked(now)
+}
+
+// runTimers handles the link's timeouts and returns the relays to probe.
+func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) {
+	l.mutex.Lock()
+	l.transport.counters.droppedStale.Add(l.queue.dropStale(now))
+
+	// The data lane is kept ready while the local node sends on any lane.
+	isStandby := l.lane == peerpb.Lane_LANE_DATA && activity.hasRecentSend
+	isInUse := isStandby || now.Sub(l.lastUsedAt) < idleTimeout
+	if isInUse && l.needsConnectionLocked(now) {
+		l.startDialLocked(now)
+	} else if l.connection == nil {
+		l.unansweredSince, l.isSilenceLogged = time.Time{}, false
+	}
+
+	interval := keepaliveInterval
+	if activity.hasSilentLink || !l.queue.isEmpty() {
+		interval = pingInterval
+	}
+	staysOpen := isInUse || (activity.wasSentTo && l.lane != peerpb.Lane_LANE_BULK)
+	if staysOpen && now.Sub(l.lastPingAt) >= interval {
+		l.requestPingLocked(now)
+	}
+
+	isSilent := l.isSilentLocked(now)
+	if isSilent && (isStandby || now.Sub(l.lastSentAt) < idleTimeout) {
+		relays = l.selectRelaysLocked(now)
+	} else {
+		l.relay = relayState{}
+	}
+	hasChanged, lastError := isSilent != l.isSilenceLogged, l.dialer.lastError
+	l.isSilenceLogged = isSilent
+	l.mutex.Unlock()
+
+	if hasChanged {
+		l.logSilence(isSilent, lastError)
+	}
+	return relays
+}
+
+func (l *link) logSilence(isSilent bool, lastError error) {
+	logger := l.transport.logger.With("peer", l.peer.name, "lane", l.lane.String())
+	if !isSilent {
+		logger.Info("the direct link has recovered")
+		return
+	}
+	l.transport.counters.silences.Add(1)
+	logger.Warn("the direct link is silent", "address", l.peer.address, "error", lastError)
+}

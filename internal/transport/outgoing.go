@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// outgoingConnection writes a link's messages and reads the acknowledgements.
+type outgoingConnection struct {
+	link   *link
+	stream *stream
+	// hasWork wakes the writer. It uses the link's mutex.
+	hasWork *sync.Cond
+}
+
+func newOutgoingConnection(l *link, stream *stream) *outgoingConnection {
+	return &outgoingConnection{link: l, stream: stream, hasWork: sync.NewCond(&l.mutex)}
+}
+
+// run returns once the connection is closed.
+func (c *outgoingConnection) run() {
+	c.link.transport.startGoroutine(func() {
+		if err := c.writeBatches(); err != nil {
+			c.closeWithError(err)
+		}
+	})
+	c.closeWithError(c.readAcknowledgements())
+}
+
+func (c *outgoingConnection) closeWithError(err error) {
+	c.link.handleConnectionFailure(c, err)
+	c.stream.close()
+}
+
+// writeBatches returns nil when the link stops using the connection.
+func (c *outgoingConnection) writeBatches() error {
+	var buffer []message
+	for {
+		batch, includesPing, isCurrent := c.link.waitForBatch(c, buffer)
+		if !isCurrent {
+			return nil
+		}
+		if err := c.writeBatch(batch, includesPing); err != nil {
+			return err
+		}
+		clear(batch)
+		buffer = batch
+	}
+}
+
+func (c *outgoingConnection) writeBatch(batch []message, includesPing bool) error {
+	frames := acquireBuffer()
+	defer releaseBuffer(frames)
+	for i := range batch {
+		*frames = protocol.AppendMessageFrame(*frames, &batch[i], batch[i].size)
+	}
+	// The ping is last, so that writing its acknowledgement delays no delivery.
+	if includesPing {
+		*frames = protocol.AppendFrame(*frames, nil)
+	}
+	counters := &c.link.transport.counters
+	counters.sentMessages.Add(uint64(len(batch)))
+	counters.sentBytes.Add(uint64(len(*frames)))
+	counters.writes.Add(1)
+	return c.stream.writeAll(*frames)
+}
+
+func (c *outgoingConnection) readAcknowledgements() error {
+	for {
+		if err := c.stream.socket.SetReadDeadline(time.Now().Add(connectionTimeout)); err != nil {
+			return err
+		}
+		if _, err := c.stream.frames.ReadFrame(); err != nil {
+			return err
+		}
+		c.link.handleAcknowledgement(c)
+	}
+}

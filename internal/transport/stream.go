@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// targetWriteSize is the size at which a batch of messages is complete.
+	targetWriteSize = 256 << 10
+	// maxSocketBatchSize bounds the TLS records that wait for one system call.
+	maxSocketBatchSize = 2 * targetWriteSize
+	// readAheadSize is the buffer below TLS on incoming data and bulk connections.
+	readAheadSize = 128 << 10
+	// maxPooledBufferSize keeps the buffers of snapshots out of bufferPool.
+	maxPooledBufferSize = 8 << 20
+)
+
+// bufferPool shares write buffers, so that idle connections hold none.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireBuffer() *[]byte { return bufferPool.Get().(*[]byte) }
+
+func releaseBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBufferSize {
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
+	}
+}
+
+// stream is a TCP connection with optional TLS. It allows one reader and one writer.
+type stream struct {
+	socket *batchingSocket
+	// tls is nil for plaintext.
+	tls *tls.Conn
+	// frames reads from the stream.
+	frames *protocol.FrameReader
+	// afterRead, if set, runs each time bytes arrive.
+	afterRead      func()
+	releaseContext func() bool
+}
+
+// newStream returns a stream that closes when ctx ends.
+func newStream(ctx context.Context, socket net.Conn) *stream {
+	s := &stream{socket: &batchingSocket{Conn: socket, reader: socket}}
+	s.frames = protocol.NewFrameReader(s, maxHandshakeFrameSize)
+	s.setContext(ctx)
+	return s
+}
+
+// setContext replaces the context whose end closes the stream.
+func (s *stream) setContext(ctx context.Context) {
+	if s.releaseContext != nil {
+		s.releaseContext()
+	}
+	s.releaseContext = context.AfterFunc(ctx, func() { s.socket.Close() })
+}
+
+// startTLS adds TLS, with tls.Client or tls.Server as wrapSocket.
+func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+	config.DynamicRecordSizingDisabled = true
+	s.tls = wrapSocket(s.socket, config)
+	return s.tls.Handshake()
+}
+
+// enableReadAhead lets one system call read many TLS records.
+func (s *stream) enableReadAhead() {
+	if s.tls != nil {
+		s.socket.reader = bufio.NewReaderSize(s.socket.Conn, readAheadSize)
+	}
+}
+
+func (s *stream) Read(buffer []byte) (count int, err error) {
+	if s.tls != nil {
+		count, err = s.tls.Read(buffer)
+	} else {
+		count, err = s.socket.Read(buffer)
+	}
+	if count > 0 && s.afterRead != nil {
+		s.afterRead()
+	}
+	return count, err
+}
+
+// writeAll makes one system call for each maxSocketBatchSize bytes.
+func (s *stream) writeAll(data []byte) error {
+	if s.tls == nil {
+		_, err := s.socket.Write(data)
+		return err
+	}
+	s.socket.beginBatch()
+	if _, err := s.tls.Write(data); err != nil {
+		return err
+	}
+	return s.socket.endBatch()
+}
+
+// close omits the TLS closure alert, which could block. Framing detects truncation.
+func (s *stream) close() {
+	s.releaseContext()
+	s.socket.Close()
+}
+
+// batchingSocket joins the writes of crypto/tls, which makes one for each 16 KiB record.
+type batchingSocket struct {
+	net.Conn
+	reader io.Reader
+	// mutex guards batch, because crypto/tls also writes alerts while it reads.
+	mutex sync.Mutex
+	// batch is nil outside beginBatch and endBatch.
+	batch *[]byte
+}
+
+func (s *batchingSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
+
+func (s *batchingSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(data)
+	}
+	if *s.batch = append(*s.batch, data...); len(*s.batch) < maxSocketBatchSize {
+		return len(data), nil
+	}
+	return len(data), s.flushLocked()
+}
+
+func (s *batchingSocket) beginBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.batch = acquireBuffer()
+}
+
+func (s *batchingSocket) endBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.flushLocked()
+	releaseBuffer(s.batch)
+	s.batch = nil
+	return err
+}
+
+func (s *batchingSocket) flushLocked() error {
+	_, err := s.Conn.Write(*s.batch)
+	*s.batch = (*s.batch)[:0]
+	return err
+}

@@ -1,0 +1,179 @@
+// Package transport carries envelopes between nodes over TCP with mutual TLS.
+//
+// Delivery is best effort: an envelope may be lost, delayed or reordered. A node
+// sends only on connections that it dialled, one for each peer and lane, and the
+// accepting side sends back only acknowledgements. A link without
+// acknowledgements is silent. It dials a replacement connection, and meanwhile
+// sends through a relay in a third region if one can reach the peer.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/pki"
+)
+
+const (
+	// maintenanceInterval is the period of the one timer that serves all links.
+	maintenanceInterval = 100 * time.Millisecond
+	// minWarningInterval limits the rate of warnings that traffic can cause.
+	minWarningInterval      = time.Second
+	credentialCheckInterval = time.Minute
+	// expiryWarningPeriod is how long before its expiry a certificate is reported.
+	expiryWarningPeriod = 14 * 24 * time.Hour
+)
+
+// Options configures a Transport.
+type Options struct {
+	Config *config.Config
+	// Node is the name of the local node.
+	Node string
+	// Credentials is nil for plaintext.
+	Credentials *pki.Credentials
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// Deliver receives each envelope. It is called concurrently and must not block.
+	// The strings and byte slices of the body alias one buffer that is never
+	// reused: retaining any of them retains the whole envelope's bytes.
+	Deliver func(*peerpb.Envelope)
+}
+
+// Transport is a node's endpoint. Its methods are safe for concurrent use.
+type Transport struct {
+	cluster      string
+	generation   uint32
+	name, region string
+	credentials  *pki.Credentials
+	logger       *slog.Logger
+	deliver      func(*peerpb.Envelope)
+
+	topology      atomic.Pointer[topology]
+	topologyMutex sync.Mutex
+	counters      counters
+	lastWarningAt atomic.Pointer[time.Time]
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// startMutex orders the start of each goroutine before or after cancel.
+	startMutex sync.Mutex
+	goroutines sync.WaitGroup
+}
+
+// Start listens on the node's peer address. Connections are dialled on first use.
+func Start(options Options) (*Transport, error) {
+	node := options.Config.FindNode(options.Node)
+	if node == nil {
+		return nil, fmt.Errorf("start transport: node %q is not in the configuration", options.Node)
+	}
+	if options.Deliver == nil {
+		return nil, errors.New("start transport: Deliver must be set")
+	}
+	listener, err := pki.Listen(cmp.Or(node.PeerListenAddress, node.PeerAddress), options.Credentials != nil, options.Config.TLS.AllowPlaintext)
+	if err != nil {
+		return nil, fmt.Errorf("start transport: %w", err)
+	}
+	t := &Transport{
+		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
+		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver,
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.topology.Store(&topology{})
+	t.SetConfig(options.Config)
+	t.startGoroutine(func() { t.acceptConnections(listener) })
+	t.startGoroutine(func() {
+		defer listener.Close()
+		t.runMaintenance()
+	})
+	return t, nil
+}
+
+// Send queues envelope for the node envelope.To, and never blocks. envelope.From
+// must be the local node. The caller must not modify envelope afterwards.
+func (t *Transport) Send(envelope *peerpb.Envelope) {
+	destination := t.findPeer(envelope.To)
+	outgoing := newMessage(kindEnvelope, envelope)
+	var err error
+	switch {
+	case destination == nil:
+		err = errors.New("the destination is not a peer in the configuration")
+	case envelope.Lane < 0 || envelope.Lane >= laneCount:
+		err = fmt.Errorf("lane (%d) is unknown", envelope.Lane)
+	case outgoing.size > maxMessageSize:
+		err = fmt.Errorf("size (%d bytes) must not exceed %d bytes", outgoing.size, maxMessageSize)
+	default:
+		destination.links[envelope.Lane].routeMessage(outgoing)
+		return
+	}
+	t.rejectEnvelope(envelope, err)
+}
+
+// Close discards queued envelopes and closes the listener and all connections.
+// Deliver is not called after Close returns.
+func (t *Transport) Close() {
+	t.startMutex.Lock()
+	t.cancel()
+	t.startMutex.Unlock()
+	t.goroutines.Wait()
+}
+
+// startGoroutine runs function unless the transport is closed. Close waits for it.
+func (t *Transport) startGoroutine(function func()) (isStarted bool) {
+	t.startMutex.Lock()
+	defer t.startMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(function)
+	return true
+}
+
+func (t *Transport) runMaintenance() {
+	linkTicks, credentialTicks := time.Tick(maintenanceInterval), time.Tick(credentialCheckInterval)
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-credentialTicks:
+			t.startGoroutine(t.checkCredentials) // It may block on the disk.
+		case <-linkTicks:
+			now := time.Now()
+			for _, peer := range t.topology.Load().peers {
+				peer.maintainLinks(now)
+			}
+		}
+	}
+}
+
+// checkCredentials reports problems that established connections would conceal.
+func (t *Transport) checkCredentials() {
+	if t.credentials == nil {
+		return
+	}
+	if err := t.credentials.Reload(); err != nil {
+		t.logger.Warn("TLS files are unusable; the previous ones stay in use", "error", err)
+	}
+	if expiry := t.credentials.Expiry(); time.Until(expiry) < expiryWarningPeriod {
+		t.logger.Warn("the node certificate must be reissued", "expiry", expiry)
+	}
+}
+
+func (t *Transport) rejectEnvelope(envelope *peerpb.Envelope, err error) {
+	t.counters.droppedInvalid.Add(1)
+	t.logRateLimited("dropped an envelope", "from", envelope.From, "to", envelope.To, "error", err)
+}
+
+func (t *Transport) logRateLimited(message string, attributes ...any) {
+	now, last := time.Now(), t.lastWarningAt.Load()
+	if (last == nil || now.Sub(*last) >= minWarningInterval) && t.lastWarningAt.CompareAndSwap(last, &now) {
+		t.logger.Warn(message, attributes...)
+	}
+}
