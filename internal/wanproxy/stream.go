@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	chunkOverhead  = 64
 	readBufferSize = 64 << 10
 )
+
+var readBufferPool = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
 
 // chunk is the result of one read. Empty data marks the end of the stream.
 type chunk struct {
@@ -42,10 +45,17 @@ func newStream(link *Link) *stream {
 
 // readChunks fills the queue until source or ctx ends.
 func (s *stream) readChunks(ctx context.Context, source net.Conn) {
-	buffer := make([]byte, readBufferSize)
+	buffer := readBufferPool.Get().(*[readBufferSize]byte)
 	for {
-		size, err := source.Read(buffer)
-		if size > 0 && !s.enqueueChunk(ctx, bytes.Clone(buffer[:size])) {
+		size, err := source.Read(buffer[:])
+		data := buffer[:size]
+		// A large read keeps its buffer. A small one is copied, or it would waste it.
+		if size > readBufferSize/2 {
+			buffer = readBufferPool.Get().(*[readBufferSize]byte)
+		} else {
+			data = bytes.Clone(data)
+		}
+		if size > 0 && !s.enqueueChunk(ctx, data) {
 			return
 		}
 		if err != nil {
@@ -56,7 +66,7 @@ func (s *stream) readChunks(ctx context.Context, source net.Conn) {
 }
 
 func (s *stream) enqueueChunk(ctx context.Context, data []byte) bool {
-	if s.capacity.Acquire(ctx, int64(len(data)+chunkOverhead)) != nil {
+	if s.capacity.Acquire(ctx, int64(cap(data)+chunkOverhead)) != nil {
 		return false
 	}
 	arrivalTime := s.link.sampleArrivalTime(len(data))
@@ -78,9 +88,15 @@ func (s *stream) writeChunks(ctx context.Context, destination *net.TCPConn) {
 	for s.waitUntilDue(ctx, timer) && s.link.waitUntilRestored(ctx) {
 		buffers, cost := s.dequeueDueChunks()
 		ended := len(buffers[len(buffers)-1]) == 0
-		if _, err := buffers.WriteTo(destination); err != nil || ended {
+		unwritten := slices.Clone(buffers) // WriteTo consumes its receiver.
+		if _, err := unwritten.WriteTo(destination); err != nil || ended {
 			_ = destination.CloseWrite() // Fails only if the destination has closed.
 			return
+		}
+		for _, data := range buffers {
+			if cap(data) == readBufferSize {
+				readBufferPool.Put((*[readBufferSize]byte)(data[:readBufferSize]))
+			}
 		}
 		s.capacity.Release(cost)
 	}
@@ -111,7 +127,7 @@ func (s *stream) dequeueDueChunks() (buffers net.Buffers, cost int64) {
 	now := time.Now()
 	for len(s.chunks) > 0 && !s.chunks[0].arrivalTime.After(now) {
 		buffers = append(buffers, s.chunks[0].data)
-		cost += int64(len(s.chunks[0].data) + chunkOverhead)
+		cost += int64(cap(s.chunks[0].data) + chunkOverhead)
 		s.chunks[0] = chunk{}
 		s.chunks = s.chunks[1:]
 	}
