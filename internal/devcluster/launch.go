@@ -1,0 +1,165 @@
+package devcluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cinderholt/meridian/internal/pki"
+)
+
+const (
+	certificateValidity = 5 * 365 * 24 * time.Hour
+	listenTimeout       = 2 * time.Minute
+	// logTailSize is how much of a node's log an error quotes.
+	logTailSize = 2048
+)
+
+// provisionNodes issues the certificates of new nodes, and formats the disks of
+// those that are founding members of a group.
+func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingMember func(*node) bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for _, node := range nodes {
+		group.Go(func() error {
+			err := pki.IssueNodeCertificate(c.CertificateDirectory(), node.Name, []string{loopbackHost, "localhost"}, certificateValidity)
+			if err != nil || !node.hasDisk() || !isFoundingMember(node) {
+				return err
+			}
+			child, err := c.launchSubcommand(ctx, "init", node, ProcessOptions{})
+			if err != nil {
+				return err
+			}
+			<-child.exited
+			if !child.command.ProcessState.Success() {
+				return describeExit(node, child)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// launchSubcommand runs `meridian subcommand` for a node until ctx ends.
+func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node *node, options ProcessOptions) (*process, error) {
+	logFile, err := os.OpenFile(node.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command := exec.CommandContext(ctx, c.options.Binary, subcommand, "--config", node.ConfigPath, "--node", node.Name)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), options.Environment...)
+	command.ExtraFiles = []*os.File{c.lockFile}
+	child, err := startProcess(command, options.CPUs)
+	if err != nil {
+		return nil, fmt.Errorf("run %q for node %s: %w", subcommand, node.Name, err)
+	}
+	return child, nil
+}
+
+// launchServer returns the node's server process, which it starts if needed.
+func (c *Cluster) launchServer(node *node) (*process, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopped {
+		return nil, errStopped
+	}
+	if node.process.isAlive() {
+		return node.process, nil
+	}
+	var options ProcessOptions
+	if c.options.ConfigureProcess != nil {
+		options = c.options.ConfigureProcess(node.NodeSpec)
+	}
+	child, err := c.launchSubcommand(context.Background(), "server", node, options)
+	if err == nil {
+		node.process, node.State = child, StateRunning
+	}
+	return child, err
+}
+
+// startNodes starts the nodes that have no process, and waits until all listen.
+func (c *Cluster) startNodes(ctx context.Context, nodes []*node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range nodes {
+		group.Go(func() error {
+			child, err := c.launchServer(node)
+			if err != nil {
+				return err
+			}
+			return waitUntilListening(ctx, node, child)
+		})
+	}
+	return group.Wait()
+}
+
+func waitUntilListening(ctx context.Context, node *node, child *process) error {
+	err := retryUntilSuccess(ctx, listenTimeout, func(ctx context.Context) error {
+		if !child.isAlive() {
+			return nil
+		}
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(node.ClientAddress, node.PeerAddress))
+		if err != nil {
+			return fmt.Errorf("node %s is not listening (log: %s): %w", node.Name, node.LogPath, err)
+		}
+		return connection.Close()
+	})
+	if !child.isAlive() {
+		return describeExit(node, child)
+	}
+	return err
+}
+
+func (c *Cluster) stopNodes(nodes []*node, signal syscall.Signal, timeout time.Duration) {
+	processes := make([]*process, len(nodes))
+	c.mutex.Lock()
+	for index, node := range nodes {
+		processes[index], node.State = node.process, StateStopped
+	}
+	c.mutex.Unlock()
+	terminateProcesses(processes, signal, timeout)
+}
+
+// CheckProcesses returns an error, with the end of the node's log, if a node
+// is in StateExited.
+func (c *Cluster) CheckProcesses() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range c.nodes {
+		if node.getInfo().State == StateExited {
+			return describeExit(node, node.process)
+		}
+	}
+	return nil
+}
+
+func describeExit(node *node, child *process) error {
+	return fmt.Errorf("node %s: `meridian %s` ended with %s; %s ends with:\n%s",
+		node.Name, child.command.Args[1], child.command.ProcessState, node.LogPath, readLogTail(node.LogPath))
+}
+
+// readLogTail returns the end of a log, or the reason that it is unreadable.
+func readLogTail(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	_, _ = file.Seek(-logTailSize, io.SeekEnd) // Fails for a shorter file, which is read whole.
+	tail, err := io.ReadAll(file)
+	if err != nil {
+		return err.Error()
+	}
+	return string(bytes.TrimSpace(tail))
+}
