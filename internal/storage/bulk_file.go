@@ -11,7 +11,7 @@ import (
 const (
 	// bulkSyncInterval bounds the dirty bytes of a snapshot or spare, and thereby
 	// how much I/O a concurrent Append's sync can be queued behind.
-	bulkSyncInterval = 1 << 20
+	bulkSyncInterval = 256 << 10
 	bulkBufferSize   = 32 << 10
 )
 

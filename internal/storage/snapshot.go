@@ -67,6 +67,10 @@ func (s *Store) InstallSnapshot(state HardState, position Position, data []byte)
 }
 
 func (s *Store) replaceSnapshot(header snapshotHeader, writeData func(io.Writer) error) (size int64, err error) {
+	// The cleanup after an earlier failure may have failed too.
+	if err := s.options.FS.RemoveAll(s.getPath(temporarySnapshotName)); err != nil {
+		return 0, err
+	}
 	err = s.writeBulkFile(temporarySnapshotName, func(writer io.Writer) (err error) {
 		size, err = encodeSnapshot(writer, s.options.Identity, header, writeData)
 		return err
