@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/signal"
@@ -66,7 +67,7 @@ func runMockNode(subcommand, configPath, name string) error {
 			if err != nil {
 				return err
 			}
-			defer listener.Close()
+			go serveEcho(listener)
 		}
 	}
 	for received := range signals {
@@ -76,6 +77,19 @@ func runMockNode(subcommand, configPath, name string) error {
 		}
 	}
 	return nil
+}
+
+func serveEcho(listener net.Listener) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer connection.Close()
+			_, _ = io.Copy(connection, connection)
+		}()
+	}
 }
 
 func runSupervisor(dataDirectory string) error {
