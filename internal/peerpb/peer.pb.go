@@ -1373,7 +1373,9 @@ type ImportChunk struct {
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// With this chunk the destination's table equals the frozen one.
-	Final         bool `protobuf:"varint,6,opt,name=final,proto3" json:"final,omitempty"`
+	Final bool `protobuf:"varint,6,opt,name=final,proto3" json:"final,omitempty"`
+	// Where the destination's leader sends its ImportReply.
+	SourceNode    string `protobuf:"bytes,7,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1448,6 +1450,13 @@ func (x *ImportChunk) GetFinal() bool {
 		return x.Final
 	}
 	return false
+}
+
+func (x *ImportChunk) GetSourceNode() string {
+	if x != nil {
+		return x.SourceNode
+	}
+	return ""
 }
 
 type ImportReply struct {
@@ -1743,14 +1752,16 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xa7\x01\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xc8\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
 	"\tstream_id\x18\x03 \x01(\x04R\bstreamId\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
-	"\x05final\x18\x06 \x01(\bR\x05final\"\x9e\x01\n" +
+	"\x05final\x18\x06 \x01(\bR\x05final\x12\x1f\n" +
+	"\vsource_node\x18\a \x01(\tR\n" +
+	"sourceNode\"\x9e\x01\n" +
 	"\vImportReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +

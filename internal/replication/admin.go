@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// HandleAdminCall forwards a call that is for the leader, and answers the
+// actions that concern consensus. If it reports false, the caller must answer.
+// A call that cannot be served yet is dropped, and its gateway sends it again.
+func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
+	if call.Request.GetNode() == "" && !m.isLeader {
+		if leader := m.Leader(); leader != "" && !call.Forwarded {
+			forwarded := &peerpb.AdminCall{Id: call.Id, Gateway: call.Gateway, Request: call.Request, Forwarded: true}
+			m.environment.Send(&peerpb.Envelope{To: leader, ToRole: m.options.Role, Body: &peerpb.Envelope_AdminCall{AdminCall: forwarded}})
+		}
+		return true
+	}
+
+	var err error
+	switch action := call.Request.GetAction().(type) {
+	case *meridianv1.AdminRequest_AddMember:
+		err = m.addNode(call, action.AddMember.GetNode())
+	case *meridianv1.AdminRequest_RemoveMember:
+		err = m.removeNode(call, action.RemoveMember.GetNode())
+	case *meridianv1.AdminRequest_TransferLeadership:
+		err = m.transferLeadershipTo(call, action.TransferLeadership.GetNode())
+	case *meridianv1.AdminRequest_AttestDiskCurrent:
+		err = m.attestDiskCurrent(call)
+	default:
+		return false
+	}
+	if err != nil {
+		m.ReplyToAdminCall(call, &meridianv1.Response{Status: meridianv1.Status_STATUS_FAILED_PRECONDITION, Message: err.Error()})
+	}
+	return true
+}
+
+// ReplyToAdminCall sends response to the gateway of call.
+func (m *Member) ReplyToAdminCall(call *peerpb.AdminCall, response *meridianv1.Response) {
+	m.environment.Send(&peerpb.Envelope{
+		To: call.Gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: peerpb.Lane_LANE_DATA,
+		Body: &peerpb.Envelope_AdminReply{AdminReply: &peerpb.AdminReply{Id: call.Id, Response: response}},
+	})
+}
+
+func (m *Member) addNode(call *peerpb.AdminCall, name string) error {
+	node := m.environment.Config().FindNode(name)
+	if node == nil || m.options.Role == meridianv1.Role_ROLE_VOTER && !node.Voter ||
+		m.options.Role == meridianv1.Role_ROLE_REPLICA && node.Group != m.options.Group {
+		return fmt.Errorf("the configuration of %s has no node %q in group %s; add it to the file and reload every server",
+			m.environment.Node().Name, name, m.options.Group)
+	}
+	nodes := append(slices.Clone(m.membership.Nodes), name)
+	slices.Sort(nodes)
+	return m.proposeNodes(call, slices.Compact(nodes))
+}
+
+func (m *Member) removeNode(call *peerpb.AdminCall, name string) error {
+	if !slices.Contains(m.membership.Nodes, name) && m.environment.Config().FindNode(name) == nil {
+		return fmt.Errorf("group %s has no member %q", m.options.Group, name)
+	}
+	now := m.environment.Now()
+	var voterCount, responsiveCount int
+	for _, member := range m.membership.Members {
+		if !member.Learner && member.Node != name && slices.Contains(m.membership.Nodes, member.Node) {
+			voterCount++
+			if m.isResponsive(member.Id, now) {
+				responsiveCount++
+			}
+		}
+	}
+	if m.isLeader && responsiveCount <= voterCount/2 {
+		return fmt.Errorf("without %s, group %s would have %d responsive voters of %d, which is no quorum",
+			name, m.options.Group, responsiveCount, voterCount)
+	}
+	return m.proposeNodes(call, slices.DeleteFunc(slices.Clone(m.membership.Nodes), func(node string) bool { return node == name }))
+}
+
+// proposeNodes changes the set of nodes; reconcileMembership does the rest.
+func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
+	if !m.isLeader {
+		return fmt.Errorf("%s does not lead group %s", m.environment.Node().Name, m.options.Group)
+	}
+	if slices.Equal(nodes, m.membership.Nodes) {
+		m.ReplyToAdminCall(call, &meridianv1.Response{})
+		return nil
+	}
+	membership := m.membership.CloneVT()
+	membership.Nodes = nodes
+	if m.proposeMembershipChange(raftpb.ConfChangeUpdateNode, raft.None, membership) {
+		m.changes.call = call
+	}
+	return nil
+}
+
+func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error {
+	isDone := m.isLeader && name == m.environment.Node().Name
+	if !isDone && !m.TransferLeadership(func(node string) bool { return name == "" || node == name }) {
+		return fmt.Errorf("group %s has no responsive voter %q to hand leadership to", m.options.Group, name)
+	}
+	m.ReplyToAdminCall(call, &meridianv1.Response{})
+	return nil
+}
+
+func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
+	if !m.hasCurrentID() {
+		return fmt.Errorf("the disk of %s is empty or belongs to a replaced member of group %s; the node can only rejoin through a leader",
+			m.environment.Node().Name, m.options.Group)
+	}
+	if !m.recovery.isActive {
+		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", m.listAwaitedNodes())
+		m.resumeWithOwnID(m.summarizeReplies())
+	}
+	m.ReplyToAdminCall(call, &meridianv1.Response{})
+	return nil
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// ErrInitialized reports that Initialize found a member's data in the directory.
+var ErrInitialized = errors.New("already initialized")
+
+// Initialize creates the store of a founding member. Every founder must pass the
+// same nodes, in any order, and the same state.
+func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []string, state []byte) (err error) {
+	store, recovered, err := storage.Open(storage.Options{
+		FS: fs, Directory: directory, Identity: identity, SegmentSize: Tuning{}.applyDefaults().SegmentSize,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if recovered.HardState.MemberID != 0 {
+		return fmt.Errorf("%s is %w", directory, ErrInitialized)
+	}
+
+	hardState := storage.HardState{Term: 1, Commit: 1}
+	membership := &peerpb.Membership{Index: 1, Nodes: slices.Sorted(slices.Values(nodes))}
+	for i, node := range membership.Nodes {
+		id := uint64(i + 1)
+		membership.Members = append(membership.Members, &peerpb.Member{Id: id, Node: node})
+		if node == identity.Node {
+			hardState.MemberID = id
+		}
+	}
+	data := append(encodeSnapshotHeader(membership), state...)
+	return store.InstallSnapshot(hardState, storage.Position{Term: 1, Index: 1}, data)
+}
+
+// Open loads a member and starts its recovery. A member whose store is empty or
+// corrupt rejoins its group by itself.
+func Open(options Options) (*Member, error) {
+	options.Tuning = options.Tuning.applyDefaults()
+	environment := options.Environment
+	storeOptions := storage.Options{
+		FS:          options.FS,
+		Directory:   options.Directory,
+		SegmentSize: options.Tuning.SegmentSize,
+		Identity: storage.Identity{
+			Cluster:    environment.Config().Cluster,
+			Generation: environment.Config().Generation,
+			Group:      options.Group,
+			Node:       environment.Node().Name,
+		},
+	}
+	store, recovered, err := storage.Open(storeOptions)
+	if errors.Is(err, storage.ErrCorrupt) {
+		environment.Logger().Error("moving a corrupt store aside to recover from the other members", "error", err)
+		if err = storage.Quarantine(storeOptions); err == nil {
+			store, recovered, err = storage.Open(storeOptions)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	m := &Member{
+		options:     options,
+		environment: environment,
+		store:       store,
+		log:         &memoryLog{},
+		hardState:   recovered.HardState,
+		peers:       map[uint64]*peer{},
+	}
+	m.reads.lastID = environment.Random().Uint64()
+	m.startRecovery()
+	m.setMembership(&peerpb.Membership{})
+	if recovered.Snapshot.Index > 0 {
+		if err := m.restoreSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
+		}
+	}
+	m.log.appendEntries(decodeEntries(recovered.Entries))
+	m.writer.durable = m.log.getLastPosition()
+	m.startRaft()
+	return m, nil
+}

@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/storage"
+)
+
+const (
+	// logToSnapshotRatio keeps snapshots to a fraction of the disk's writes.
+	logToSnapshotRatio = 4
+	maxRetentionFactor = 32
+	// minSnapshotBytesPerSecond is the slowest transfer that is not repeated.
+	minSnapshotBytesPerSecond = 4 << 20
+)
+
+// capture is the state at one log position, not yet encoded.
+type capture struct {
+	position   storage.Position
+	membership *peerpb.Membership
+	writeState func(io.Writer) error
+}
+
+func (c *capture) write(writer io.Writer) error {
+	if _, err := writer.Write(encodeSnapshotHeader(c.membership)); err != nil {
+		return err
+	}
+	return c.writeState(writer)
+}
+
+type snapshotState struct {
+	savedIndex     uint64
+	savedSize      int
+	unsavedLogSize int
+	// unsaved waits for the local log to be durable up to its position.
+	unsaved  *capture
+	isSaving bool
+	// outgoingIndex is the index of the snapshot that is being built or held for
+	// a lagging member, or 0. outgoingDeadline is when an unused one is dropped.
+	outgoingIndex    uint64
+	outgoingDeadline clock.Instant
+}
+
+func (m *Member) captureState() *capture {
+	return &capture{m.applied, m.membership, m.options.StateMachine.CaptureSnapshot()}
+}
+
+func (m *Member) restoreSnapshot(position storage.Position, data []byte) error {
+	membership, state, err := decodeSnapshotHeader(data)
+	if err == nil {
+		err = m.options.StateMachine.RestoreSnapshot(state)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the snapshot at index %d: %w", position.Index, err)
+	}
+	*m.log = memoryLog{compacted: position}
+	m.applied = position
+	m.setMembership(membership)
+	m.snapshots.savedIndex, m.snapshots.savedSize = position.Index, len(data)
+	m.snapshots.unsaved, m.snapshots.unsavedLogSize = nil, 0
+	return nil
+}
+
+func (m *Member) maintainSnapshots() {
+	m.saveSnapshot()
+	m.buildOutgoingSnapshot()
+	m.compactMemoryLog()
+}
+
+func (m *Member) saveSnapshot() {
+	state := &m.snapshots
+	if state.isSaving {
+		return
+	}
+	if state.unsaved == nil && state.unsavedLogSize > max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize) {
+		state.unsaved, state.unsavedLogSize = m.captureState(), 0
+	}
+	unsaved, durable := state.unsaved, m.writer.durable
+	if unsaved == nil || durable.Index < unsaved.position.Index || durable.Term < unsaved.position.Term {
+		return
+	}
+	state.unsaved, state.isSaving = nil, true
+	var size int64
+	m.runDiskWork("save a snapshot", func() (err error) {
+		size, err = m.store.SaveSnapshot(unsaved.position, unsaved.write)
+		return err
+	}, func() {
+		state.isSaving = false
+		state.savedIndex, state.savedSize = max(state.savedIndex, unsaved.position.Index), int(size)
+		m.counters.snapshots++
+	})
+}
+
+// buildOutgoingSnapshot encodes the current state rather than reading the saved
+// snapshot, so the log between the two need not stay in memory.
+func (m *Member) buildOutgoingSnapshot() {
+	state := &m.snapshots
+	if state.outgoingIndex != 0 {
+		isBuilt := state.outgoingDeadline != clock.Never
+		if isBuilt && (m.log.outgoingSnapshot == nil || m.environment.Now() > state.outgoingDeadline) {
+			state.outgoingIndex, m.log.outgoingSnapshot = 0, nil
+		}
+		return
+	}
+	if !m.log.isSnapshotRequested {
+		return
+	}
+	captured := m.captureState()
+	state.outgoingIndex, state.outgoingDeadline = captured.position.Index, clock.Never
+	var buffer bytes.Buffer
+	m.runDiskWork("encode a snapshot", func() error { return captured.write(&buffer) }, func() {
+		m.log.isSnapshotRequested = false
+		m.log.outgoingSnapshot = buildSnapshot(captured.position, captured.membership, buffer.Bytes())
+		state.outgoingDeadline = m.environment.Now().Add(4 * m.options.ElectionTimeout)
+	})
+}
+
+func (m *Member) getSnapshotTimeout(snapshot *raftpb.Snapshot) time.Duration {
+	return 4*m.options.ElectionTimeout + time.Duration(len(snapshot.GetData()))*time.Second/minSnapshotBytesPerSecond
+}
+
+func (m *Member) expireSnapshotTransfers(now clock.Instant) {
+	for _, member := range m.membership.Members {
+		if destination := m.peers[member.Id]; destination.snapshotDeadline != 0 && now > destination.snapshotDeadline {
+			destination.snapshotDeadline = 0
+			// The library ignores this if the member has acknowledged the snapshot.
+			m.raft.ReportSnapshot(member.Id, raft.SnapshotFailure)
+		}
+	}
+}
+
+func (m *Member) compactMemoryLog() {
+	retainedSize := m.options.Tuning.RetainedLogSize
+	if m.log.size <= retainedSize+retainedSize/8 {
+		return
+	}
+	unneededIndex := m.applied.Index
+	if m.snapshots.outgoingIndex != 0 {
+		unneededIndex = min(unneededIndex, m.snapshots.outgoingIndex)
+	}
+	if m.isLeader {
+		now := m.environment.Now()
+		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			// A member is silent while it restores a large snapshot.
+			if progress.PendingSnapshot != 0 || m.isResponsive(id, now) {
+				unneededIndex = min(unneededIndex, max(progress.Match, progress.PendingSnapshot))
+			}
+		})
+	}
+	m.log.compact(unneededIndex, retainedSize)
+	m.log.compact(m.applied.Index, maxRetentionFactor*retainedSize)
+}
