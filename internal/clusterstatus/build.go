@@ -1,0 +1,122 @@
+package clusterstatus
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+// BuildReport queries the cluster through source. It fails only if the gateway
+// itself does not answer or ctx ends.
+func BuildReport(ctx context.Context, source Source) (*Report, error) {
+	observed, err := collectObservation(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	b := builder{
+		observation: observed,
+		isReachable: map[string]bool{},
+		leaders:     map[string]*meridianv1.NodeStatus{},
+		report: &Report{
+			Gateway:              observed.gateway.GetNode(),
+			GatewayRegion:        observed.gateway.GetRegion(),
+			DirectoryIndex:       observed.directory.GetIndex(),
+			DelegationDurationMs: observed.directory.GetDurationMs(),
+			// Empty lists are [] in JSON, never null.
+			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{},
+		},
+	}
+	b.addRegions()
+	b.addGroups()
+	b.addLinks()
+	b.addNamespaces()
+	b.addWarnings()
+	b.report.Healthy = len(b.report.Warnings) == 0
+	return b.report, nil
+}
+
+type builder struct {
+	*observation
+	report *Report
+	// isReachable is indexed by region.
+	isReachable map[string]bool
+	// leaders is indexed by group. The value is nil for a group without a leader.
+	leaders map[string]*meridianv1.NodeStatus
+}
+
+func (b *builder) addRegions() {
+	for _, node := range b.gateway.GetTopology() {
+		hasAnswered := slices.ContainsFunc(node.Roles, func(role meridianv1.Role) bool { return b.statuses[nodeRole{node.Node, role}] != nil })
+		b.isReachable[node.Region] = b.isReachable[node.Region] || hasAnswered
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.isReachable)) {
+		b.report.Regions = append(b.report.Regions, Region{Name: name, Reachable: b.isReachable[name]})
+	}
+}
+
+func (b *builder) addGroups() {
+	b.report.Global, _ = b.describeConsensus(meridianv1.Role_ROLE_VOTER, nil)
+	for _, group := range b.directory.GetGroups() {
+		described := Group{Name: group.Name, Region: group.Region, Draining: group.Draining, Destroyed: group.Destroyed}
+		described.Consensus, b.leaders[group.Name] = b.describeConsensus(meridianv1.Role_ROLE_REPLICA, group)
+		b.report.Groups = append(b.report.Groups, described)
+	}
+}
+
+// describeConsensus describes group, or the global group if that is nil.
+func (b *builder) describeConsensus(role meridianv1.Role, group *meridianv1.Group) (consensus Consensus, leader *meridianv1.NodeStatus) {
+	consensus.Members = []Member{}
+	for _, node := range b.gateway.GetTopology() {
+		if !slices.Contains(node.Roles, role) || group != nil && node.Group != group.Name {
+			continue
+		}
+		status := b.statuses[nodeRole{node.Node, role}]
+		member := b.describeMember(node, status, group)
+		consensus.Members = append(consensus.Members, member)
+		// A deposed leader may not know of the newer term yet.
+		if term := status.GetConsensus().GetTerm(); member.State == "leader" && term >= consensus.Term {
+			consensus.Leader, consensus.Term, leader = node.Node, term, status
+		}
+	}
+	// The configuration file may list a node that was removed or is not added yet.
+	if membership := leader.GetConsensus(); membership != nil {
+		consensus.Members = slices.DeleteFunc(consensus.Members, func(member Member) bool {
+			return !slices.Contains(membership.Voters, member.Node) && !slices.Contains(membership.Learners, member.Node)
+		})
+	}
+	return consensus, leader
+}
+
+func (b *builder) describeMember(node *meridianv1.NodeDescription, status *meridianv1.NodeStatus, group *meridianv1.Group) Member {
+	var voter *meridianv1.Voter
+	if group == nil {
+		voter = directory.FindVoter(b.directory, node.Node)
+	}
+	member := Member{Node: node.Node, Region: node.Region, Witness: voter.GetWitness(), State: MemberUnreachable, Counters: status.GetCounters()}
+	if consensus := status.GetConsensus(); consensus != nil {
+		member.State, member.AppliedIndex, member.AwaitedNodes = consensus.State, consensus.AppliedIndex, consensus.AwaitedNodes
+	} else if voter.GetDestroyed() || group.GetDestroyed() {
+		member.State = MemberDestroyed
+	}
+	return member
+}
+
+// addLinks takes each region's routes from its first gateway that answered.
+func (b *builder) addLinks() {
+	hasLinks := map[string]bool{}
+	for _, node := range b.gateway.GetTopology() {
+		status := b.statuses[nodeRole{node.Node, meridianv1.Role_ROLE_GATEWAY}]
+		if status == nil || hasLinks[node.Region] {
+			continue
+		}
+		hasLinks[node.Region] = true
+		for _, route := range status.Routes {
+			b.report.Links = append(b.report.Links, Link{
+				FromRegion: node.Region, ToRegion: route.Region, ToGroup: route.Group, Reachable: route.Reachable, RoundTripUs: route.RoundTripUs,
+			})
+		}
+	}
+}

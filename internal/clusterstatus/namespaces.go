@@ -1,0 +1,97 @@
+package clusterstatus
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func (b *builder) addNamespaces() {
+	// During a move two groups have a table. Only the owner's counts.
+	tables := map[string]*meridianv1.NamespaceStatus{}
+	for group, leader := range b.leaders {
+		for _, table := range leader.GetNamespaces() {
+			if directory.FindNamespace(b.directory, table.Name).GetGroup() == group {
+				tables[table.Name] = table
+			}
+		}
+	}
+	for _, namespace := range b.directory.GetNamespaces() {
+		if !namespace.Deleted {
+			b.report.Namespaces = append(b.report.Namespaces, b.describeNamespace(namespace, tables[namespace.Name]))
+		}
+	}
+}
+
+func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meridianv1.NamespaceStatus) Namespace {
+	owner, leader := directory.FindGroup(b.directory, namespace.Group), b.leaders[namespace.Group]
+	described := Namespace{
+		Name:             namespace.Name,
+		Region:           owner.GetRegion(),
+		Group:            namespace.Group,
+		HomeGroup:        namespace.HomeGroup,
+		DestinationGroup: namespace.Move.GetDestinationGroup(),
+		Policy:           protocol.FormatPolicy(namespace.Policy),
+		Epoch:            namespace.Epoch,
+		SessionCount:     table.GetSessionCount(),
+		LockCount:        table.GetLockCount(),
+		WaiterCount:      table.GetWaiterCount(),
+	}
+	hasLease := !directory.FindLease(owner, namespace.Policy).GetRevoked()
+	if leader != nil && namespace.Policy != meridianv1.Policy_POLICY_PINNED {
+		remainingMs := findLeaseRemainder(leader, namespace.Policy)
+		described.LeaseRemainingMs, hasLease = &remainingMs, hasLease && remainingMs > 0
+	}
+	switch {
+	case owner == nil:
+		described.State = StateNoOwner
+	case !b.isReachable[owner.Region]:
+		described.State = StateUnreachable
+	case leader == nil:
+		described.State = StateNoLeader
+	case !hasLease:
+		described.State = StateNoLease
+	case described.DestinationGroup != "":
+		described.State = StateMoving
+	case namespace.Move != nil:
+		described.State = StateDeleting
+	case !table.GetServing():
+		described.State = StateActivating
+	default:
+		described.State = StateServing
+	}
+	return described
+}
+
+func findLeaseRemainder(leader *meridianv1.NodeStatus, policy meridianv1.Policy) (remainingMs uint32) {
+	for _, lease := range leader.Leases {
+		if lease.Policy == policy {
+			return lease.RemainingMs
+		}
+	}
+	return 0
+}
+
+// DescribeState explains n.State in one clause.
+func (n Namespace) DescribeState() string {
+	predicate := "is serving"
+	switch n.State {
+	case StateActivating:
+		predicate = "is not yet adopted by group " + n.Group
+	case StateMoving:
+		predicate = "is moving to group " + n.DestinationGroup
+	case StateDeleting:
+		predicate = "is being deleted"
+	case StateNoOwner:
+		predicate = "has no owner, because no group in its failover regions is renewing its lease"
+	case StateNoLease:
+		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has lapsed", n.Group, n.Policy)
+	case StateNoLeader:
+		predicate = fmt.Sprintf("belongs to group %s, which has no leader", n.Group)
+	case StateUnreachable:
+		predicate = fmt.Sprintf("belongs to region %s, which is unreachable from this gateway", n.Region)
+	}
+	return "namespace " + n.Name + " " + predicate
+}

@@ -1,0 +1,120 @@
+// Package clusterstatus reports who owns each namespace, whether the cluster is
+// healthy, and why a lock is not being granted.
+//
+// A report is the view from one gateway. It needs no quorum, so it is available
+// in a partition, where it may be stale.
+package clusterstatus
+
+// Report describes a cluster. Its JSON form is the output of `status --json`.
+type Report struct {
+	// Healthy is true if there are no warnings.
+	Healthy              bool        `json:"healthy"`
+	Gateway              string      `json:"gateway"`
+	GatewayRegion        string      `json:"gateway_region"`
+	DirectoryIndex       uint64      `json:"directory_index"`
+	DelegationDurationMs uint32      `json:"delegation_duration_ms"`
+	Global               Consensus   `json:"global"`
+	Regions              []Region    `json:"regions"`
+	Groups               []Group     `json:"groups"`
+	Links                []Link      `json:"links"`
+	Namespaces           []Namespace `json:"namespaces"`
+	Warnings             []Warning   `json:"warnings"`
+}
+
+// Region is a region or a witness site.
+type Region struct {
+	Name string `json:"name"`
+	// Reachable is true if any of its nodes answered.
+	Reachable bool `json:"reachable"`
+}
+
+// Consensus describes a Raft group of either tier.
+type Consensus struct {
+	// Leader is empty if no member that answered leads.
+	Leader  string   `json:"leader"`
+	Term    uint64   `json:"term"`
+	Members []Member `json:"members"`
+}
+
+// Member is one replica or voter.
+type Member struct {
+	Node   string `json:"node"`
+	Region string `json:"region"`
+	// State is a ConsensusStatus.state, MemberUnreachable or MemberDestroyed.
+	State        string   `json:"state"`
+	Witness      bool     `json:"witness,omitempty"`
+	AppliedIndex uint64   `json:"applied_index"`
+	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+	// Counters are totals since the node started, by metric name.
+	Counters map[string]uint64 `json:"counters,omitempty"`
+}
+
+// States of a member that did not answer.
+const (
+	MemberUnreachable = "unreachable"
+	MemberDestroyed   = "destroyed"
+)
+
+// IsVoting reports whether the member takes part in elections and commits.
+func (m Member) IsVoting() bool {
+	return m.State == "leader" || m.State == "follower" || m.State == "candidate"
+}
+
+// Group is a regional group.
+type Group struct {
+	Name      string `json:"name"`
+	Region    string `json:"region"`
+	Draining  bool   `json:"draining"`
+	Destroyed bool   `json:"destroyed"`
+	Consensus
+}
+
+// Link is the route, direct or relayed, from a gateway to a group's leader.
+type Link struct {
+	FromRegion  string `json:"from_region"`
+	ToRegion    string `json:"to_region"`
+	ToGroup     string `json:"to_group"`
+	Reachable   bool   `json:"reachable"`
+	RoundTripUs uint32 `json:"round_trip_us"`
+}
+
+// NamespaceState says whether a namespace serves, or why it does not.
+type NamespaceState string
+
+// Namespace states. Namespace.DescribeState explains each.
+const (
+	StateServing     NamespaceState = "serving"
+	StateActivating  NamespaceState = "activating"
+	StateMoving      NamespaceState = "moving"
+	StateDeleting    NamespaceState = "deleting"
+	StateNoOwner     NamespaceState = "no-owner"
+	StateNoLease     NamespaceState = "no-lease"
+	StateNoLeader    NamespaceState = "no-leader"
+	StateUnreachable NamespaceState = "unreachable"
+)
+
+// Namespace describes a namespace and its delegation.
+type Namespace struct {
+	Name             string         `json:"name"`
+	Region           string         `json:"region"`
+	Group            string         `json:"group"`
+	HomeGroup        string         `json:"home_group"`
+	DestinationGroup string         `json:"destination_group,omitempty"`
+	Policy           string         `json:"policy"`
+	Epoch            uint64         `json:"epoch"`
+	State            NamespaceState `json:"state"`
+	// LeaseRemainingMs is nil if the lease is pinned or its holder did not answer.
+	LeaseRemainingMs *uint32 `json:"lease_remaining_ms"`
+	SessionCount     uint64  `json:"session_count"`
+	LockCount        uint64  `json:"lock_count"`
+	WaiterCount      uint64  `json:"waiter_count"`
+}
+
+// Warning is a fault and its corrective action.
+type Warning struct {
+	Code string `json:"code"`
+	// Subject names the region, node, group or namespace.
+	Subject string `json:"subject"`
+	Message string `json:"message"`
+	Action  string `json:"action"`
+}

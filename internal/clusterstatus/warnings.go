@@ -1,0 +1,89 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// addWarnings reports each fault once. An unreachable region stands for its
+// nodes, groups, links and namespaces, and a group without a leader for its
+// links and namespaces.
+func (b *builder) addWarnings() {
+	if b.directoryErr != nil {
+		b.addWarning("no_directory", b.report.Gateway,
+			fmt.Sprintf("gateway %s has no directory: %v", b.report.Gateway, b.directoryErr),
+			"check that the cluster is initialized and that this gateway reaches a voter")
+	}
+	for _, group := range b.report.Groups {
+		b.checkMembers(group.Members, "replica", group.Leader != "")
+		if group.Leader == "" && b.isReachable[group.Region] && !group.Destroyed {
+			b.addWarning("no_leader", group.Name,
+				fmt.Sprintf("group %s has no leader, so its namespaces do not serve", group.Name),
+				"start or reconnect its replicas")
+		}
+	}
+	b.checkMembers(b.report.Global.Members, "voter", b.report.Global.Leader != "")
+	if b.report.Global.Leader == "" {
+		b.addWarning("no_global_leader", "global",
+			"no global leader is reachable, so this side cannot create, move or take over a namespace",
+			"start or reconnect a majority of the voters; owners keep serving while they can renew their leases")
+	}
+	b.checkLinks()
+	b.checkNamespaces()
+}
+
+func (b *builder) addWarning(code, subject, message, action string) {
+	if !slices.ContainsFunc(b.report.Warnings, func(warning Warning) bool { return warning.Code == code && warning.Subject == subject }) {
+		b.report.Warnings = append(b.report.Warnings, Warning{Code: code, Subject: subject, Message: message, Action: action})
+	}
+}
+
+func (b *builder) checkMembers(members []Member, role string, hasLeader bool) {
+	for _, member := range members {
+		switch {
+		case member.IsVoting(), member.State == MemberDestroyed:
+		case !b.isReachable[member.Region]:
+			b.addWarning("region_unreachable", member.Region,
+				fmt.Sprintf("no node of %s answers gateway %s", member.Region, b.report.Gateway),
+				"check its network links and servers, and compare with `meridian status` from another region; "+
+					"if it is destroyed, see `meridian attest destroyed --help`")
+		case member.State == MemberUnreachable:
+			b.addWarning("node_unreachable", member.Node,
+				fmt.Sprintf("node %s does not answer", member.Node),
+				"restart it, or replace it with `meridian member add` and `meridian member remove`")
+		case len(member.AwaitedNodes) > 0 && !hasLeader:
+			b.addWarning("recovery_blocked", member.Node,
+				fmt.Sprintf("%s %s cannot vote until it hears from %s", role, member.Node, strings.Join(member.AwaitedNodes, ", ")),
+				fmt.Sprintf("start those nodes; if they are lost, see `meridian attest disk-current %s --role %s --help`", member.Node, role))
+		case hasLeader:
+			b.addWarning("node_not_voting", member.Node,
+				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),
+				"let it catch up before stopping another member")
+		}
+	}
+}
+
+func (b *builder) checkLinks() {
+	for _, link := range b.report.Links {
+		if !link.Reachable && b.leaders[link.ToGroup] != nil {
+			b.addWarning("link_down", link.FromRegion+"->"+link.ToRegion,
+				fmt.Sprintf("region %s has no route to the leader of group %s", link.FromRegion, link.ToGroup),
+				fmt.Sprintf("check the network between %s and %s", link.FromRegion, link.ToRegion))
+		}
+	}
+}
+
+func (b *builder) checkNamespaces() {
+	for _, namespace := range b.report.Namespaces {
+		switch namespace.State {
+		case StateNoOwner:
+			b.addWarning("no_owner", namespace.Name, namespace.DescribeState(),
+				fmt.Sprintf("restore one of those regions, or run `meridian namespace move %s --to REGION`", namespace.Name))
+		case StateNoLease:
+			b.addWarning("lease_lapsed", namespace.Group+"/"+namespace.Policy,
+				fmt.Sprintf("the %s lease of group %s has lapsed, so its namespaces with that policy do not serve", namespace.Policy, namespace.Group),
+				"restore the group's links to the voters; meanwhile another region may take the namespaces over")
+		}
+	}
+}
