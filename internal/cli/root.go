@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDevCommand(),
+		newCertsCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -23,10 +23,10 @@ const (
 	progressInterval = 2 * pingInterval
 )
 
-func (t *Transport) acceptConnections(listener net.Listener) {
+func (t *Transport) acceptConnections() {
 	handshakeSemaphore := make(chan struct{}, maxPendingHandshakes)
 	for {
-		socket, err := listener.Accept()
+		socket, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

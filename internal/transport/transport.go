@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,7 @@ type Transport struct {
 	credentials  *pki.Credentials
 	logger       *slog.Logger
 	deliver      func(*peerpb.Envelope)
+	listener     net.Listener
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -83,16 +85,13 @@ func Start(options Options) (*Transport, error) {
 	}
 	t := &Transport{
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
-		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver,
+		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.topology.Store(&topology{})
 	t.SetConfig(options.Config)
-	t.startGoroutine(func() { t.acceptConnections(listener) })
-	t.startGoroutine(func() {
-		defer listener.Close()
-		t.runMaintenance()
-	})
+	t.startGoroutine(t.acceptConnections)
+	t.startGoroutine(t.runMaintenance)
 	return t, nil
 }
 
@@ -122,6 +121,7 @@ func (t *Transport) Close() {
 	t.startMutex.Lock()
 	t.cancel()
 	t.startMutex.Unlock()
+	t.listener.Close()
 	t.goroutines.Wait()
 }
 

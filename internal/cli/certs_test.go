@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/pki"
+)
+
+func TestCertsIssuesKeepsAndReissues(t *testing.T) {
+	directory := t.TempDir()
+	runCerts := func(args ...string) error {
+		command := newCertsCommand()
+		command.SetArgs(append(args, "--config", "../config/testdata/cluster.toml", "--cert-dir", directory))
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		return command.Execute()
+	}
+	readKey := func(name string) string {
+		key, err := os.ReadFile(pki.GetKeyPath(directory, name))
+		require.NoError(t, err)
+		return string(key)
+	}
+
+	require.ErrorContains(t, runCerts("client", "settlement"), "meridian certs init")
+	require.NoError(t, runCerts("init", "--host", "locks.example"))
+	credentials, err := pki.LoadNodeCredentials(directory, "us-1")
+	require.NoError(t, err)
+	certificate, err := credentials.ServerConfig().GetCertificate(nil)
+	require.NoError(t, err)
+	for _, host := range []string{"us-1.example", "locks.example", "127.0.0.1"} {
+		require.NoError(t, certificate.Leaf.VerifyHostname(host))
+	}
+
+	authorityKey, firstKey, secondKey := readKey("ca"), readKey("us-1"), readKey("us-2")
+	require.NoError(t, runCerts("init"))
+	require.Equal(t, firstKey, readKey("us-1"))
+	require.NoError(t, runCerts("node", "--reissue", "us-1"))
+	require.NotEqual(t, firstKey, readKey("us-1"))
+	require.Equal(t, secondKey, readKey("us-2"))
+	require.NoError(t, runCerts("init", "--reissue"))
+	require.NotEqual(t, secondKey, readKey("us-2"))
+	require.Equal(t, authorityKey, readKey("ca"))
+
+	require.NoError(t, runCerts("client", "settlement"))
+	require.NotEmpty(t, readKey("settlement"))
+	require.ErrorContains(t, runCerts("client", "us-1"), "name of a node")
+	require.ErrorContains(t, runCerts("client", "ca"), "reserved")
+	require.ErrorContains(t, runCerts("node", "us-9"), `node "us-9" is not in`)
+}
