@@ -71,6 +71,8 @@ func (c *connection) performHandshake() (identity string, err error) {
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
 	}
+	c.socket.beginHandshake(c.gateway.handshakeSlots)
+	defer c.socket.endHandshake()
 	c.stream, identity = c.socket, access.Anonymous
 	if c.gateway.tlsConfig != nil {
 		stream := tls.Server(c.socket, c.gateway.tlsConfig)
@@ -88,7 +90,6 @@ func (c *connection) performHandshake() (identity string, err error) {
 	if err := protocol.ReadPreface(c.stream, protocol.ClientMagic); err != nil {
 		return "", err
 	}
-	c.socket.startCollecting()
 	return identity, c.socket.SetDeadline(time.Time{})
 }
 

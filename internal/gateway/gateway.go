@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,17 +35,10 @@ const (
 	acceptRetryInterval = 250 * time.Millisecond
 )
 
-// Loop is the thread that runs the router. *actor.Loop implements it.
-type Loop interface {
-	actor.Environment
-	// Post calls task on that thread, in order, without blocking.
-	Post(task func())
-}
-
 // Options configures a Gateway.
 type Options struct {
 	// Loop must not be running yet.
-	Loop   Loop
+	Loop   *actor.Loop
 	Config *config.Config
 	Node   string
 	// Credentials is nil for plaintext.
@@ -68,6 +62,8 @@ type Gateway struct {
 	inbox     *inbox
 	writers   *writerPool
 	counters  counters
+	// handshakeSlots bounds the handshakes that use a processor at one time.
+	handshakeSlots chan struct{}
 
 	// lifetime ends at Close. goroutines counts the acceptor and the readers.
 	lifetime   context.Context
@@ -110,6 +106,8 @@ func Start(options Options) (*Gateway, error) {
 		router:   routing.NewRouter(options.Loop),
 		access:   access.NewController(options.Config, usesTLS),
 		auditLog: auditLog,
+
+		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	if usesTLS {
 		g.tlsConfig = options.Credentials.ServerConfig()
@@ -162,12 +160,12 @@ func (g *Gateway) acceptConnections() {
 }
 
 func (g *Gateway) addCounters(counters map[string]uint64) {
-	counters["gateway_connections_closed_total"] = g.counters.closedCount.Load()
-	counters["gateway_connections_opened_total"] = g.counters.openedCount.Load()
-	counters["gateway_handshake_failures_total"] = g.counters.handshakeFailureCount.Load()
-	counters["gateway_requests_total"] = g.counters.requestCount.Load()
-	counters["gateway_requests_denied_total"] = g.counters.deniedCount.Load()
-	counters["gateway_requests_rate_limited_total"] = g.counters.rateLimitedCount.Load()
+	counters["gateway_connections_closed"] = g.counters.closedCount.Load()
+	counters["gateway_connections_opened"] = g.counters.openedCount.Load()
+	counters["gateway_handshake_failures"] = g.counters.handshakeFailureCount.Load()
+	counters["gateway_requests"] = g.counters.requestCount.Load()
+	counters["gateway_requests_denied"] = g.counters.deniedCount.Load()
+	counters["gateway_requests_rate_limited"] = g.counters.rateLimitedCount.Load()
 	if g.options.GetCounters != nil {
 		maps.Copy(counters, g.options.GetCounters())
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync"
 
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/routing"
 )
 
@@ -13,7 +14,7 @@ const maxInboxSize = 1 << 20
 // inbox passes requests from any goroutine to the router's thread. All that
 // arrive while that thread is busy share one wake-up.
 type inbox struct {
-	loop   Loop
+	loop   *actor.Loop
 	router *routing.Router
 	// drainTask is the method value of drain, allocated once.
 	drainTask func()
@@ -27,7 +28,7 @@ type inbox struct {
 	isClosed bool
 }
 
-func newInbox(loop Loop, router *routing.Router) *inbox {
+func newInbox(loop *actor.Loop, router *routing.Router) *inbox {
 	i := &inbox{loop: loop, router: router, pending: &routing.Submission{}, spare: &routing.Submission{}}
 	i.hasSpace.L, i.drainTask = &i.mutex, i.drain
 	return i

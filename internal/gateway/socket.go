@@ -23,13 +23,14 @@ const (
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// handshakeSlots is a semaphore. It is nil after the handshake.
+	handshakeSlots chan struct{}
 	// writeTask is the method value of writeDescriptor, allocated once.
 	writeTask func(descriptor uintptr) bool
 
 	// The mutex is needed because a TLS read can write.
-	mutex        sync.Mutex
-	isCollecting bool
-	collected    *buffer
+	mutex     sync.Mutex
+	collected *buffer
 
 	// unsent is the end of sending.data. These fields belong to the writer.
 	sending *buffer
@@ -46,10 +47,29 @@ func newSocket(conn *net.TCPConn) (*socket, error) {
 	return s, nil
 }
 
-func (s *socket) startCollecting() { s.isCollecting = true }
+// beginHandshake occupies one of slots until endHandshake, except while Read waits
+// for the client. Otherwise the cryptography of thousands of reconnecting clients
+// would fill the scheduler's run queues, ahead of renewals and Raft heartbeats.
+func (s *socket) beginHandshake(slots chan struct{}) {
+	s.handshakeSlots = slots
+	slots <- struct{}{}
+}
+
+func (s *socket) endHandshake() {
+	<-s.handshakeSlots
+	s.handshakeSlots = nil
+}
+
+func (s *socket) Read(data []byte) (int, error) {
+	if slots := s.handshakeSlots; slots != nil {
+		<-slots
+		defer s.beginHandshake(slots)
+	}
+	return s.TCPConn.Read(data)
+}
 
 func (s *socket) Write(data []byte) (int, error) {
-	if !s.isCollecting {
+	if s.handshakeSlots != nil {
 		return s.TCPConn.Write(data)
 	}
 	s.mutex.Lock()

@@ -34,11 +34,11 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus {
 		Role:           meridianv1.Role_ROLE_GATEWAY,
 		DirectoryIndex: r.follower.Current().GetIndex(),
 		Counters: map[string]uint64{
-			"gateway_batches_total":               r.counters.batchCount,
-			"gateway_batch_retransmissions_total": r.counters.retransmissionCount,
-			"gateway_leader_changes_total":        r.counters.leaderChangeCount,
-			"gateway_requests_overloaded_total":   r.counters.overloadedCount,
-			"gateway_requests_unavailable_total":  r.counters.unavailableCount,
+			"gateway_batches":               r.counters.batchCount,
+			"gateway_batch_retransmissions": r.counters.retransmissionCount,
+			"gateway_leader_changes":        r.counters.leaderChangeCount,
+			"gateway_requests_overloaded":   r.counters.overloadedCount,
+			"gateway_requests_unavailable":  r.counters.unavailableCount,
 		},
 	}
 	if r.counterSource != nil {

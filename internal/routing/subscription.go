@@ -205,7 +205,8 @@ func (t *watchTable) endSubscription(subscription *subscription, failure *meridi
 
 func (t *watchTable) handleChange(change *peerpb.LockChange) {
 	if subscription := t.subscriptions[lockKey{namespace: change.Namespace, name: change.State.GetName()}]; subscription != nil {
-		t.updateState(subscription, change.State)
+		// The copy keeps the state from retaining the whole reply.
+		t.updateState(subscription, change.State.CloneVT())
 	}
 }
 

@@ -1,0 +1,233 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	get := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: "east", Name: "lock"}
+	client.send(newAcquire("east"), newAcquire("west"), newRenewal("east"), get, newAcquire("east"))
+
+	batches := f.takeBatches()
+	var summaries []string
+	for i, batch := range batches {
+		summaries = append(summaries, fmt.Sprintf("%s %s %s %v", batch.To, batch.GetBatch().Kind, batch.Lane, listIDs(f.decodeBatches(batches[i:i+1]))))
+	}
+	require.Equal(t, []string{
+		"east-1 BATCH_KIND_WRITE LANE_DATA [1 5]",
+		"east-1 BATCH_KIND_READ LANE_DATA [4]",
+		"east-1 BATCH_KIND_RENEW LANE_CONTROL [3]",
+		"west-1 BATCH_KIND_WRITE LANE_DATA [2]",
+	}, summaries)
+
+	f.answerBatches(batches, nil)
+	require.Equal(t, []uint64{1, 5, 4, 3, 2}, listIDs(client.takeResponses()))
+	f.advanceClock(maxBatchAge)
+	require.Empty(t, f.takeBatches())
+	require.Empty(t, client.takeResponses())
+}
+
+func TestNewLeaderGetsUnansweredBatchesInOrder(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	for range 3 {
+		client.send(newAcquire("east"))
+	}
+	f.answerBatches(f.takeBatches()[1:2], nil)
+
+	f.declareLeader("east-2", 2, 0)
+	f.declareLeader("east-1", 1, int64(f.now)) // The deposed leader is ignored.
+	client.send(newAcquire("east"))
+	batches := f.takeBatches()
+	require.Equal(t, []string{"east-2", "east-2", "east-2"}, listRecipients(batches))
+	require.Equal(t, []uint64{1, 3, 4}, listIDs(f.decodeBatches(batches)))
+
+	f.sendOutcome(&peerpb.Envelope{To: "east-1", Body: batches[0].Body}, peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
+	f.declareLeader("east-2", 3, 0)
+	require.Equal(t, []uint64{1, 3, 4}, listIDs(f.decodeBatches(f.takeBatches())))
+}
+
+func TestRejectedBatchWaitsForANewQuery(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	client.send(newAcquire("east"))
+	f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)
+	f.declareLeader("east-1", 1, 0)
+	client.send(newAcquire("east"))
+	require.Empty(t, f.takeBatches())
+
+	f.advanceClock(actor.TickInterval)
+	require.Equal(t, []uint64{1, 2}, listIDs(f.decodeBatches(f.takeBatches())))
+}
+
+func TestLostBatchIsRetransmittedAndFinallyRefused(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	client.send(newAcquire("west"))
+	f.advanceClock(batchTimeout - time.Second)
+	require.Len(t, f.takeBatches(), 1)
+	f.advanceClock(time.Second)
+	require.Len(t, f.takeBatches(), 1)
+	f.advanceClock(maxBatchAge)
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "west")
+}
+
+func TestUnreachableGroupIsRefusedAndRecovers(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	delete(f.leaders, "west-1")
+	client.send(newAcquire("west"))
+	f.advanceClock(2800 * time.Millisecond)
+	require.Empty(t, client.takeResponses(), "a delay spike is not a failure")
+	f.advanceClock(200 * time.Millisecond)
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, `namespace "west" is owned by region "us-west"`)
+
+	f.takeBatches()
+	client.send(newAcquire("west"), newAcquire("east"))
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "us-west")
+	require.Equal(t, []string{"east-1"}, listRecipients(f.takeBatches()))
+
+	f.leaders["west-2"] = 2
+	f.advanceClock(time.Second)
+	client.send(newAcquire("west"))
+	require.Equal(t, []string{"west-2"}, listRecipients(f.takeBatches()))
+}
+
+func TestOverloadRefusesAcquiresFirst(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	const requestCount = 100_000
+	client.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, requestCount)...)
+	batches, refusals := f.takeBatches(), client.takeResponses()
+	size := 0
+	for _, batch := range batches {
+		require.LessOrEqual(t, len(batch.GetBatch().Segments), maxBatchCost)
+		size += len(batch.GetBatch().Segments)
+	}
+	require.InDelta(t, localWindow, size, 100)
+	require.Equal(t, requestCount, len(f.decodeBatches(batches))+len(refusals))
+
+	release := newAcquire("east")
+	release.Operation, release.Token = meridianv1.Operation_OPERATION_RELEASE, 1
+	client.send(newAcquire("east"), release, newRenewal("east"), newAcquire("west"))
+	require.Positive(t, client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "overloaded").RetryAfterMs)
+	require.Len(t, f.decodeBatches(f.takeBatches()), 3)
+
+	f.sendOutcome(batches[0], peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
+	client.send(newAcquire("east"))
+	require.Empty(t, client.takeResponses())
+	f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
+	client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "overloaded")
+}
+
+func TestUnknownNamespaceWaitsForTheDirectory(t *testing.T) {
+	f := newEmptyFixture(t)
+	client := f.connect()
+	client.send(newAcquire("new"))
+	f.advanceClock(unroutedTimeout)
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "directory")
+
+	client.send(newAcquire("new"), newAcquire("absent"), newAcquire("new"), newAcquire("orphan"))
+	f.publishOwners(map[string]string{"new": "west", "orphan": ""})
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, `"orphan" has no owner`)
+	f.advanceClock(unroutedTimeout)
+	require.Equal(t, []uint64{2, 4}, listIDs(f.decodeBatches(f.takeBatches())))
+	client.requireResponse(meridianv1.Status_STATUS_NOT_FOUND, `"absent" does not exist`)
+}
+
+func TestDisconnectReportsWaitingSessions(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	client.send(newAcquire("east"), newWaitingAcquire("east", 3), newWaitingAcquire("east", 2), newWaitingAcquire("west", 4),
+		newWaitingAcquire("east", 3), newWaitingAcquire("east", 5),
+		&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, Namespace: "east", SessionId: 5, Incarnation: 1})
+	batches := f.takeBatches()
+	f.router.Disconnect(client.connection)
+	f.answerBatches(batches, nil)
+	require.Empty(t, client.takeResponses())
+
+	var sessions []string
+	for _, request := range f.decodeBatches(f.takeBatches()) {
+		require.Equal(t, meridianv1.Operation_OPERATION_DISCONNECT, request.Operation)
+		require.Equal(t, f.decodeBatches(batches)[0].segment.Connection, request.segment.Connection)
+		require.Equal(t, testIdentity, request.segment.Identity)
+		sessions = append(sessions, fmt.Sprintf("%s/%d", request.Namespace, request.SessionId))
+	}
+	require.Equal(t, []string{"east/2", "east/3", "west/4"}, sessions)
+}
+
+func TestResyncGoesOnlyToAffectedWaiters(t *testing.T) {
+	f := newFixture(t)
+	waiter, other := f.connect(), f.connect()
+	waiter.send(newWaitingAcquire("east", 1))
+	other.send(newAcquire("east"), newWaitingAcquire("west", 2))
+
+	f.declareLeader("east-2", 2, 0)
+	require.Equal(t, meridianv1.Event_EVENT_RESYNC, waiter.requireResponse(meridianv1.Status_STATUS_OK, "").Event)
+	f.publishOwners(map[string]string{"east": "west", "west": "west"})
+	require.Equal(t, meridianv1.Event_EVENT_RESYNC, waiter.requireResponse(meridianv1.Status_STATUS_OK, "").Event)
+	require.Empty(t, other.takeResponses())
+}
+
+func TestPaddedRequestIsNotForwarded(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	request := newAcquire("east")
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1000)))
+	client.send(request)
+	client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "unknown and duplicate fields")
+	require.Empty(t, f.takeBatches())
+}
+
+// FuzzSubmitFrame checks that no frame crashes the router or reaches a leader
+// with an invalid request.
+func FuzzSubmitFrame(fuzzer *testing.F) {
+	for _, request := range []*meridianv1.Request{newWaitingAcquire("east", 1), newRenewal("west"), newWatch("lock"), newStatusQuery("west-1")} {
+		request.Id = 1
+		fuzzer.Add(protocol.AppendItem(protocol.AppendItem(nil, request), request))
+	}
+	fuzzer.Fuzz(func(t *testing.T, frame []byte) {
+		f := newFixture(t)
+		client := f.connect()
+		_ = f.router.SubmitFrame(client.connection, frame)
+		f.router.Flush()
+		for _, request := range f.decodeBatches(f.takeBatches()) {
+			require.NoError(t, protocol.ValidateRequest(request.Request))
+		}
+		f.now = f.now.Add(time.Minute)
+		f.advanceClock(actor.TickInterval)
+		f.router.Disconnect(client.connection)
+	})
+}
+
+// BenchmarkForwardRequests measures decoding, validation and batching.
+func BenchmarkForwardRequests(b *testing.B) {
+	const requestsPerFrame = 128
+	f := newFixture(b)
+	connection := f.connect().connection
+	request := newAcquire("east")
+	request.Id, request.Name = 1<<30, "instrument/0123456789"
+	frame := slices.Repeat(protocol.AppendItem(nil, request), requestsPerFrame)
+	var submission Submission
+	for b.Loop() {
+		_, _ = submission.AddFrame(connection, frame)
+		f.router.Submit(&submission)
+		submission.Reset()
+		f.router.Flush()
+		f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestsPerFrame), "ns/request")
+}
