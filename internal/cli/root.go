@@ -2,22 +2,53 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/internal/supervisor"
 )
 
 // Run executes the command line args, which exclude the program name, and
 // returns the exit code.
 func Run(args []string) int {
+	supervisor.RunWatchdogIfRequested()
 	root := newRootCommand()
 	root.SetArgs(args)
-	if err := root.Execute(); err != nil {
-		fmt.Fprintln(os.Stderr, "meridian:", err)
-		return 1
+	hasStarted := false
+	recordStart(root, &hasStarted)
+	command, err := root.ExecuteC()
+	if _, hasCode := errors.AsType[*exitError](err); err != nil && !hasStarted && !hasCode {
+		err = &exitError{exitUsage, fmt.Errorf("%w\nSee `%s --help`", err, command.CommandPath())}
 	}
-	return 0
+	return reportError(os.Stderr, err)
+}
+
+// recordStart sets hasStarted when command or a subcommand runs. Cobra's errors
+// have no type, so one that precedes the start is taken to be a usage error.
+func recordStart(command *cobra.Command, hasStarted *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, args []string) error {
+			*hasStarted = true
+			return run(command, args)
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		recordStart(subcommand, hasStarted)
+	}
+}
+
+// newParentCommand returns a command that only groups subcommands. It is
+// runnable because cobra otherwise exits with 0 for an unknown subcommand.
+func newParentCommand(name, short string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
 }
 
 func newRootCommand() *cobra.Command {
@@ -32,6 +63,21 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newCertsCommand(),
 		newVersionCommand(),
+		newLockCommand(),
+		newElectCommand(),
+		newGetCommand(),
+		newWatchCommand(),
+		newValidateCommand(),
+		newListCommand(),
+		newForceReleaseCommand(),
+		newStatusCommand(),
+		newNamespaceCommand(),
+		newRegionCommand(),
+		newGroupCommand(),
+		newMemberCommand(),
+		newAttestCommand(),
+		newDelegationCommand(),
+		newBackupCommand(),
 	)
 	return root
 }

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+const (
+	destroyedRisk = `One delegation duration after this attestation, takeovers proceed without the
+confirmation of the attested nodes. If any of them is only partitioned, or ever
+runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
+
+	diskCurrentRisk = `The node will vote without hearing from every member. If its disk was restored
+or rolled back, ACKNOWLEDGED GRANTS CAN BE LOST AND A LOCK CAN HAVE TWO HOLDERS.
+Start the missing members instead if that is possible.`
+)
+
+func newAttestCommand() *cobra.Command {
+	return newParentCommand("attest", "State a fact that the cluster cannot verify, to unblock recovery",
+		newAttestDestroyedCommand(), newAttestDiskCurrentCommand())
+}
+
+// addConfirmFlag adds --confirm and risk to command. The result checks the flag,
+// which must repeat the subject so that an edited command line is not pre-confirmed.
+func addConfirmFlag(command *cobra.Command, risk string) (checkConfirmation func(subject string) error) {
+	command.Long = command.Short + ".\n\n" + risk
+	confirmation := command.Flags().String("confirm", "", "repeat the attested name to accept the risk")
+	return func(subject string) error {
+		if subject == "" || *confirmation != subject {
+			return newUsageError("nothing was attested: confirmation is required\n%s\nTo accept this risk, add --confirm %s", risk, subject)
+		}
+		return nil
+	}
+}
+
+func newAttestDestroyedCommand() *cobra.Command {
+	var attestation meridianv1.AttestDestroyed
+	command := &cobra.Command{
+		Use:   "destroyed (--voter NODE | --region REGION) --confirm NAME",
+		Short: "State that a voter or a whole region will never run again",
+		Args:  cobra.NoArgs,
+	}
+	command.Flags().StringVar(&attestation.Voter, "voter", "", "the destroyed voter or witness")
+	command.Flags().StringVar(&attestation.Region, "region", "", "the destroyed region")
+	checkConfirmation := addConfirmFlag(command, destroyedRisk)
+	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+		if (attestation.Voter == "") == (attestation.Region == "") {
+			return newUsageError("exactly one of --voter NODE and --region REGION is required")
+		}
+		subject := cmp.Or(attestation.Voter, attestation.Region)
+		if err := checkConfirmation(subject); err != nil {
+			return err
+		}
+		action := &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: &attestation}
+		return call.applyChange(ctx, &meridianv1.AdminRequest{Action: action},
+			subject+" is attested as destroyed, which takes effect after one delegation duration", nil)
+	})
+}
+
+func newAttestDiskCurrentCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "disk-current NODE --role replica|voter --confirm NODE",
+		Short: "State that a recovering node's disk was not restored or rolled back",
+		Args:  cobra.ExactArgs(1),
+	}
+	roles := map[string]meridianv1.Role{"replica": meridianv1.Role_ROLE_REPLICA, "voter": meridianv1.Role_ROLE_VOTER}
+	roleName := command.Flags().String("role", "", "the recovering role: replica or voter")
+	checkConfirmation := addConfirmFlag(command, diskCurrentRisk)
+	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+		node := call.args[0]
+		role, isKnown := roles[*roleName]
+		if !isKnown {
+			return newUsageError("--role (%q) must be replica or voter", *roleName)
+		}
+		if err := checkConfirmation(node); err != nil {
+			return err
+		}
+		action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
+		return call.applyChange(ctx, &meridianv1.AdminRequest{Node: node, Role: role, Action: action}, "the disk of "+node+" is attested as current", nil)
+	})
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func newElectCommand() *cobra.Command {
+	var holder lockHolder
+	var successor string
+	command := &cobra.Command{
+		Use:   "elect [flags] NAMESPACE/NAME VALUE [-- COMMAND...]",
+		Short: "Campaign in an election, and lead until a signal or a command ends",
+		Long: `Wait to become the leader, publish VALUE, and print the term.
+
+Without COMMAND, lead until a signal arrives, then resign and exit with 0. With
+COMMAND, run it as "meridian lock" does and resign when it ends. The exit code is
+76 if leadership is lost.`,
+		Example: "  meridian elect --label blue --successor green us-east/matcher 10.0.0.5:9000 -- ./matcher",
+		Args: func(command *cobra.Command, args []string) error {
+			args, err := holder.cutCommandLine(command, args)
+			if err != nil {
+				return err
+			}
+			if err := protocol.ValidateLabel(successor); err != nil {
+				return fmt.Errorf("--successor: %w", err)
+			}
+			return requirePathArguments(2)(command, args)
+		},
+	}
+	holder.addFlags(command)
+	command.Flags().StringVar(&successor, "successor", "", "resign to the candidate with this label, if there is one")
+	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
+		holder.paths = call.args[:1]
+		grant, err := holder.acquireLocks(ctx, call, client.WithValue([]byte(call.args[1])))
+		if err != nil {
+			return err
+		}
+		err = leadElection(call, &holder, grant)
+		holder.releaseLocks(call, func(ctx context.Context) error {
+			return resignLeadership(ctx, call, &client.Leadership{Grant: grant}, successor)
+		})
+		return err
+	})
+}
+
+func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) error {
+	if err := call.printResult("%d", grant.Token()); err != nil {
+		return err
+	}
+	if len(holder.commandLine) > 0 {
+		return holder.runCommand(grant)
+	}
+	select {
+	case <-holder.signals:
+		return nil
+	case <-grant.Context().Done():
+		return fmt.Errorf("%s: %w", holder.formatPaths(), context.Cause(grant.Context()))
+	}
+}
+
+func resignLeadership(ctx context.Context, call *invocation, leadership *client.Leadership, successor string) error {
+	if successor != "" && leadership.Valid() {
+		err := leadership.ResignTo(ctx, successor)
+		if err == nil {
+			return nil
+		}
+		printDiagnostic(call.stderr, "resigning to the next candidate instead of --successor: %v", err)
+	}
+	return leadership.Resign(ctx)
+}

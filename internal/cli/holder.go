@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/supervisor"
+)
+
+const releaseTimeout = 5 * time.Second
+
+// lockHolder is what `lock` and `elect` share: it acquires locks and runs a
+// command under them.
+type lockHolder struct {
+	ttl                 time.Duration
+	label               string
+	try                 bool
+	waitForAvailability bool
+
+	paths       []string
+	commandLine []string
+	signals     <-chan os.Signal
+}
+
+func (h *lockHolder) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.DurationVar(&h.ttl, "ttl", client.DefaultTTL, "how long the lock outlives its last renewal")
+	flags.StringVar(&h.label, "label", "", "name of this session, shown to operators (default HOST:PID)")
+	flags.BoolVar(&h.try, "try", false, "fail at once if the lock is taken")
+	flags.BoolVar(&h.waitForAvailability, "wait-for-availability", false, "wait for an unreachable or overloaded owner instead of failing")
+}
+
+// cutCommandLine returns the arguments before "--". It checks the command that
+// follows, so that a mistyped one does not wait for the lock.
+func (h *lockHolder) cutCommandLine(command *cobra.Command, args []string) ([]string, error) {
+	index := command.ArgsLenAtDash()
+	if index < 0 {
+		return args, nil
+	}
+	if h.commandLine = args[index:]; len(h.commandLine) == 0 {
+		return nil, errors.New(`a COMMAND must follow "--"`)
+	}
+	switch _, err := exec.LookPath(h.commandLine[0]); {
+	case errors.Is(err, exec.ErrNotFound), errors.Is(err, fs.ErrNotExist):
+		return nil, &exitError{exitCommandNotFound, err}
+	case err != nil:
+		return nil, &exitError{exitCannotExecute, err}
+	}
+	return args[:index], nil
+}
+
+// acquireLocks waits for h.paths until ctx ends or a signal arrives. Signals stay
+// caught from here on, so that none can end the process before it releases.
+func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options ...client.CallOption) (*client.Grant, error) {
+	if h.label == "" {
+		host, _ := os.Hostname() // The process ID alone is still a usable label.
+		h.label = fmt.Sprintf("%.100s:%d", host, os.Getpid())
+	}
+	session, err := call.NewSession(client.WithTTL(h.ttl), client.WithLabel(h.label))
+	if err != nil {
+		return nil, err
+	}
+	if h.waitForAvailability {
+		options = append(options, client.WithWaitForAvailability())
+	}
+	acquire := session.AcquireAll
+	if h.try {
+		acquire = session.TryAcquireAll
+	}
+
+	h.signals = supervisor.NotifySignals()
+	var grant *client.Grant
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		grant, err = acquire(ctx, h.paths, options...)
+	}()
+	select {
+	case received := <-h.signals:
+		// Closing the client cancels the acquisition, or releases its grant.
+		return nil, &exitError{code: supervisor.GetSignalExitCode(received.(syscall.Signal))}
+	case <-done:
+		if err != nil {
+			return nil, fmt.Errorf("acquire %s: %w", h.formatPaths(), err)
+		}
+		return grant, nil
+	}
+}
+
+func (h *lockHolder) formatPaths() string { return strings.Join(h.paths, ", ") }
+
+// runCommand returns once the command and its process group are gone.
+func (h *lockHolder) runCommand(grant *client.Grant) error {
+	exitCode, err := supervisor.Run(supervisor.Options{
+		Arguments: h.commandLine,
+		Environment: []string{
+			"MERIDIAN_TOKEN=" + strconv.FormatInt(grant.Token(), 10),
+			"MERIDIAN_LOCK=" + strings.Join(h.paths, "\n"),
+		},
+		Lease:   grant,
+		TTL:     h.ttl,
+		Signals: h.signals,
+	})
+	if _, isStartError := errors.AsType[*supervisor.StartError](err); isStartError {
+		return &exitError{exitCannotExecute, err}
+	}
+	if errors.Is(err, supervisor.ErrLeaseLost) {
+		cause := context.Cause(grant.Context())
+		if cause == nil {
+			cause = fmt.Errorf("%w: the session was not renewed in time", client.ErrLockLost)
+		}
+		return fmt.Errorf("%s: %w; the command was terminated", h.formatPaths(), cause)
+	}
+	if exitCode != 0 {
+		return &exitError{code: exitCode}
+	}
+	return err
+}
+
+// releaseLocks only warns about a failure: the work is done, and an unreleased
+// lock expires.
+func (h *lockHolder) releaseLocks(call *invocation, release func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	if err := release(ctx); err != nil && !errors.Is(err, client.ErrLockLost) {
+		printDiagnostic(call.stderr, "the release of %s was not confirmed, so it may be held until the session expires: %v", h.formatPaths(), err)
+	}
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/clusterstatus"
+)
+
+func newListCommand() *cobra.Command {
+	return newParentCommand("list", "List the locks, waiters or sessions of a namespace",
+		newListingCommand("locks", "List held locks by name prefix", listLocks,
+			"LOCK TOKEN SESSION LABEL WAITERS VALUE", func(lock clusterstatus.Lock) []any {
+				return []any{lock.Path, lock.Token, lock.SessionID, lock.Label, lock.WaiterCount, getLockValue(lock)}
+			}),
+		newListingCommand("waiters", "List waiters in queue order by lock name prefix", listWaiters, waiterHeader, getWaiterCells),
+		newListingCommand("sessions", "List sessions by label prefix", listSessions, sessionHeader, getSessionCells),
+	)
+}
+
+func newListingCommand[Row any](
+	kind, short string,
+	listRows func(ctx context.Context, call *invocation, namespace, prefix string) ([]Row, error),
+	header string, getCells func(Row) []any,
+) *cobra.Command {
+	command := &cobra.Command{Use: kind + " NAMESPACE[/PREFIX]", Short: short, Args: cobra.ExactArgs(1)}
+	asJSON := addJSONFlag(command)
+	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
+		namespace, prefix, _ := strings.Cut(call.args[0], "/")
+		rows, err := listRows(ctx, call, namespace, prefix)
+		if err != nil {
+			return fmt.Errorf("list %s of %s: %w", kind, call.args[0], err)
+		}
+		if *asJSON {
+			return printJSON(call.stdout, rows...)
+		}
+		return printTable(call.stdout, header, rows, getCells)
+	})
+}
+
+func collectRows[Item, Row any](items iter.Seq2[Item, error], convert func(Item) Row) ([]Row, error) {
+	var rows []Row
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, convert(item))
+	}
+	return rows, nil
+}
+
+func listLocks(ctx context.Context, call *invocation, namespace, prefix string) ([]clusterstatus.Lock, error) {
+	locks, err := collectRows(call.ListLocks(ctx, namespace, prefix), func(state *client.LockState) clusterstatus.Lock {
+		return clusterstatus.DescribeLock(namespace, state)
+	})
+	slices.SortFunc(locks, func(a, b clusterstatus.Lock) int { return cmp.Compare(a.Path, b.Path) })
+	return locks, err
+}
+
+func listWaiters(ctx context.Context, call *invocation, namespace, prefix string) ([]clusterstatus.Waiter, error) {
+	states, err := collectRows(call.ListWaiters(ctx, namespace, prefix), func(state *client.WaiterState) *client.WaiterState { return state })
+	return clusterstatus.DescribeWaiters(namespace, states), err
+}
+
+func listSessions(ctx context.Context, call *invocation, namespace, prefix string) ([]clusterstatus.Session, error) {
+	sessions, err := collectRows(call.ListSessions(ctx, namespace, prefix), clusterstatus.DescribeSession)
+	slices.SortFunc(sessions, func(a, b clusterstatus.Session) int {
+		return cmp.Or(cmp.Compare(a.Label, b.Label), cmp.Compare(a.SessionID, b.SessionID))
+	})
+	return sessions, err
+}
+
+const waiterHeader = "LOCK POSITION SESSION LABEL"
+
+func getWaiterCells(waiter clusterstatus.Waiter) []any {
+	return []any{waiter.Path, waiter.Position, waiter.SessionID, waiter.Label}
+}
+
+const sessionHeader = "SESSION LABEL STATE TTL EXPIRES-IN LOCKS WAITERS"
+
+func getSessionCells(session clusterstatus.Session) []any {
+	state := "active"
+	if session.Revoked {
+		state = "revoked"
+	} else if session.Disconnected {
+		state = "disconnected"
+	}
+	return []any{
+		session.SessionID, session.Label, state, formatMilliseconds(session.TTLMs), formatMilliseconds(session.ExpiresInMs),
+		session.LockCount, session.WaiterCount,
+	}
+}

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func newLockCommand() *cobra.Command {
+	var holder lockHolder
+	command := &cobra.Command{
+		Use:   "lock [flags] NAMESPACE/NAME... -- COMMAND...",
+		Short: "Run a command while holding a lock",
+		Long: `Acquire a lock, run COMMAND, release the lock, and exit with COMMAND's exit code.
+Several locks of one namespace are acquired all or none. COMMAND gets the fencing
+token in MERIDIAN_TOKEN and the names, one per line, in MERIDIAN_LOCK.
+--timeout bounds the wait for the lock, not COMMAND.
+
+If renewals fail, COMMAND's process group gets SIGTERM a quarter of the TTL before
+the lock's deadline and SIGKILL a tenth before it, and the exit code is 76.
+Processes that COMMAND leaves in the background are killed before the release.`,
+		Example: `  meridian lock us-east/settlement -- ./settle.sh
+  meridian lock --try us-east/account/1 us-east/account/2 -- ./transfer.sh`,
+		Args: func(command *cobra.Command, args []string) (err error) {
+			if holder.paths, err = holder.cutCommandLine(command, args); err != nil {
+				return err
+			}
+			if len(holder.paths) == 0 || len(holder.commandLine) == 0 {
+				return errors.New("expected NAMESPACE/NAME -- COMMAND")
+			}
+			return validatePaths(holder.paths...)
+		},
+	}
+	holder.addFlags(command)
+	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
+		grant, err := holder.acquireLocks(ctx, call)
+		if err != nil {
+			return err
+		}
+		err = holder.runCommand(grant)
+		holder.releaseLocks(call, grant.Release)
+		return err
+	})
+}
+
+func validatePaths(paths ...string) error {
+	for _, path := range paths {
+		if _, _, err := protocol.SplitPath(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requirePathArguments accepts count arguments, of which the first is NAMESPACE/NAME.
+func requirePathArguments(count int) cobra.PositionalArgs {
+	return cobra.MatchAll(cobra.ExactArgs(count), func(_ *cobra.Command, args []string) error { return validatePaths(args[0]) })
+}

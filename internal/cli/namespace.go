@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func newNamespaceCommand() *cobra.Command {
+	return newParentCommand("namespace", "Create, list, move and delete namespaces",
+		newNamespaceCreateCommand(), newNamespaceListCommand(), newNamespaceDeleteCommand(),
+		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand())
+}
+
+func newNamespaceCreateCommand() *cobra.Command {
+	var request meridianv1.CreateNamespace
+	command := &cobra.Command{Use: "create NAMESPACE", Short: "Create a namespace, and wait until it serves", Args: cobra.ExactArgs(1)}
+	flags := command.Flags()
+	flags.StringVar(&request.Region, "region", "", "region that owns the namespace (default: the gateway's)")
+	flags.StringVar(&request.Group, "group", "", "group that owns the namespace")
+	flags.StringSliceVar(&request.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all)")
+	policy := flags.String("policy", "", "any-peer, majority or pinned (default: any-peer with three or more regions, else majority)")
+	command.MarkFlagsMutuallyExclusive("region", "group")
+	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) (err error) {
+		request.Name = call.args[0]
+		if request.Policy, err = protocol.ParsePolicy(*policy); err != nil {
+			return &exitError{exitUsage, err}
+		}
+		if request.Region == "" && request.Group == "" {
+			request.Region = call.Region()
+		}
+		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &request}})
+		if err != nil {
+			return err
+		}
+		return waitUntilServing(ctx, call, response.Directory, request.Name)
+	})
+}
+
+// waitUntilServing reads a lock of the namespace until that succeeds, and then
+// prints the namespace's owner in current.
+func waitUntilServing(ctx context.Context, call *invocation, current *meridianv1.Directory, name string) error {
+	err := call.waitUntilDone(ctx, func() (string, error) {
+		if _, err := call.Get(ctx, name+"/probe"); !errors.Is(err, client.ErrUnavailable) {
+			return "", err
+		}
+		return fmt.Sprintf("namespace %s to serve", name), nil
+	})
+	if err != nil {
+		return err
+	}
+	namespace := directory.FindNamespace(current, name)
+	owner := directory.FindGroup(current, namespace.GetGroup())
+	return call.printResult("namespace %s serves in region %s (group %s, policy %s)",
+		name, owner.GetRegion(), owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
+}
+
+func newNamespaceListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List namespaces with their owners", Args: cobra.NoArgs}
+	asJSON := addJSONFlag(command)
+	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+		report, err := clusterstatus.BuildReport(ctx, call)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(call.stdout, report.Namespaces...)
+		}
+		return printNamespaces(call.stdout, report)
+	})
+}
+
+func newNamespaceDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete NAMESPACE",
+		Short: "Delete a namespace, and wait until it is gone",
+		Long:  "Stop the namespace's renewals, and delete it once no holder can be left. All of its locks are lost.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
+		name := call.args[0]
+		response, err := call.Admin(ctx, &meridianv1.AdminRequest{
+			Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name}},
+		})
+		if err != nil {
+			return err
+		}
+		// A deletion is a move that cannot be aborted.
+		if _, err := waitForMove(ctx, call, response.Directory, name, "the locks of namespace "+name+" to expire"); err != nil {
+			return err
+		}
+		return call.printResult("namespace %s is deleted", name)
+	})
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/clusterstatus"
+)
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get NAMESPACE/NAME",
+		Short: "Print the holder of a lock or the leader of an election",
+		Long:  "Print the state of a lock from a linearizable read. The exit code is 0 for a free lock too.",
+		Args:  requirePathArguments(1),
+	}
+	asJSON := addJSONFlag(command)
+	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+		state, err := call.Get(ctx, call.args[0])
+		if err != nil {
+			return fmt.Errorf("get %s: %w", call.args[0], err)
+		}
+		return printLockState(call.stdout, call.args[0], state, *asJSON)
+	})
+}
+
+func newWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch NAMESPACE/NAME",
+		Short: "Print the state of a lock or election, and then each change",
+		Args:  requirePathArguments(1),
+	}
+	asJSON := addJSONFlag(command)
+	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
+		for state, err := range call.Watch(ctx, call.args[0]) {
+			if err == nil {
+				err = printLockState(call.stdout, call.args[0], state, *asJSON)
+			}
+			if err != nil {
+				return fmt.Errorf("watch %s: %w", call.args[0], err)
+			}
+		}
+		return nil
+	})
+}
+
+func newValidateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "validate NAMESPACE/NAME TOKEN",
+		Short: "Check that a lock is held under a fencing token",
+		Long:  "Exit with 0 if the lock is held under TOKEN, and with 65 if it is not.",
+		Args:  requirePathArguments(2),
+	}
+	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+		token, err := parseToken(call.args[1])
+		if err != nil {
+			return err
+		}
+		validity, err := call.ValidateToken(ctx, call.args[0], token)
+		if err != nil {
+			return fmt.Errorf("validate token %d of %s: %w", token, call.args[0], err)
+		}
+		return call.printResult("valid for %s unless released", validity.Truncate(time.Millisecond))
+	})
+}
+
+func parseToken(text string) (int64, error) {
+	token, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || token <= 0 {
+		return 0, newUsageError("token (%q) must be a positive decimal 64-bit integer", text)
+	}
+	return token, nil
+}
+
+func printLockState(output io.Writer, path string, state *client.LockState, asJSON bool) error {
+	namespace, _, _ := strings.Cut(path, "/")
+	lock := clusterstatus.DescribeLock(namespace, state)
+	if asJSON {
+		return printJSON(output, lock)
+	}
+	_, err := fmt.Fprintln(output, formatLock(lock))
+	return err
+}
+
+func formatLock(lock clusterstatus.Lock) string {
+	state := "free"
+	if lock.Held {
+		state = fmt.Sprintf("held token=%d session=%s label=%q", lock.Token, lock.SessionID, lock.Label)
+	}
+	if value := getLockValue(lock); value != "" {
+		state += fmt.Sprintf(" value=%q", value)
+	}
+	return fmt.Sprintf("%s %s waiters=%d region=%s", escapeText(lock.Path), state, lock.WaiterCount, escapeText(lock.Region))
+}
+
+func getLockValue(lock clusterstatus.Lock) string { return lock.Value + string(lock.ValueBase64) }

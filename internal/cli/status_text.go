@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cinderholt/meridian/internal/clusterstatus"
+)
+
+func printStatus(output io.Writer, status statusOutput) error {
+	health := "healthy"
+	if !status.Healthy {
+		health = "degraded"
+	}
+	summary := fmt.Sprintf("Cluster is %s, as seen from gateway %s in %s. Delegation duration: %s.",
+		health, status.Gateway, status.GatewayRegion, formatMilliseconds(status.DelegationDurationMs))
+	fmt.Fprintln(output, escapeText(summary))
+	for _, printSection := range []func(io.Writer, *clusterstatus.Report) error{printGroups, printLinks, printNamespaces} {
+		fmt.Fprintln(output)
+		if err := printSection(output, status.Report); err != nil {
+			return err
+		}
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(output, "\nWarning: %s\n Action: %s\n", escapeText(warning.Message), escapeText(warning.Action))
+	}
+	if status.Lock == nil {
+		return nil
+	}
+	return printDiagnosis(output, status.Lock)
+}
+
+func printGroups(output io.Writer, report *clusterstatus.Report) error {
+	groups := append([]clusterstatus.Group{{Name: "(global)", Consensus: report.Global}}, report.Groups...)
+	return printTable(output, "GROUP REGION LEADER TERM VOTING NOTES", groups, func(group clusterstatus.Group) []any {
+		var notes []string
+		if group.Draining {
+			notes = append(notes, "draining")
+		}
+		votingCount := 0
+		for _, member := range group.Members {
+			if member.IsVoting() {
+				votingCount++
+			} else {
+				notes = append(notes, member.Node+" "+member.State)
+			}
+		}
+		return []any{group.Name, group.Region, group.Leader, group.Term, fmt.Sprintf("%d/%d", votingCount, len(group.Members)), strings.Join(notes, ", ")}
+	})
+}
+
+// printLinks prints the round trips from each region (row) to each group (column).
+func printLinks(output io.Writer, report *clusterstatus.Report) error {
+	var regions []string
+	roundTrips := map[[2]string]string{}
+	for _, link := range report.Links {
+		regions = append(regions, link.FromRegion)
+		if link.Reachable {
+			roundTrips[[2]string{link.FromRegion, link.ToGroup}] = fmt.Sprintf("%.1fms", float64(link.RoundTripUs)/1000)
+		}
+	}
+	header := []string{`FROM\TO`}
+	for _, group := range report.Groups {
+		header = append(header, group.Name)
+	}
+	slices.Sort(regions)
+	return printTable(output, strings.Join(header, " "), slices.Compact(regions), func(region string) []any {
+		cells := []any{region}
+		for _, group := range report.Groups {
+			cells = append(cells, cmp.Or(roundTrips[[2]string{region, group.Name}], "down"))
+		}
+		return cells
+	})
+}
+
+func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
+	const header = "NAMESPACE REGION GROUP POLICY EPOCH LEASE SESSIONS LOCKS WAITERS STATE"
+	return printTable(output, header, report.Namespaces, func(namespace clusterstatus.Namespace) []any {
+		var lease string
+		if namespace.LeaseRemainingMs != nil {
+			lease = formatMilliseconds(*namespace.LeaseRemainingMs)
+		}
+		state := string(namespace.State)
+		if namespace.DestinationGroup != "" {
+			state += " (destination " + namespace.DestinationGroup + ")"
+		} else if namespace.HomeGroup != namespace.Group {
+			state += " (home " + namespace.HomeGroup + ")"
+		}
+		return []any{
+			namespace.Name, namespace.Region, namespace.Group, namespace.Policy, namespace.Epoch, lease,
+			namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, state,
+		}
+	})
+}
+
+func printDiagnosis(output io.Writer, diagnosis *clusterstatus.LockDiagnosis) error {
+	if diagnosis.State != nil {
+		fmt.Fprintf(output, "\nLock: %s\n", formatLock(*diagnosis.State))
+	}
+	if diagnosis.Holder != nil {
+		fmt.Fprintln(output, "\nHolder:")
+		if err := printTable(output, sessionHeader, []clusterstatus.Session{*diagnosis.Holder}, getSessionCells); err != nil {
+			return err
+		}
+	}
+	if len(diagnosis.Waiters) > 0 {
+		fmt.Fprintln(output, "\nWaiters:")
+		if err := printTable(output, waiterHeader, diagnosis.Waiters, getWaiterCells); err != nil {
+			return err
+		}
+	}
+	_, err := fmt.Fprintf(output, "\nDiagnosis: %s\n", escapeText(diagnosis.Reason))
+	return err
+}
