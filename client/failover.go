@@ -52,15 +52,13 @@ func (c *Client) dialUntilConnected() {
 		c.mutex.Lock()
 		c.nextDialAt = time.Now().Add(delay/2 + rand.N(delay/2))
 
-		if err != nil {
-			if c.connection == nil {
-				c.core.SetDisconnected(err)
-			}
-		} else if len(c.getDialCandidates()) == 0 {
-			next.socket.Close()
-		} else {
+		switch {
+		case err == nil && len(c.getDialCandidates()) > 0:
 			c.adoptConnection(next)
-			break
+		case err == nil:
+			next.socket.Close()
+		case c.connection == nil:
+			c.core.SetDisconnected(err)
 		}
 	}
 	c.isDialing = false

@@ -32,8 +32,9 @@ func (c *Client) runWatch(ctx context.Context, path string, options []CallOption
 		return err
 	}
 	// The core signals at most once between two calls of TakeState.
-	changed, ended := make(resultChannel, 1), make(resultChannel, 1)
-	watch := &clientcore.Watch{Namespace: namespace, Name: name, WaitForAvailability: mergeCallOptions(options).waitForAvailability, OnChange: changed}
+	changed, ended := make(chan struct{}, 1), make(resultChannel, 1)
+	watch := &clientcore.Watch{Namespace: namespace, Name: name, WaitForAvailability: mergeCallOptions(options).waitForAvailability}
+	watch.OnChange = clientcore.HandlerFunc(func(error) { changed <- struct{}{} })
 	c.beginUpdate()
 	c.core.StartWatch(watch, ended)
 	c.endUpdate()

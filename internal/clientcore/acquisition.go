@@ -1,10 +1,6 @@
 package clientcore
 
-import (
-	"errors"
-
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-)
+import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 
 type phase uint8
 
@@ -149,9 +145,9 @@ func (a *Acquisition) handleUnavailable(err error) bool {
 	if a.WaitForAvailability || a.wasQueued {
 		return true
 	}
-	// A sole transmission that was shed had no effect. Canceling it would turn
-	// each refusal into a log write, during overload.
-	a.abandon(err, a.sendCount > 1 || a.sendCount == 1 && !errors.Is(err, ErrResourceExhausted))
+	// Even a sole transmission that was shed may have taken effect: a gateway sends
+	// unanswered batches again to a new leader, which may be the one that refused.
+	a.Cancel(err)
 	return false
 }
 

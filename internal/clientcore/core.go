@@ -145,6 +145,9 @@ func (c *Core) Receive(now clock.Instant, items []byte) error {
 		if err != nil {
 			return fmt.Errorf("decode response: %w", err)
 		}
+		if c.response.Id == 0 && c.response.Status != meridianv1.Status_STATUS_OK {
+			return fmt.Errorf("the gateway ended the connection: %w", GetResponseError(&c.response))
+		}
 		c.dispatchResponse(&c.response)
 		items = rest
 	}

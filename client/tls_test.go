@@ -1,0 +1,30 @@
+package client
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/pki"
+)
+
+func TestConnectWithMutualTLS(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, pki.CreateAuthority(directory))
+	require.NoError(t, pki.IssueNodeCertificate(directory, "node", []string{"127.0.0.1"}, time.Hour))
+	require.NoError(t, pki.IssueClientCertificate(directory, "worker", time.Hour))
+	credentials, err := pki.LoadNodeCredentials(directory, "node")
+	require.NoError(t, err)
+	config := Config{Endpoints: []string{startMockGatewayWithTLS(t, nil, credentials.ServerConfig()).getAddress()}}
+
+	_, err = Connect(t.Context(), config)
+	require.ErrorContains(t, err, "no TLS configuration")
+
+	config.TLS, err = LoadTLS(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "worker.crt"), filepath.Join(directory, "worker.key"))
+	require.NoError(t, err)
+	client, err := Connect(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
+}

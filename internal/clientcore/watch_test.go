@@ -1,0 +1,57 @@
+package clientcore
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func TestWatchFiltersCoalescesAndResumes(t *testing.T) {
+	h := newHarness(t)
+	signalCount, done := 0, newResult()
+	watch := &Watch{Namespace: "orders", Name: "a", OnChange: HandlerFunc(func(error) { signalCount++ })}
+	h.core.StartWatch(watch, done)
+	request := h.expectRequest(meridianv1.Operation_OPERATION_WATCH)
+	deliverState := func(revision, token int64) {
+		h.deliverResponse(&meridianv1.Response{Id: request.Id, State: &meridianv1.LockState{Revision: revision, Held: token != 0, Token: token}})
+	}
+
+	deliverState(1, 0)
+	h.False(watch.TakeState().Held)
+	deliverState(2, 2)
+	deliverState(4, 4)
+	deliverState(3, 3)
+	h.EqualValues(4, watch.TakeState().Token)
+	h.Equal(2, signalCount)
+
+	h.answerRequest(request, statusUnavailable)
+	h.advanceTime(100 * time.Millisecond)
+	h.expectRequest(meridianv1.Operation_OPERATION_WATCH)
+	h.core.SetConnected(h.core.Now())
+	request = h.expectRequest(meridianv1.Operation_OPERATION_WATCH)
+	deliverState(5, 4)
+	h.Nil(watch.TakeState())
+	deliverState(6, 0)
+	h.False(watch.TakeState().Held)
+
+	// Skipping a holder must not make a slow consumer see two vacancies in a row.
+	deliverState(7, 7)
+	deliverState(8, 0)
+	h.Nil(watch.TakeState())
+
+	h.advanceTime(time.Minute)
+	watch.Cancel(context.Canceled)
+	h.Equal(request.Id, h.expectRequest(meridianv1.Operation_OPERATION_UNWATCH).WatchId)
+	h.ErrorIs(done.err, context.Canceled)
+}
+
+func TestWatchReportsErrorBeforeFirstState(t *testing.T) {
+	for status, expected := range map[meridianv1.Status]error{statusUnavailable: ErrUnavailable, meridianv1.Status_STATUS_NOT_FOUND: ErrNotFound} {
+		h, done := newHarness(t), newResult()
+		h.core.StartWatch(&Watch{Namespace: "orders", Name: "a"}, done)
+		h.answerRequest(h.expectRequest(meridianv1.Operation_OPERATION_WATCH), status)
+		h.ErrorIs(done.err, expected)
+	}
+}
