@@ -1,0 +1,316 @@
+package lockstate
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// maxRecordsPerTable bounds the sessions, locks and waiters of a namespace.
+	maxRecordsPerTable = 1 << 24
+	// sequenceReserve is kept for releases and for grants to queued waiters.
+	sequenceReserve = 1 << 32
+)
+
+// call is one request in progress.
+type call struct {
+	*Context
+	route    Route
+	identity protocol.IdentityID
+	request  meridianv1.Request
+	response meridianv1.Response
+	// leaseMilliseconds is how long the namespace's lease covers a client.
+	leaseMilliseconds uint32
+	// maxTTLMilliseconds is the adopted delegation duration.
+	maxTTLMilliseconds uint32
+	logsRenewals       bool
+	// names and lockSlots are reused across requests.
+	names     []string
+	lockSlots []slot
+}
+
+func (c *call) refuse(status meridianv1.Status, format string, values ...any) {
+	c.response = meridianv1.Response{Id: c.request.Id, Status: status, Message: fmt.Sprintf(format, values...)}
+}
+
+func (c *call) refuseExpired() {
+	c.refuse(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", c.request.SessionId, c.request.Namespace)
+}
+
+func (c *call) listNames() []string {
+	c.names = append(append(c.names[:0], c.request.Name), c.request.AdditionalNames...)
+	return c.names
+}
+
+func (c *call) getAcquireID() uint64 { return cmp.Or(c.request.AcquireId, c.request.Id) }
+
+// applyRequest executes a logged request. Its effect on the replicated state
+// depends only on that state and on the log entry, never on the Context.
+func (t *Table) applyRequest(c *call) {
+	switch c.request.Operation {
+	case meridianv1.Operation_OPERATION_RENEW:
+		t.renewSessions(c)
+	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		t.revokeHolder(c)
+	case meridianv1.Operation_OPERATION_DISCONNECT:
+		if index := t.findSession(c.request.SessionId); index != 0 && t.sessions.get(index).connection == c.route.Connection {
+			t.markDisconnected(index)
+		}
+	default:
+		t.applySessionCommand(c)
+	}
+}
+
+func (t *Table) applySessionCommand(c *call) {
+	index := t.resolveSession(c)
+	if index == 0 {
+		return
+	}
+	request, owner := &c.request, t.sessions.edit(index)
+	if !request.Unordered {
+		if request.Id <= owner.lastRequestID {
+			c.refuse(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
+			return
+		}
+		owner.lastRequestID = request.Id
+	}
+	owner.connection, owner.isDisconnected = c.route.Connection, false
+	c.response.ValidityMs = min(owner.ttlMilliseconds, c.leaseMilliseconds)
+	if request.Incarnation == 0 {
+		c.response.Incarnation = owner.incarnation
+	}
+	isRenewed := t.renewPresence(index, c)
+
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_ACQUIRE:
+		t.acquireLocks(c, index)
+	case meridianv1.Operation_OPERATION_RELEASE:
+		t.releaseLocks(c, index)
+	case meridianv1.Operation_OPERATION_CANCEL:
+		t.cancelAcquisition(c, index)
+	case meridianv1.Operation_OPERATION_PROCLAIM:
+		t.replaceValue(c, index)
+	case meridianv1.Operation_OPERATION_CLOSE_SESSION:
+		t.closeSession(index)
+	}
+	t.settleLocks()
+	if !isRenewed {
+		c.refuseExpired()
+	}
+}
+
+// resolveSession finds or attaches the request's session. It returns 0 after
+// refusing the request.
+func (t *Table) resolveSession(c *call) slot {
+	request := &c.request
+	isAttaching := request.Incarnation == 0 && request.Attach != nil
+	index := t.findSession(request.SessionId)
+	if index == 0 {
+		if isAttaching {
+			return t.attachSession(c)
+		}
+		c.refuseExpired()
+		return 0
+	}
+	record := t.sessions.get(index)
+	isSameAttachment := record.incarnation == request.Incarnation || isAttaching && record.nonce == request.Attach.Nonce
+	switch {
+	case record.identity != c.identity:
+		c.refuse(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", request.SessionId)
+	case !isSameAttachment || record.hasEnded || record.isRevoked && request.Operation != meridianv1.Operation_OPERATION_CLOSE_SESSION:
+		c.refuseExpired()
+	default:
+		return index
+	}
+	return 0
+}
+
+func (t *Table) attachSession(c *call) slot {
+	attach := c.request.Attach
+	if attach.TtlMs > c.maxTTLMilliseconds {
+		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
+			clock.FromMilliseconds(attach.TtlMs), clock.FromMilliseconds(c.maxTTLMilliseconds), c.request.Namespace)
+		return 0
+	}
+	if !t.checkCapacity(c) {
+		return 0
+	}
+	index := t.createSession(c.request.SessionId, attach.Label)
+	record := t.sessions.edit(index)
+	record.nonce, record.identity, record.ttlMilliseconds = attach.Nonce, c.identity, attach.TtlMs
+	record.incarnation = uint64(t.advanceRevision())
+	return index
+}
+
+// checkCapacity refuses the request if the table may not grow or issue a token.
+func (t *Table) checkCapacity(c *call) bool {
+	switch {
+	case t.revision&protocol.MaxSequence > protocol.MaxSequence-sequenceReserve:
+		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
+			c.request.Namespace, t.namespace.Epoch)
+	case t.sessions.getCount()+t.locks.getCount()+t.waiters.getCount() >= maxRecordsPerTable:
+		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "namespace %s has reached its limit of %d sessions, locks and waiters",
+			c.request.Namespace, maxRecordsPerTable)
+	default:
+		return true
+	}
+	return false
+}
+
+func (t *Table) acquireLocks(c *call, sessionIndex slot) {
+	names, acquireID := c.listNames(), c.getAcquireID()
+	if t.hasEndedSessions() {
+		t.reclaimNames(names)
+	}
+
+	var token int64
+	var grantedCount, queuedCount, freeCount int
+	c.lockSlots = c.lockSlots[:0]
+	for _, name := range names {
+		index := t.findLock(name)
+		c.lockSlots = append(c.lockSlots, index)
+		switch {
+		case index == 0:
+			freeCount++
+		case t.isGrantedTo(waiterKey{sessionIndex, index, acquireID}):
+			grantedCount, token = grantedCount+1, t.locks.get(index).token
+		case t.findWaiter(waiterKey{sessionIndex, index, acquireID}) != 0:
+			queuedCount++
+		}
+	}
+
+	owner, isFree := t.sessions.get(sessionIndex), freeCount == len(names)
+	switch {
+	case grantedCount == len(names):
+		c.response.Token = token
+	case queuedCount == len(names):
+		c.response.Status = meridianv1.Status_STATUS_QUEUED
+	case grantedCount+queuedCount > 0:
+		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
+	case !isFree && !c.request.Wait:
+		c.response.Status = meridianv1.Status_STATUS_LOCKED
+	case int(owner.lockCount+owner.waiterCount)+len(names) > protocol.MaxLocksPerSession,
+		!isFree && int(owner.waiterCount)+len(names) > protocol.MaxWaitersPerSession:
+		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",
+			owner.lockCount, protocol.MaxLocksPerSession, owner.waiterCount, protocol.MaxWaitersPerSession, c.request.Namespace)
+	case t.checkCapacity(c):
+		t.startAcquisition(c, sessionIndex, isFree)
+	}
+}
+
+// startAcquisition grants c.names if they are free, and queues for them if not.
+func (t *Table) startAcquisition(c *call, sessionIndex slot, isFree bool) {
+	revision, allNames := t.advanceRevision(), ""
+	if isFree {
+		c.response.Token = revision
+	} else {
+		c.response.Status = meridianv1.Status_STATUS_QUEUED
+		if len(c.names) > 1 {
+			allNames = strings.Join(c.names, nameSeparator)
+		}
+	}
+	for i, name := range c.names {
+		key := waiterKey{sessionIndex, c.lockSlots[i], c.getAcquireID()}
+		if key.lock == 0 {
+			key.lock = t.createLock(name)
+		}
+		if isFree {
+			t.setHolder(key, revision, storeBytes(&t.cells, c.request.Value))
+		} else {
+			t.createWaiter(key, revision, c.request.Value, allNames)
+			t.markUrgent(key.lock)
+		}
+	}
+}
+
+func (t *Table) isGrantedTo(key waiterKey) bool {
+	return key.lock != 0 && t.locks.get(key.lock).holder == key.session && t.locks.get(key.lock).acquireID == key.acquireID
+}
+
+// findHeldLock returns the lock name if a live session holds it, under token
+// unless that is 0.
+func (t *Table) findHeldLock(name string, token int64) slot {
+	index := t.findLock(name)
+	if index == 0 {
+		return 0
+	}
+	if record := t.locks.get(index); record.holder == 0 || token != 0 && token != record.token || t.sessions.get(record.holder).hasEnded {
+		return 0
+	}
+	return index
+}
+
+// findOwnLock returns the lock name if the session holds it under token.
+func (t *Table) findOwnLock(sessionIndex slot, name string, token int64) slot {
+	if index := t.findLock(name); index != 0 && t.locks.get(index).holder == sessionIndex && t.locks.get(index).token == token {
+		return index
+	}
+	return 0
+}
+
+func (t *Table) releaseLocks(c *call, sessionIndex slot) {
+	for _, name := range c.listNames() {
+		index := t.findOwnLock(sessionIndex, name, c.request.Token)
+		if index == 0 {
+			continue
+		}
+		if label := c.request.Successor; label != "" && !t.promoteSuccessor(index, label) {
+			c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", label, name)
+			return
+		}
+		t.releaseLock(index)
+	}
+}
+
+func (t *Table) cancelAcquisition(c *call, sessionIndex slot) {
+	for _, name := range c.listNames() {
+		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
+		if t.isGrantedTo(key) {
+			t.releaseLock(key.lock)
+		} else if index := t.findWaiter(key); index != 0 {
+			t.dropAcquisition(index)
+		}
+	}
+}
+
+func (t *Table) replaceValue(c *call, sessionIndex slot) {
+	index := t.findOwnLock(sessionIndex, c.request.Name, c.request.Token)
+	if index == 0 {
+		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
+		return
+	}
+	if !t.checkCapacity(c) {
+		return
+	}
+	t.advanceRevision()
+	record := t.editLock(index)
+	freeBytes(&t.cells, record.value)
+	record.value = storeBytes(&t.cells, c.request.Value)
+	t.markUrgent(index)
+	t.recordChange(index)
+}
+
+// revokeHolder stops the renewals of a lock's holder. The holder may not hear of
+// it, so the lock stays held until the session expires.
+func (t *Table) revokeHolder(c *call) {
+	index := t.findHeldLock(c.request.Name, c.request.Token)
+	if index == 0 {
+		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
+		return
+	}
+	t.sessions.edit(t.locks.get(index).holder).isRevoked = true
+	c.response.State = t.describeLock(c.request.Name, c.Region)
+}
+
+// markDisconnected counts as a notification, so that a client that is still
+// alive sends its acquisitions again, which clears the mark.
+func (t *Table) markDisconnected(index slot) {
+	record := t.sessions.edit(index)
+	record.isDisconnected = true
+	record.notificationCount++
+}

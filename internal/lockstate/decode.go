@@ -1,0 +1,186 @@
+package lockstate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Restore returns the state that a snapshot describes. Every session gets a
+// full TTL from now.
+func Restore(snapshot []byte, now clock.Instant) (*State, error) {
+	s := New()
+	var table *Table
+	hasHeader := false
+	err := readRecords(snapshot, func(record *statepb.Record) (err error) {
+		switch {
+		case !hasHeader:
+			if version := record.Header.GetVersion(); version != formatVersion {
+				return fmt.Errorf("format version is %d; this release reads version %d", version, formatVersion)
+			}
+			hasHeader, s.unstableTermCount = true, record.Header.UnstableTermCount
+			return s.setView(record.Header.View)
+		case record.TableStart != nil:
+			table, err = s.startTable(record.TableStart)
+			return err
+		case table == nil:
+			return errors.New("a record precedes its table")
+		default:
+			return table.loadRecord(record)
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("lock state snapshot: %w", err)
+	}
+	for _, table := range s.tables {
+		table.renewAllPresences(now)
+		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+	}
+	return s, nil
+}
+
+func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
+	table, name := newTable(), strings.Clone(start.Namespace)
+	if progress := start.ImportProgress; progress != nil {
+		progress.Namespace = name
+		s.imports[name] = &tableImport{table, progress}
+		return table, nil
+	}
+	namespace := directory.FindNamespace(s.view, name)
+	if namespace == nil || s.tablesByName[name] != nil {
+		return nil, fmt.Errorf("table %q is repeated or has no namespace", name)
+	}
+	table.frozenMoveID = start.FrozenMoveId
+	s.addTable(namespace, table)
+	return table, nil
+}
+
+// readRecords passes load records that alias data.
+func readRecords(data []byte, load func(*statepb.Record) error) error {
+	record := &statepb.Record{}
+	for len(data) > 0 {
+		item, rest, err := protocol.CutItem(data)
+		if err != nil {
+			return err
+		}
+		*record, data = statepb.Record{}, rest
+		if err := record.UnmarshalVTUnsafe(item); err != nil {
+			return err
+		}
+		if err := load(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) loadRecord(record *statepb.Record) error {
+	switch {
+	case record.Lock != nil:
+		return t.loadLock(record.Lock)
+	case record.Waiter != nil:
+		return t.loadWaiter(record.Waiter)
+	case record.Session.GetId() != 0:
+		t.loadSession(record.Session)
+		return nil
+	case record.RemovedLock != "":
+		return t.unloadLock(record.RemovedLock)
+	case record.RemovedSession != 0:
+		return t.unloadSession(record.RemovedSession)
+	case record.TableEnd != nil:
+		return t.loadEnd(record.TableEnd)
+	default:
+		return errors.New("a table has a record of an unknown kind")
+	}
+}
+
+// loadSession adds a session, or updates the fields that can change.
+func (t *Table) loadSession(encoded *statepb.Session) {
+	index := t.findSession(encoded.Id)
+	if index == 0 {
+		index = t.createSession(encoded.Id, string(encoded.Label))
+	}
+	record := t.sessions.edit(index)
+	record.nonce, record.incarnation, record.ttlMilliseconds = encoded.Nonce, encoded.Incarnation, encoded.TtlMs
+	record.identity, record.connection = protocol.IdentityID(encoded.Identity), protocol.ConnectionID(encoded.Connection)
+	record.lastRequestID, record.notificationCount = encoded.LastRequestId, encoded.NotificationCount
+	record.hasEnded, record.isRevoked, record.isDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
+}
+
+func (t *Table) loadLock(encoded *statepb.Lock) error {
+	name, holder := string(encoded.Name), t.findSession(encoded.SessionId)
+	if name == "" || t.findLock(name) != 0 || holder == 0 && encoded.SessionId != 0 {
+		return fmt.Errorf("lock %q is unnamed or repeated, or its session %016x is missing", encoded.Name, encoded.SessionId)
+	}
+	index := t.createLock(name)
+	if holder != 0 {
+		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, encoded.Token, storeBytes(&t.cells, encoded.Value))
+	}
+	if encoded.Urgent {
+		t.markUrgent(index)
+	}
+	return nil
+}
+
+func (t *Table) loadWaiter(encoded *statepb.Waiter) error {
+	key := waiterKey{t.findSession(encoded.SessionId), t.findLock(string(encoded.Name)), encoded.AcquireId}
+	if key.session == 0 || key.lock == 0 || t.findWaiter(key) != 0 {
+		return fmt.Errorf("waiter of session %016x for %q is repeated, or its session or lock is missing", encoded.SessionId, encoded.Name)
+	}
+	if len(encoded.AllNames) > 0 {
+		names := slices.Sorted(strings.SplitSeq(string(encoded.AllNames), nameSeparator))
+		if !slices.Contains(names, string(encoded.Name)) || len(slices.Compact(names)) != len(names) {
+			return fmt.Errorf("waiter for %q has the invalid list of names %q", encoded.Name, encoded.AllNames)
+		}
+	}
+	t.createWaiter(key, encoded.Revision, encoded.Value, string(encoded.AllNames))
+	return nil
+}
+
+func (t *Table) unloadLock(name string) error {
+	index := t.findLock(name)
+	if index == 0 {
+		return fmt.Errorf("removed lock %q is missing", name)
+	}
+	if t.locks.get(index).holder != 0 {
+		t.clearHolder(index)
+	}
+	for t.locks.get(index).waiters != 0 {
+		t.deleteWaiter(t.locks.get(index).waiters)
+	}
+	t.deleteLock(index)
+	return nil
+}
+
+func (t *Table) unloadSession(id uint64) error {
+	index := t.findSession(id)
+	if index == 0 || t.sessions.get(index).lockCount+t.sessions.get(index).waiterCount > 0 {
+		return fmt.Errorf("removed session %016x is missing or still has locks or waiters", id)
+	}
+	// The queues may name the session. The next TableEnd replaces them.
+	t.urgentSessions, t.remainingSessions = nil, nil
+	t.deleteSession(index)
+	return nil
+}
+
+func (t *Table) loadEnd(encoded *statepb.TableEnd) error {
+	var indexes []slot
+	isQueued := map[slot]bool{}
+	urgentCount := len(encoded.UrgentSessionIds)
+	for i, id := range slices.Concat(encoded.UrgentSessionIds, encoded.RemainingSessionIds) {
+		index := t.findSession(id)
+		record := t.sessions.getOrZero(index)
+		if !record.hasEnded || isQueued[index] || i >= urgentCount && record.urgentLocks != 0 {
+			return fmt.Errorf("session %016x cannot be at position %d of the reclaim queue", id, i)
+		}
+		indexes, isQueued[index] = append(indexes, index), true
+	}
+	t.revision, t.urgentSessions, t.remainingSessions = encoded.Revision, slices.Clip(indexes[:urgentCount]), indexes[urgentCount:]
+	return nil
+}

@@ -1,0 +1,93 @@
+package lockstate
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// maxScannedSlots bounds the time that one page keeps the replica busy.
+	maxScannedSlots = 1 << 15
+	maxPageBytes    = protocol.MaxFrameSize / 2
+)
+
+// listRecords scans a slab in slot order, which needs no sorted index on the
+// write path. Slots are local to a replica, so a page token names its scope.
+func (t *Table) listRecords(c *call) {
+	query := c.request.List
+	scope := fmt.Sprintf("%d.%d.%d.", t.namespace.TableId, c.Term, query.GetKind())
+	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
+	start, err := strconv.ParseUint(position, 10, 31)
+	if !isInScope || err != nil {
+		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"page_token %q is not from this listing at the current leader of namespace %s; start again", query.GetPageToken(), t.namespace.Name)
+		return
+	}
+
+	page, prefix := &meridianv1.ListPage{}, []byte(query.GetPrefix())
+	var next slot
+	switch query.GetKind() {
+	case meridianv1.ListKind_LIST_KIND_LOCKS:
+		page.Locks, next = scanPage(t.locks.pages, slot(start), query, func(index slot, _ *lock) (*meridianv1.LockState, bool) {
+			if !bytes.HasPrefix(t.getLockName(index), prefix) {
+				return nil, false
+			}
+			state := t.describeLock(string(t.getLockName(index)), c.Region)
+			return state, state.Held
+		})
+	case meridianv1.ListKind_LIST_KIND_WAITERS:
+		page.Waiters, next = scanPage(t.waiters.pages, slot(start), query, func(_ slot, record *waiter) (*meridianv1.WaiterState, bool) {
+			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
+			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
+				return nil, false
+			}
+			return &meridianv1.WaiterState{Name: string(name), SessionId: owner.id, Label: t.getLabel(owner), Revision: record.revision}, true
+		})
+	case meridianv1.ListKind_LIST_KIND_SESSIONS:
+		page.Sessions, next = scanPage(t.sessions.pages, slot(start), query, func(index slot, record *session) (*meridianv1.SessionState, bool) {
+			label := t.getLabel(record)
+			if record.hasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
+				return nil, false
+			}
+			return &meridianv1.SessionState{
+				SessionId: record.id, Label: label, TtlMs: record.ttlMilliseconds,
+				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
+				LockCount:   record.lockCount, WaiterCount: record.waiterCount,
+				Disconnected: record.isDisconnected, Revoked: record.isRevoked,
+			}, true
+		})
+	}
+	if next != 0 {
+		page.NextPageToken = scope + strconv.Itoa(int(next))
+	}
+	c.response.Page = page
+}
+
+// scanPage returns the matching items from start, and the next slot or 0.
+func scanPage[Record comparable, Item protocol.Message](
+	records pages[Record], start slot, query *meridianv1.ListQuery, describe func(slot, *Record) (Item, bool),
+) (items []Item, next slot) {
+	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
+	size, end := 0, start+maxScannedSlots
+	for index, record := range records.iterate(start, end) {
+		item, matches := describe(index, record)
+		if !matches {
+			continue
+		}
+		if len(items) == maxCount || size > maxPageBytes {
+			return items, index
+		}
+		items, size = append(items, item), size+item.SizeVT()
+	}
+	if end >= records.getCapacity() {
+		return items, 0
+	}
+	return items, end
+}

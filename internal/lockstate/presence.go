@@ -1,0 +1,120 @@
+package lockstate
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+)
+
+// presence is what one replica knows about a session's client. It is not
+// replicated, and affects only responses and what the leader proposes.
+type presence struct {
+	// renewedAt is no earlier than the send time of any request that extended
+	// the client's deadline.
+	renewedAt clock.Instant
+	route     Route
+	// isExpiring is set once this leader has decided to expire the session.
+	isExpiring bool
+}
+
+func (t *Table) resetPresence(index slot) {
+	for int(index) >= len(t.presences) {
+		t.presences, t.checkTimes = append(t.presences, presence{}), append(t.checkTimes, 0)
+	}
+	t.presences[index], t.checkTimes[index] = presence{}, 0
+}
+
+// renewPresence reports whether the client may be told that it is renewed.
+func (t *Table) renewPresence(index slot, c *call) bool {
+	known := &t.presences[index]
+	known.renewedAt, known.route = c.Now, c.route
+	return !known.isExpiring
+}
+
+// renewAllPresences gives every session a full TTL. It is for a replica that may
+// have missed renewals that another leader acknowledged.
+func (t *Table) renewAllPresences(now clock.Instant) {
+	for i := range t.presences {
+		t.presences[i].renewedAt = now
+	}
+}
+
+// cancelExpiry is for a session whose proposed expiry cannot take effect any more.
+func (t *Table) cancelExpiry(index slot) {
+	t.presences[index].isExpiring, t.checkTimes[index] = false, 0
+}
+
+func (t *Table) renewSessions(c *call) {
+	request := &c.request
+	c.response.ValidityMs = c.leaseMilliseconds
+	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
+	for i := range c.response.Renewals {
+		index := t.findLiveSession(request.SessionIds[i], request.Incarnations[i])
+		if index == 0 {
+			continue
+		}
+		if record := t.sessions.get(index); record.identity == c.identity && !record.isRevoked && t.renewPresence(index, c) {
+			c.response.Renewals[i] = record.notificationCount + 1
+		}
+	}
+}
+
+func (t *Table) getTTL(index slot) time.Duration {
+	return clock.FromMilliseconds(t.sessions.get(index).ttlMilliseconds)
+}
+
+func (t *Table) getExpiryTime(index slot, drift clock.Drift) clock.Instant {
+	return t.presences[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
+}
+
+// AppendTimeoutCommands appends the commands that expire the sessions whose TTL
+// has run out, and disconnect waiters that have been silent for half of theirs.
+// The leader must propose them: the expiring sessions are no longer renewed.
+//
+// A renewal writes one field. checkTimes is only a lower bound on each session's
+// next timeout, so the scan reads 8 bytes for most sessions.
+func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, now clock.Instant, drift clock.Drift) []*statepb.Command {
+	if t.IsFrozen() {
+		return commands
+	}
+	var expired, silent []slot
+	for i, checkTime := range t.checkTimes {
+		if checkTime > now {
+			continue
+		}
+		index := slot(i)
+		record, known := t.sessions.get(index), &t.presences[index]
+		expiryTime, silenceTime := t.getExpiryTime(index, drift), known.renewedAt.Add(t.getTTL(index)/2)
+		switch {
+		case record.id == 0 || record.hasEnded:
+			t.checkTimes[index] = clock.Never
+		case now >= expiryTime:
+			t.checkTimes[index], known.isExpiring = clock.Never, true
+			expired = append(expired, index)
+		case now >= silenceTime:
+			t.checkTimes[index] = expiryTime
+			if record.waiterCount > 0 && !record.isDisconnected {
+				silent = append(silent, index)
+			}
+		default:
+			t.checkTimes[index] = silenceTime
+		}
+	}
+	if len(silent) > 0 {
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(silent)}})
+	}
+	if len(expired) > 0 {
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}})
+	}
+	return commands
+}
+
+func (t *Table) buildSessionList(indexes []slot) *statepb.SessionList {
+	list := &statepb.SessionList{Namespace: t.namespace.Name, TableId: t.namespace.TableId}
+	for _, index := range indexes {
+		record := t.sessions.get(index)
+		list.SessionIds, list.Incarnations = append(list.SessionIds, record.id), append(list.Incarnations, record.incarnation)
+	}
+	return list
+}

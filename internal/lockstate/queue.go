@@ -1,0 +1,119 @@
+package lockstate
+
+// An acquisition enters the queues of all its locks in one command, so any two
+// acquisitions have the same order in every queue that they share. The oldest is
+// first in all of its queues and waits only for holders: there is no cycle.
+
+import (
+	"iter"
+	"slices"
+	"strings"
+)
+
+// nameSeparator joins the names of an acquisition. No valid name contains it.
+const nameSeparator = "\x00"
+
+// grantEvent is a grant from a queue that its session has yet to be told about.
+type grantEvent struct {
+	session                      slot
+	acquireID, notificationCount uint64
+	token                        int64
+}
+
+func iterateQueue(waiters pages[waiter], first slot) iter.Seq[slot] {
+	return iterateList(first, func(index slot) slot { return waiters.get(index).queueLinks.next })
+}
+
+// releaseLock must be followed by settleLocks.
+func (t *Table) releaseLock(index slot) {
+	t.advanceRevision()
+	t.clearHolder(index)
+	t.unsettledLocks = append(t.unsettledLocks, index)
+}
+
+// appendAcquisition appends every waiter of the acquisition that index is part of.
+func (t *Table) appendAcquisition(waiters []slot, index slot) []slot {
+	record := t.waiters.get(index)
+	if record.allNames == 0 {
+		return append(waiters, index)
+	}
+	for name := range strings.SplitSeq(string(appendBytes(nil, t.cells.pages, record.allNames)), nameSeparator) {
+		if sibling := t.findWaiter(waiterKey{record.session, t.findLock(name), record.acquireID}); sibling != 0 {
+			waiters = append(waiters, sibling)
+		}
+	}
+	return waiters
+}
+
+// dropAcquisition removes the acquisition that the waiter index is part of. It
+// must be followed by settleLocks.
+func (t *Table) dropAcquisition(index slot) {
+	for _, sibling := range t.appendAcquisition(make([]slot, 0, 1), index) {
+		t.unsettledLocks = append(t.unsettledLocks, t.waiters.get(sibling).lock)
+		t.deleteWaiter(sibling)
+	}
+}
+
+// settleLocks restores the invariant of each lock that lost a holder or waiter.
+func (t *Table) settleLocks() {
+	for i := 0; i < len(t.unsettledLocks); i++ { //nolint:intrange // The loop appends to the slice.
+		index := t.unsettledLocks[i]
+		switch record := t.locks.get(index); {
+		case record.name.size == 0 || record.holder != 0:
+			// Deleted or granted since it was queued here.
+		case record.waiters == 0:
+			t.deleteLock(index)
+		case !t.isEligible(record.waiters):
+			t.sessions.edit(t.waiters.get(record.waiters).session).notificationCount++
+			t.dropAcquisition(record.waiters)
+		default:
+			t.grantIfFirst(record.waiters)
+		}
+	}
+	t.unsettledLocks = t.unsettledLocks[:0]
+}
+
+func (t *Table) isEligible(waiterIndex slot) bool {
+	owner := t.sessions.get(t.waiters.get(waiterIndex).session)
+	return !owner.hasEnded && !owner.isRevoked && !owner.isDisconnected
+}
+
+// grantIfFirst grants an acquisition that is first for each of its locks, if
+// they are all free.
+func (t *Table) grantIfFirst(waiterIndex slot) {
+	siblings := t.appendAcquisition(make([]slot, 0, 1), waiterIndex)
+	if slices.ContainsFunc(siblings, func(sibling slot) bool {
+		awaited := t.locks.get(t.waiters.get(sibling).lock)
+		return awaited.holder != 0 || awaited.waiters != sibling
+	}) {
+		return
+	}
+	token := t.advanceRevision()
+	var key waiterKey
+	for _, sibling := range siblings {
+		record := t.waiters.edit(sibling)
+		value := record.value
+		key, record.value = record.waiterKey, 0
+		t.deleteWaiter(sibling)
+		t.setHolder(key, token, value)
+	}
+	owner := t.sessions.edit(key.session)
+	owner.notificationCount++
+	t.grantEvents = append(t.grantEvents, grantEvent{key.session, key.acquireID, owner.notificationCount, token})
+}
+
+// promoteSuccessor moves the first eligible single-lock waiter whose session has
+// label to the front of the queue. It reports whether there is one.
+func (t *Table) promoteSuccessor(lockIndex slot, label string) bool {
+	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
+		record := t.waiters.get(index)
+		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {
+			awaited := t.editLock(lockIndex)
+			t.queueList.remove(&awaited.waiters, index)
+			t.queueList.pushBack(&awaited.waiters, index)
+			awaited.waiters = index
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,72 @@
+package lockstate
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// answerRead executes a request that changes no replicated state.
+func (t *Table) answerRead(c *call) {
+	switch request := &c.request; request.Operation {
+	case meridianv1.Operation_OPERATION_RENEW:
+		t.renewSessions(c)
+	case meridianv1.Operation_OPERATION_GET:
+		c.response.State = t.describeLock(request.Name, c.Region)
+	case meridianv1.Operation_OPERATION_WATCH:
+		t.addWatcher(request.Name, c.route.Gateway, c.Now)
+		c.response.State = t.describeLock(request.Name, c.Region)
+	case meridianv1.Operation_OPERATION_VALIDATE_TOKEN:
+		t.validateToken(c)
+	case meridianv1.Operation_OPERATION_LIST:
+		t.listRecords(c)
+	default:
+		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "operation %s is not a read", request.Operation)
+	}
+}
+
+func (t *Table) validateToken(c *call) {
+	index := t.findHeldLock(c.request.Name, c.request.Token)
+	if index == 0 || c.request.Token == 0 {
+		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
+		return
+	}
+	// While renewals are logged, the next leader keeps its own expiry times,
+	// which may precede this leader's, so no further validity is certain.
+	if holder := t.locks.get(index).holder; !t.presences[holder].isExpiring && !c.logsRenewals {
+		remainder := c.Drift.Shrink(t.getExpiryTime(holder, c.Drift).Sub(c.Now))
+		c.response.ValidityMs = min(clock.ToMilliseconds(remainder), c.leaseMilliseconds)
+	}
+}
+
+func (t *Table) describeLock(name, region string) *meridianv1.LockState {
+	state := &meridianv1.LockState{Name: name, Region: region, Revision: t.revision}
+	index := t.findLock(name)
+	if index == 0 {
+		return state
+	}
+	record := t.locks.get(index)
+	state.WaiterCount = record.waiterCount
+	if record.holder == 0 || t.sessions.get(record.holder).hasEnded {
+		return state
+	}
+	holder := t.sessions.get(record.holder)
+	state.Held, state.Token, state.SessionId = true, record.token, holder.id
+	state.Value, state.Label = appendBytes(nil, t.cells.pages, record.value), t.getLabel(holder)
+	return state
+}
+
+func (t *Table) getLabel(record *session) string {
+	return string(appendBytes(nil, t.cells.pages, record.label))
+}
+
+// GetStatus describes the table to an operator.
+func (t *Table) GetStatus(context *Context) *meridianv1.NamespaceStatus {
+	return &meridianv1.NamespaceStatus{
+		Name:         t.namespace.Name,
+		Epoch:        t.namespace.Epoch,
+		Serving:      !t.IsFrozen() && context.getLeaseMilliseconds(t) > 0,
+		SessionCount: uint64(t.sessions.getCount()),
+		LockCount:    uint64(t.locks.getCount()),
+		WaiterCount:  uint64(t.waiters.getCount()),
+	}
+}

@@ -1,0 +1,87 @@
+package lockstate
+
+// Ending a session only marks it, which frees its locks for every reader and
+// acquirer. Its records are reclaimed later, in slices, so that a wave of
+// expiries does not delay other commands. A first pass over the ended sessions
+// hands on elections and contended locks; a second deletes the other locks.
+
+import (
+	"cmp"
+	"slices"
+)
+
+// closeBudget bounds the work that closing a session does in its own command.
+const closeBudget = 1024
+
+func (t *Table) hasEndedSessions() bool { return len(t.urgentSessions)+len(t.remainingSessions) > 0 }
+
+func (t *Table) endSession(index slot) {
+	t.advanceRevision()
+	t.sessions.edit(index).hasEnded = true
+	t.urgentSessions = append(t.urgentSessions, index)
+}
+
+// closeSession hands a session's contended locks on in the same command.
+func (t *Table) closeSession(index slot) {
+	t.endSession(index)
+	t.reclaimLocks(index, true, closeBudget-t.reclaimWaiters(index))
+}
+
+// reclaimSessions returns what is left of budget.
+func (t *Table) reclaimSessions(isUrgent bool, budget int) int {
+	queue := &t.remainingSessions
+	if isUrgent {
+		queue = &t.urgentSessions
+	}
+	for len(*queue) > 0 && budget > 0 {
+		index := (*queue)[0]
+		if budget = t.reclaimLocks(index, isUrgent, budget-t.reclaimWaiters(index)); budget <= 0 {
+			break
+		}
+		*queue, budget = (*queue)[1:], budget-1
+		if isUrgent {
+			t.remainingSessions = append(t.remainingSessions, index)
+		} else {
+			t.deleteSession(index)
+		}
+	}
+	return budget
+}
+
+// reclaimLocks returns what is left of budget.
+func (t *Table) reclaimLocks(sessionIndex slot, isUrgent bool, budget int) int {
+	for list := t.sessions.edit(sessionIndex).getLockList(isUrgent); *list != 0 && budget > 0; budget-- {
+		t.releaseLock(*list)
+		t.settleLocks()
+	}
+	return budget
+}
+
+// reclaimWaiters removes all of a session's waiters, and returns their number.
+func (t *Table) reclaimWaiters(sessionIndex slot) int {
+	first := t.sessions.get(sessionIndex).waiters
+	if first == 0 {
+		return 0
+	}
+	// A snapshot does not keep the order of this list, so it is sorted.
+	indexes := slices.SortedFunc(
+		iterateList(first, func(index slot) slot { return t.waiters.get(index).sessionLinks.next }),
+		func(a, b slot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
+	for _, index := range indexes {
+		if t.waiters.get(index).session != 0 {
+			t.dropAcquisition(index)
+		}
+	}
+	t.settleLocks()
+	return len(indexes)
+}
+
+// reclaimNames releases those of the named locks whose holder has ended.
+func (t *Table) reclaimNames(names []string) {
+	for _, name := range names {
+		if index := t.findLock(name); index != 0 && t.locks.get(index).holder != 0 && t.sessions.get(t.locks.get(index).holder).hasEnded {
+			t.releaseLock(index)
+		}
+	}
+	t.settleLocks()
+}

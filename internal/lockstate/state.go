@@ -1,0 +1,232 @@
+// Package lockstate is the state machine of a regional group: one table of
+// sessions, locks and queues for each namespace that the group owns.
+//
+// It does no I/O and reads no clock. The replicated state is a function of the
+// log alone; expiry is a command that the leader proposes.
+package lockstate
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// formatVersion is the version of log entries and snapshots.
+	formatVersion = 1
+	// maxUnstableTerms is how many short terms in a row may each give every
+	// session a full TTL. After that, renewals are logged instead.
+	maxUnstableTerms = 3
+)
+
+// State is the state of one replica. It is not safe for concurrent use.
+type State struct {
+	// view is the adopted directory: this group, its namespaces, and the
+	// namespaces that are moving to it.
+	view *meridianv1.Directory
+	// tables is in the order of view.Namespaces.
+	tables            []*Table
+	tablesByName      map[string]*Table
+	imports           map[string]*tableImport
+	unstableTermCount uint32
+
+	// The fields below are local to this replica.
+	mayNeedReclaim bool
+	call           call
+	counters       Counters
+}
+
+// Counters holds a replica's totals.
+type Counters struct {
+	Writes, Reads, ExpiredSessions uint64
+}
+
+// New returns the state of a new group.
+func New() *State {
+	return &State{view: &meridianv1.Directory{}, tablesByName: map[string]*Table{}, imports: map[string]*tableImport{}}
+}
+
+// View returns the adopted directory.
+func (s *State) View() *meridianv1.Directory { return s.view }
+
+// Tables returns the tables of the group's namespaces, sorted by name.
+func (s *State) Tables() []*Table { return s.tables }
+
+// Counters returns the totals since the last restored snapshot.
+func (s *State) Counters() Counters { return s.counters }
+
+// MayNeedReclaim is true while ended sessions await a reclaim command.
+func (s *State) MayNeedReclaim() bool { return s.mayNeedReclaim }
+
+// LogsRenewals reports whether renewals must go through the log. Then every
+// replica sees them, and a new leader keeps the expiry times that it has.
+func (s *State) LogsRenewals() bool { return s.unstableTermCount > maxUnstableTerms }
+
+// StartLeading discards what the replica decided in an earlier term.
+func (s *State) StartLeading(now clock.Instant) {
+	for _, table := range s.tables {
+		table.watchers = nil
+		for index := range table.presences {
+			table.cancelExpiry(slot(index))
+		}
+		if !s.LogsRenewals() {
+			table.renewAllPresences(now)
+		}
+	}
+}
+
+// EncodeEntry returns the log entry for commands.
+func EncodeEntry(commands []*statepb.Command) []byte {
+	return protocol.Marshal(&statepb.Entry{Version: formatVersion, Commands: commands})
+}
+
+// Apply applies a log entry. After an error the replica must stop.
+func (s *State) Apply(context *Context, data []byte) error {
+	var entry statepb.Entry
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		return err
+	}
+	if entry.Version != formatVersion {
+		return fmt.Errorf("log entry has format version %d; this release reads version %d", entry.Version, formatVersion)
+	}
+	for _, command := range entry.Commands {
+		if err := s.applyCommand(context, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) applyCommand(context *Context, command *statepb.Command) error {
+	switch kind := command.Kind.(type) {
+	case *statepb.Command_Batch:
+		s.counters.Writes += s.executeBatch(context, kind.Batch, (*Table).applyRequest)
+	case *statepb.Command_Adopt:
+		return s.adoptDirectory(kind.Adopt, context.Now)
+	case *statepb.Command_Expire:
+		s.applyToSessions(kind.Expire, func(table *Table, index slot) {
+			s.counters.ExpiredSessions++
+			s.mayNeedReclaim = true
+			table.endSession(index)
+		}, (*Table).cancelExpiry)
+	case *statepb.Command_Disconnect:
+		s.applyToSessions(kind.Disconnect, (*Table).markDisconnected, func(*Table, slot) {})
+	case *statepb.Command_Reclaim:
+		s.reclaimSessions(context, int(kind.Reclaim))
+	case *statepb.Command_Freeze:
+		s.freezeTable(kind.Freeze)
+	case *statepb.Command_ImportChunk:
+		if reply := s.importChunk(kind.ImportChunk); reply != nil && context.Output != nil {
+			context.Output.SendImportReply(kind.ImportChunk.SourceNode, reply)
+		}
+	case *statepb.Command_TermEvent:
+		s.applyTermEvent(kind.TermEvent, context.Now)
+	default:
+		return fmt.Errorf("log entry has an unknown command: %v", command)
+	}
+	return nil
+}
+
+// AnswerReads answers a batch of reads or renewals. The leader must have
+// confirmed its leadership since it received the batch.
+func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) {
+	s.counters.Reads += s.executeBatch(context, batch, (*Table).answerRead)
+}
+
+// executeBatch returns the number of requests. Gateways send only well-formed
+// batches; the rest of a malformed one is skipped, alike on every replica.
+func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func(*Table, *call)) (requestCount uint64) {
+	c := &s.call
+	c.Context, c.maxTTLMilliseconds, c.logsRenewals = context, s.view.DurationMs, s.LogsRenewals()
+	c.route.Gateway = context.GetGatewayID(batch.Gateway)
+
+	var table *Table
+	for segment, segments, err := protocol.CutSegment(batch.Segments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
+		c.route.Connection, c.identity = segment.Connection, segment.Identity
+		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
+			c.request = meridianv1.Request{}
+			if c.request.UnmarshalVTUnsafe(item) != nil {
+				break
+			}
+			if table == nil || table.namespace.Name != c.request.Namespace {
+				table = s.tablesByName[c.request.Namespace]
+			}
+			s.executeRequest(table, execute)
+			requestCount++
+		}
+	}
+	if context.Output != nil {
+		context.Output.CompleteBatch(c.route.Gateway, batch.Id)
+	}
+	return requestCount
+}
+
+func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
+	c := &s.call
+	if table == nil || table.IsFrozen() {
+		c.response = meridianv1.Response{Id: c.request.Id, Status: meridianv1.Status_STATUS_RETRY, Message: "the namespace is changing owner"}
+		c.sendResponse()
+		return
+	}
+	c.response = meridianv1.Response{Id: c.request.Id}
+	c.leaseMilliseconds = c.getLeaseMilliseconds(table)
+	execute(table, c)
+	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+	if c.leaseMilliseconds == 0 && c.Output != nil {
+		// Another region may own the namespace by now.
+		c.refuse(c.NoLeaseStatus, "region %s has no delegation lease for namespace %s", c.Region, c.request.Namespace)
+	}
+	c.sendResponse()
+	table.sendNotifications(c.Context)
+}
+
+func (c *call) sendResponse() {
+	if c.Output != nil && c.request.Operation != meridianv1.Operation_OPERATION_DISCONNECT {
+		c.Output.SendResponse(c.route, &c.response)
+	}
+}
+
+// applyToSessions calls apply for each live session of list, or skip if its
+// table is frozen.
+func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Table, slot)) {
+	table := s.tablesByName[list.Namespace]
+	if table == nil || table.namespace.TableId != list.TableId {
+		return
+	}
+	if table.IsFrozen() {
+		apply = skip
+	}
+	for i := range min(len(list.SessionIds), len(list.Incarnations)) {
+		if index := table.findLiveSession(list.SessionIds[i], list.Incarnations[i]); index != 0 {
+			apply(table, index)
+		}
+	}
+}
+
+func (s *State) reclaimSessions(context *Context, budget int) {
+	for _, isUrgent := range []bool{true, false} {
+		for _, table := range s.tables {
+			if !table.IsFrozen() {
+				budget = table.reclaimSessions(isUrgent, budget)
+				table.sendNotifications(context)
+			}
+		}
+	}
+	s.mayNeedReclaim = budget <= 0
+}
+
+func (s *State) applyTermEvent(event statepb.TermEvent, now clock.Instant) {
+	if event == statepb.TermEvent_TERM_EVENT_STABLE {
+		s.unstableTermCount = 0
+		return
+	}
+	if s.unstableTermCount++; s.unstableTermCount == maxUnstableTerms+1 {
+		for _, table := range s.tables {
+			table.renewAllPresences(now)
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package lockstate
+
+import (
+	"hash/maphash"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// hashSeed is random, so clients cannot choose colliding names. No result
+// depends on it.
+var hashSeed = maphash.MakeSeed()
+
+// session is the attachment of a client's session to one namespace.
+type session struct {
+	id, nonce, incarnation uint64
+	identity               protocol.IdentityID
+	// connection sent the last command.
+	connection        protocol.ConnectionID
+	lastRequestID     uint64
+	notificationCount uint64
+	ttlMilliseconds   uint32
+	label             slot
+	// urgentLocks are released before otherLocks once the session has ended.
+	urgentLocks, otherLocks, waiters slot
+	lockCount, waiterCount           uint32
+	// An ended session holds nothing, though its records may not be reclaimed yet.
+	hasEnded, isRevoked, isDisconnected bool
+}
+
+// lock exists while it has a holder or waiters.
+//
+// Invariant between commands: if holder is 0, the first waiter is part of a
+// multi-lock acquisition that waits for another of its locks.
+type lock struct {
+	name        lockName
+	token       int64
+	acquireID   uint64
+	holder      slot
+	holderLinks links
+	value       slot
+	waiters     slot
+	waiterCount uint32
+	// version changes with the value and the waiters, so that two captures of
+	// an equal record describe the same state.
+	version uint32
+	// isUrgent is set once the current grant has had a value or a waiter.
+	isUrgent bool
+}
+
+// waiter is the position of one acquisition in the queue of one lock.
+type waiter struct {
+	waiterKey
+	revision                 int64
+	queueLinks, sessionLinks links
+	value                    slot
+	// allNames is 0 unless the acquisition has several locks.
+	allNames slot
+}
+
+type waiterKey struct {
+	session, lock slot
+	acquireID     uint64
+}
+
+// Table holds the sessions, locks and queues of one namespace.
+type Table struct {
+	namespace    *meridianv1.Namespace
+	frozenMoveID uint64
+	// revision is the source of tokens and incarnations. It never decreases, and
+	// is at least the token floor of the namespace's epoch.
+	revision int64
+
+	sessions                             slab[session]
+	locks                                slab[lock]
+	waiters                              slab[waiter]
+	cells                                slab[cell]
+	sessionIndex, lockIndex, waiterIndex hashIndex
+	// Each ended session passes through urgentSessions, then remainingSessions.
+	urgentSessions, remainingSessions []slot
+
+	// The fields below are local to this replica.
+
+	holderList, queueList, sessionWaiterList listEditor
+	lockVersion                              uint32
+	// presences and checkTimes are indexed by session slot.
+	presences  []presence
+	checkTimes []clock.Instant
+	watchers   map[string][]watcher
+
+	// These are empty between commands.
+	unsettledLocks []slot
+	grantEvents    []grantEvent
+	changedNames   []string
+	nameBuffer     []byte
+}
+
+func newTable() *Table {
+	t := &Table{}
+	t.holderList = func(index slot) *links { return &t.locks.edit(index).holderLinks }
+	t.queueList = func(index slot) *links { return &t.waiters.edit(index).queueLinks }
+	t.sessionWaiterList = func(index slot) *links { return &t.waiters.edit(index).sessionLinks }
+	return t
+}
+
+// Namespace returns the table's entry in the adopted directory.
+func (t *Table) Namespace() *meridianv1.Namespace { return t.namespace }
+
+// IsFrozen reports whether the table has stopped changing for its pending move.
+func (t *Table) IsFrozen() bool { return t.frozenMoveID != 0 }
+
+// LockCount returns the number of locks that have a holder or waiters.
+func (t *Table) LockCount() int { return t.locks.getCount() }
+
+func (t *Table) advanceRevision() int64 {
+	t.revision++
+	return t.revision
+}
+
+func hashKey[T comparable](key T) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+
+func (t *Table) findSession(id uint64) slot {
+	return t.sessionIndex.find(hashKey(id), func(index slot) bool { return t.sessions.get(index).id == id })
+}
+
+// findLiveSession returns 0 if that incarnation has ended.
+func (t *Table) findLiveSession(id, incarnation uint64) slot {
+	index := t.findSession(id)
+	if index == 0 || t.sessions.get(index).incarnation != incarnation || t.sessions.get(index).hasEnded {
+		return 0
+	}
+	return index
+}
+
+func (t *Table) createSession(id uint64, label string) slot {
+	index, record := t.sessions.allocate()
+	record.id, record.label = id, storeBytes(&t.cells, label)
+	t.sessionIndex.insert(hashKey(id), index)
+	t.resetPresence(index)
+	return index
+}
+
+// deleteSession requires that the session has no locks and no waiters.
+func (t *Table) deleteSession(index slot) {
+	record := t.sessions.get(index)
+	t.sessionIndex.remove(hashKey(record.id), index)
+	freeBytes(&t.cells, record.label)
+	t.sessions.free(index)
+}
+
+func hashName(name string) uint32 { return uint32(maphash.String(hashSeed, name)) }
+
+func (t *Table) findLock(name string) slot {
+	return t.lockIndex.find(hashName(name), func(index slot) bool { return t.locks.get(index).name.equals(t.cells.pages, name) })
+}
+
+func (t *Table) createLock(name string) slot {
+	index, record := t.locks.allocate()
+	record.name.store(&t.cells, name)
+	t.lockIndex.insert(hashName(name), index)
+	return index
+}
+
+// deleteLock requires that the lock has no holder and no waiters.
+func (t *Table) deleteLock(index slot) {
+	t.lockIndex.remove(uint32(maphash.Bytes(hashSeed, t.getLockName(index))), index)
+	freeBytes(&t.cells, t.locks.get(index).name.overflow)
+	t.locks.free(index)
+}
+
+// getLockName returns bytes that the next call overwrites.
+func (t *Table) getLockName(index slot) []byte {
+	t.nameBuffer = t.locks.get(index).name.appendTo(t.nameBuffer[:0], t.cells.pages)
+	return t.nameBuffer
+}
+
+func (t *Table) editLock(index slot) *lock {
+	record := t.locks.edit(index)
+	t.lockVersion++
+	record.version = t.lockVersion
+	return record
+}
+
+func (s *session) getLockList(isUrgent bool) *slot {
+	if isUrgent {
+		return &s.urgentLocks
+	}
+	return &s.otherLocks
+}
+
+// setHolder grants the lock key.lock, which takes ownership of value.
+func (t *Table) setHolder(key waiterKey, token int64, value slot) {
+	record, holder := t.editLock(key.lock), t.sessions.edit(key.session)
+	record.holder, record.acquireID, record.token, record.value = key.session, key.acquireID, token, value
+	record.isUrgent = value != 0 || record.waiters != 0
+	t.holderList.pushBack(holder.getLockList(record.isUrgent), key.lock)
+	holder.lockCount++
+	t.recordChange(key.lock)
+}
+
+func (t *Table) clearHolder(index slot) {
+	record := t.editLock(index)
+	holder := t.sessions.edit(record.holder)
+	t.holderList.remove(holder.getLockList(record.isUrgent), index)
+	holder.lockCount--
+	freeBytes(&t.cells, record.value)
+	record.holder, record.acquireID, record.token, record.value, record.isUrgent = 0, 0, 0, 0, false
+	t.recordChange(index)
+}
+
+func (t *Table) markUrgent(index slot) {
+	if record := t.editLock(index); record.holder != 0 && !record.isUrgent {
+		holder := t.sessions.edit(record.holder)
+		t.holderList.remove(&holder.otherLocks, index)
+		t.holderList.pushBack(&holder.urgentLocks, index)
+		record.isUrgent = true
+	}
+}
+
+func (t *Table) findWaiter(key waiterKey) slot {
+	if key.lock == 0 || t.locks.get(key.lock).waiters == 0 {
+		return 0
+	}
+	return t.waiterIndex.find(hashKey(key), func(index slot) bool { return t.waiters.get(index).waiterKey == key })
+}
+
+func (t *Table) createWaiter(key waiterKey, revision int64, value []byte, allNames string) {
+	index, record := t.waiters.allocate()
+	*record = waiter{waiterKey: key, revision: revision, value: storeBytes(&t.cells, value), allNames: storeBytes(&t.cells, allNames)}
+	t.waiterIndex.insert(hashKey(key), index)
+	awaited, owner := t.editLock(key.lock), t.sessions.edit(key.session)
+	t.queueList.pushBack(&awaited.waiters, index)
+	t.sessionWaiterList.pushBack(&owner.waiters, index)
+	awaited.waiterCount++
+	owner.waiterCount++
+}
+
+func (t *Table) deleteWaiter(index slot) {
+	record := *t.waiters.get(index)
+	t.waiterIndex.remove(hashKey(record.waiterKey), index)
+	awaited, owner := t.editLock(record.lock), t.sessions.edit(record.session)
+	t.queueList.remove(&awaited.waiters, index)
+	t.sessionWaiterList.remove(&owner.waiters, index)
+	awaited.waiterCount--
+	owner.waiterCount--
+	freeBytes(&t.cells, record.value)
+	freeBytes(&t.cells, record.allNames)
+	t.waiters.free(index)
+}
