@@ -878,7 +878,7 @@ func (x *LeaderInfo) GetSentAt() int64 {
 	return 0
 }
 
-// DirectoryQuery asks a voter or a replica for its Directory, which it sends
+// DirectoryQuery asks a voter for its Directory, which it sends
 // only if the index exceeds known_index.
 type DirectoryQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

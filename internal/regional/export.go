@@ -1,0 +1,135 @@
+package regional
+
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	maxUnacknowledgedChunks = (8 << 20) / lockstate.ChunkSize
+	// chunkTimeout is how long a stream waits for progress before it sends its
+	// unacknowledged chunks again, to the destination's next replica.
+	chunkTimeout = 1500 * time.Millisecond
+)
+
+// chunkList is an io.Writer that keeps each write as one chunk.
+type chunkList [][]byte
+
+func (l *chunkList) Write(chunk []byte) (int, error) {
+	*l = append(*l, slices.Clone(chunk))
+	return len(chunk), nil
+}
+
+// exportStream sends a table to another group: first a copy, then, after the
+// freeze, the changes since that copy.
+type exportStream struct {
+	// encoded is the state that chunks add up to, or nil before the first copy.
+	encoded    *lockstate.TableCapture
+	chunks     chunkList
+	isEncoding bool
+	// hasFrozenState is true once encoded is the frozen table.
+	hasFrozenState bool
+
+	destination                  string
+	sentCount, acknowledgedCount int
+	progressAt                   clock.Instant
+	isComplete                   bool
+}
+
+func (s *exportStream) isDelivered() bool {
+	return s.encoded != nil && s.acknowledgedCount == len(s.chunks)
+}
+
+func (r *Replica) advanceStream(outgoing *outgoingMove, now clock.Instant) {
+	stream, isFrozen := outgoing.stream, outgoing.table.IsFrozen()
+	if stream.isComplete {
+		return
+	}
+	if !stream.isEncoding && (stream.encoded == nil || isFrozen && !stream.hasFrozenState) {
+		r.encodeTable(stream, outgoing.table)
+	}
+
+	if stream.sentCount == stream.acknowledgedCount {
+		stream.progressAt = now
+	}
+	if stream.destination == "" || now.Sub(stream.progressAt) > chunkTimeout {
+		replicas := r.environment.Config().ListReplicas(outgoing.move.DestinationGroup)
+		if len(replicas) == 0 {
+			return
+		}
+		stream.destination = replicas[(slices.Index(replicas, stream.destination)+1)%len(replicas)]
+		stream.sentCount, stream.progressAt = stream.acknowledgedCount, now
+	}
+	for ; stream.sentCount < min(len(stream.chunks), stream.acknowledgedCount+maxUnacknowledgedChunks); stream.sentCount++ {
+		r.sendImportChunk(stream.destination, &peerpb.ImportChunk{
+			Namespace:  outgoing.table.Namespace().Name,
+			MoveId:     outgoing.move.Id,
+			StreamId:   r.member.Term(),
+			Sequence:   uint64(stream.sentCount),
+			Data:       stream.chunks[stream.sentCount],
+			Final:      stream.hasFrozenState && stream.sentCount == len(stream.chunks)-1,
+			SourceNode: r.environment.Node().Name,
+		})
+	}
+}
+
+func (r *Replica) encodeTable(stream *exportStream, table *lockstate.Table) {
+	base, capture, isFrozen := stream.encoded, table.Capture(), table.IsFrozen()
+	if base == nil {
+		base = &lockstate.TableCapture{}
+	}
+	stream.isEncoding = true
+	var chunks chunkList
+	r.environment.RunInBackground(func() error { return capture.WriteChanges(&chunks, base) }, func(err error) {
+		if err != nil {
+			r.environment.Fail(err)
+			return
+		}
+		stream.isEncoding, stream.encoded, stream.hasFrozenState = false, capture, isFrozen
+		stream.chunks = append(stream.chunks, chunks...)
+	})
+}
+
+func (r *Replica) sendImportChunk(node string, chunk *peerpb.ImportChunk) {
+	r.environment.Send(&peerpb.Envelope{
+		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Lane: peerpb.Lane_LANE_BULK, Body: &peerpb.Envelope_ImportChunk{ImportChunk: chunk},
+	})
+}
+
+func (r *Replica) receiveImportChunk(from string, chunk *peerpb.ImportChunk) {
+	switch leader := r.member.Leader(); {
+	case r.leadership != nil:
+		if r.leadership.pendingSize < maxQueuedSize {
+			r.queueCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
+		}
+	case leader != "" && from == chunk.SourceNode:
+		r.sendImportChunk(leader, chunk)
+	}
+}
+
+func (r *Replica) receiveImportReply(from string, reply *peerpb.ImportReply) {
+	if r.leadership == nil {
+		return
+	}
+	outgoing := r.findOutgoingMove(reply.Namespace, reply.MoveId)
+	if outgoing == nil || outgoing.stream == nil {
+		return
+	}
+	stream := outgoing.stream
+	// An earlier leader's stream may be the one that completed.
+	stream.isComplete = stream.isComplete || reply.Complete
+	if count := int(reply.ChunkCount); reply.StreamId == r.member.Term() && count > stream.acknowledgedCount {
+		clear(stream.chunks[stream.acknowledgedCount:count])
+		stream.acknowledgedCount, stream.sentCount, stream.progressAt = count, max(stream.sentCount, count), r.environment.Now()
+	}
+	if stream.sentCount == stream.acknowledgedCount {
+		// Only now, so that chunks do not overtake those that are being forwarded.
+		stream.destination = from
+	}
+}

@@ -1,0 +1,150 @@
+package regional
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// fullEntrySize is the size at which an entry takes no more commands.
+	fullEntrySize = 128 << 10
+	// Commands wait, and so form larger entries, while maxPartialEntries are
+	// unapplied. Full entries may fill a deeper pipeline.
+	maxPartialEntries = 2
+	maxFullEntries    = 16
+	// reclaimBudget is how many records of ended sessions each entry reclaims.
+	reclaimBudget = 512
+)
+
+// leadership is what a replica keeps only for one term as leader.
+type leadership struct {
+	startedAt        clock.Instant
+	isReportedStable bool
+
+	pendingCommands     []*statepb.Command
+	pendingSize         int
+	unappliedEntryCount int
+	reads, renewals     readQueue
+
+	// queuedDirectoryIndex is the newest directory queued for adoption.
+	queuedDirectoryIndex uint64
+	watchersExpiredAt    clock.Instant
+	moves                moveState
+}
+
+// SetLeadership implements replication.StateMachine. A deposed leader drops its
+// batches; gateways send them again when they learn of the next leader.
+func (r *Replica) SetLeadership(isLeader bool) {
+	if !isLeader {
+		r.leadership = nil
+		return
+	}
+	now := r.environment.Now()
+	r.leadership = &leadership{startedAt: now}
+	r.state.StartLeading(now)
+	r.leases.startLeading(now)
+	r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STARTED)
+	for _, gateway := range r.environment.Config().SelectNodes((*config.Node).IsGateway) {
+		r.sendLeaderInfo(gateway, 0)
+	}
+}
+
+func (r *Replica) queueCommand(command *statepb.Command) {
+	r.leadership.pendingCommands = append(r.leadership.pendingCommands, command)
+	r.leadership.pendingSize += command.SizeVT()
+}
+
+func (r *Replica) queueTermEvent(event statepb.TermEvent) {
+	r.queueCommand(&statepb.Command{Kind: &statepb.Command_TermEvent{TermEvent: event}})
+}
+
+// getLongestSessionWait returns a time after which every session has expired,
+// unless it was renewed.
+func (r *Replica) getLongestSessionWait() time.Duration {
+	return r.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(r.state.View().LongestDurationMs))
+}
+
+func (r *Replica) tickLeadership(now clock.Instant) {
+	leader := r.leadership
+	// Renewals share one confirmation per tick. Their latency does not matter,
+	// and a confirmation costs as much as hundreds of renewals.
+	r.confirmReads(&leader.renewals, peerpb.Lane_LANE_CONTROL)
+
+	isWatcherCheckDue := now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL
+	if isWatcherCheckDue {
+		leader.watchersExpiredAt = now
+	}
+	var timeouts []*statepb.Command
+	for _, table := range r.state.Tables() {
+		timeouts = table.AppendTimeoutCommands(timeouts, now, r.environment.Config().Timing.MaxClockDrift)
+		if isWatcherCheckDue {
+			table.ExpireWatchers(now)
+		}
+	}
+	for _, command := range timeouts {
+		r.queueCommand(command)
+	}
+
+	if !leader.isReportedStable && now.Sub(leader.startedAt) > r.getLongestSessionWait() {
+		leader.isReportedStable = true
+		r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STABLE)
+	}
+	r.requestEpochs(now)
+}
+
+// flushLeadership reports whether it gave the Raft member more work.
+func (r *Replica) flushLeadership() bool {
+	r.adoptDirectory()
+	r.advanceMoves()
+	hasReads := r.confirmReads(&r.leadership.reads, peerpb.Lane_LANE_DATA)
+	return r.proposeCommands() || hasReads
+}
+
+// adoptDirectory logs this group's part of the newest directory.
+func (r *Replica) adoptDirectory() {
+	newest, adopted := r.directory.Current(), r.state.View()
+	if newest.GetIndex() <= max(r.leadership.queuedDirectoryIndex, adopted.Index) {
+		return
+	}
+	r.leadership.queuedDirectoryIndex = newest.Index
+	r.queueCommand(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: lockstate.BuildView(newest, r.group)}})
+}
+
+func (r *Replica) proposeCommands() (hasProposed bool) {
+	for leader := r.leadership; ; hasProposed = true {
+		maxEntries := maxPartialEntries
+		switch {
+		case leader.pendingSize >= fullEntrySize:
+			maxEntries = maxFullEntries
+		case len(leader.pendingCommands) > 0:
+		case r.state.MayNeedReclaim():
+			maxEntries = 1
+		default:
+			return hasProposed
+		}
+		if leader.unappliedEntryCount >= maxEntries {
+			return hasProposed
+		}
+
+		count, size := 0, 0
+		for ; count < len(leader.pendingCommands) && size < fullEntrySize; count++ {
+			size += leader.pendingCommands[count].SizeVT()
+		}
+		commands := leader.pendingCommands[:count:count]
+		if r.state.MayNeedReclaim() {
+			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: reclaimBudget}})
+		}
+		if !r.member.Propose(lockstate.EncodeEntry(commands)) {
+			return hasProposed
+		}
+		clear(leader.pendingCommands[:count])
+		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
+		leader.unappliedEntryCount++
+	}
+}

@@ -1,0 +1,99 @@
+package regional
+
+import (
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// fullReplySize is the size at which a reply is sent before its batch is complete.
+const fullReplySize = 512 << 10
+
+// outbox implements lockstate.Output. It collects one reply for each gateway.
+type outbox struct {
+	environment actor.Environment
+	ids         map[string]lockstate.GatewayID
+	// replies is indexed by gateway ID.
+	replies []*pendingReply
+	unsent  []*pendingReply
+}
+
+type pendingReply struct {
+	gateway  string
+	isUnsent bool
+	batchIDs []uint64
+	changes  []*peerpb.LockChange
+	segments []byte
+	// lastSegmentOffset and lastConnection describe the open segment, if any.
+	lastSegmentOffset int
+	lastConnection    protocol.ConnectionID
+}
+
+func newOutbox(environment actor.Environment) *outbox {
+	return &outbox{environment: environment, ids: map[string]lockstate.GatewayID{}, replies: []*pendingReply{nil}}
+}
+
+func (o *outbox) getGatewayID(node string) lockstate.GatewayID {
+	id, exists := o.ids[node]
+	if !exists {
+		id, node = lockstate.GatewayID(len(o.replies)), strings.Clone(node)
+		o.ids[node], o.replies = id, append(o.replies, &pendingReply{gateway: node})
+	}
+	return id
+}
+
+func (o *outbox) getReply(gateway lockstate.GatewayID) *pendingReply {
+	reply := o.replies[gateway]
+	if !reply.isUnsent {
+		reply.isUnsent, o.unsent = true, append(o.unsent, reply)
+	}
+	return reply
+}
+
+func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Response) {
+	reply := o.getReply(route.Gateway)
+	if len(reply.segments) >= fullReplySize {
+		o.sendReply(reply, peerpb.Lane_LANE_DATA)
+	}
+	if len(reply.segments) == 0 || reply.lastConnection != route.Connection {
+		reply.lastSegmentOffset, reply.lastConnection = len(reply.segments), route.Connection
+		reply.segments = protocol.AppendSegment(reply.segments, protocol.Segment{Connection: route.Connection})
+	}
+	reply.segments = protocol.AppendItem(reply.segments, response)
+	protocol.ExtendSegment(reply.segments[reply.lastSegmentOffset:])
+}
+
+func (o *outbox) SendChange(gateway lockstate.GatewayID, change *peerpb.LockChange) {
+	reply := o.getReply(gateway)
+	reply.changes = append(reply.changes, change)
+}
+
+func (o *outbox) CompleteBatch(gateway lockstate.GatewayID, batchID uint64) {
+	reply := o.getReply(gateway)
+	reply.batchIDs = append(reply.batchIDs, batchID)
+}
+
+func (o *outbox) SendImportReply(node string, reply *peerpb.ImportReply) {
+	o.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_ImportReply{ImportReply: reply}})
+}
+
+func (o *outbox) flush(lane peerpb.Lane) {
+	for _, reply := range o.unsent {
+		o.sendReply(reply, lane)
+		reply.isUnsent = false
+	}
+	o.unsent = o.unsent[:0]
+}
+
+func (o *outbox) sendReply(reply *pendingReply, lane peerpb.Lane) {
+	message := &peerpb.BatchReply{BatchIds: reply.batchIDs, Segments: slices.Clone(reply.segments), Changes: reply.changes}
+	reply.batchIDs, reply.segments, reply.changes = nil, reply.segments[:0], nil
+	o.environment.Send(&peerpb.Envelope{
+		To: reply.gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: lane, Body: &peerpb.Envelope_BatchReply{BatchReply: message},
+	})
+}

@@ -1,0 +1,187 @@
+// Package regional is the actor of a regional group's replica. It connects the
+// lock state machine to replication, gateways, the voters and other groups.
+package regional
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// firstLeaseTimeout is how long a new leader that has no lease tells clients to
+// retry, before it reports their namespaces as unavailable.
+const firstLeaseTimeout = 2 * time.Second
+
+// GetDefaultTuning returns the replication settings for a busy log.
+func GetDefaultTuning() replication.Tuning {
+	return replication.Tuning{SnapshotInterval: 64 << 20, RetainedLogSize: 8 << 20, SegmentSize: 16 << 20, DefersCommitNotices: true}
+}
+
+// Replica is an actor.Actor.
+type Replica struct {
+	environment actor.Environment
+	group       string
+	member      *replication.Member
+	state       *lockstate.State
+	context     lockstate.Context
+	directory   *directory.Follower
+	leases      leaseTracker
+	outbox      *outbox
+	// leadership is nil unless the replica leads.
+	leadership *leadership
+
+	refusedBatchCount uint64
+}
+
+func getStoreDirectory(node *config.Node) string {
+	return filepath.Join(node.DataDirectory, "regional")
+}
+
+// Initialize creates the store of a founding replica of node's group.
+func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node) error {
+	var state bytes.Buffer
+	if err := lockstate.New().CaptureSnapshot()(&state); err != nil {
+		return err
+	}
+	identity := storage.Identity{Cluster: cfg.Cluster, Generation: cfg.Generation, Group: node.Group, Node: node.Name}
+	return replication.Initialize(fs, getStoreDirectory(node), identity, cfg.ListReplicas(node.Group), state.Bytes())
+}
+
+// Open loads the replica of the environment's node.
+func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (*Replica, error) {
+	node := environment.Node()
+	r := &Replica{
+		environment: environment,
+		group:       node.Group,
+		state:       lockstate.New(),
+		directory:   directory.NewFollower(environment),
+		leases:      leaseTracker{bootID: environment.Random().Uint64()},
+		outbox:      newOutbox(environment),
+	}
+	r.context = lockstate.Context{Region: node.Region, GetGatewayID: r.outbox.getGatewayID}
+	var err error
+	r.member, err = replication.Open(replication.Options{
+		Environment:     environment,
+		Role:            meridianv1.Role_ROLE_REPLICA,
+		Group:           node.Group,
+		FS:              fs,
+		Directory:       getStoreDirectory(node),
+		StateMachine:    r,
+		ElectionTimeout: environment.Config().Timing.RegionalElectionTimeout,
+		Tuning:          tuning,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Member returns the replica's Raft member.
+func (r *Replica) Member() *replication.Member { return r.member }
+
+// Receive implements actor.Actor.
+func (r *Replica) Receive(envelope *peerpb.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *peerpb.Envelope_Replication:
+		r.member.Receive(envelope.From, body.Replication)
+	case *peerpb.Envelope_Batch:
+		r.receiveBatch(body.Batch)
+	case *peerpb.Envelope_LeaderQuery:
+		r.sendLeaderInfo(envelope.From, body.LeaderQuery.SentAt)
+	case *peerpb.Envelope_Directory:
+		r.directory.Accept(body.Directory)
+	case *peerpb.Envelope_LeaseRequest:
+		r.shareLeases(envelope.From, body.LeaseRequest)
+	case *peerpb.Envelope_LeaseReply:
+		r.receiveLeaseReply(envelope, body.LeaseReply)
+	case *peerpb.Envelope_ImportChunk:
+		r.receiveImportChunk(envelope.From, body.ImportChunk)
+	case *peerpb.Envelope_ImportReply:
+		r.receiveImportReply(envelope.From, body.ImportReply)
+	case *peerpb.Envelope_AdminCall:
+		r.receiveAdminCall(body.AdminCall)
+	}
+}
+
+// Tick implements actor.Actor.
+func (r *Replica) Tick() {
+	r.member.Tick()
+	r.directory.Tick()
+	now := r.environment.Now()
+	r.tickLeases(now)
+	if r.leadership != nil {
+		r.tickLeadership(now)
+	}
+}
+
+// Flush implements actor.Actor.
+func (r *Replica) Flush() {
+	for {
+		// Applying an entry makes room for the next proposal.
+		r.member.Flush()
+		if r.leadership == nil || !r.flushLeadership() {
+			return
+		}
+	}
+}
+
+// Apply implements replication.StateMachine.
+func (r *Replica) Apply(index uint64, data []byte) {
+	if err := r.state.Apply(r.refreshContext(), data); err != nil {
+		r.environment.Fail(fmt.Errorf("group %s: apply index %d: %w", r.group, index, err))
+		return
+	}
+	if r.leadership != nil {
+		r.leadership.unappliedEntryCount--
+		r.outbox.flush(peerpb.Lane_LANE_DATA)
+	}
+}
+
+// CaptureSnapshot implements replication.StateMachine.
+func (r *Replica) CaptureSnapshot() func(io.Writer) error { return r.state.CaptureSnapshot() }
+
+// RestoreSnapshot implements replication.StateMachine.
+func (r *Replica) RestoreSnapshot(data []byte) error {
+	state, err := lockstate.Restore(data, r.environment.Now())
+	if err == nil {
+		r.state = state
+	}
+	return err
+}
+
+// refreshContext reads the clock and the leases for the responses that follow. A
+// client counts from when it sent its request, which is earlier, so a pause
+// between this call and the reply cannot extend its deadline.
+func (r *Replica) refreshContext() *lockstate.Context {
+	context := &r.context
+	context.Now, context.Drift, context.Term = r.environment.Now(), r.environment.Config().Timing.MaxClockDrift, r.member.Term()
+	for policy := range context.LeaseMilliseconds {
+		context.LeaseMilliseconds[policy] = clock.ToMilliseconds(context.Drift.Shrink(r.getLeaseRemainder(meridianv1.Policy(policy), context.Now)))
+	}
+	context.Output, context.NoLeaseStatus = nil, meridianv1.Status_STATUS_UNAVAILABLE
+	if r.leadership != nil {
+		context.Output = r.outbox
+		if context.Now.Sub(r.leadership.startedAt) < firstLeaseTimeout {
+			context.NoLeaseStatus = meridianv1.Status_STATUS_RETRY
+		}
+	}
+	return context
+}
+
+func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
+	info := &peerpb.LeaderInfo{Group: r.group, Leader: r.member.Leader(), Term: r.member.Term(), SentAt: sentAt}
+	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
+}

@@ -1,0 +1,52 @@
+package regional
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
+	switch {
+	case r.member.HandleAdminCall(call):
+	case call.Request.GetGetNodeStatus() != nil:
+		r.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.GetStatus()}})
+	default:
+		r.member.ReplyToAdminCall(call, &meridianv1.Response{
+			Status:  meridianv1.Status_STATUS_INVALID_ARGUMENT,
+			Message: fmt.Sprintf("the action is for the global group, not for group %s", r.group),
+		})
+	}
+}
+
+// GetStatus describes the replica to an operator.
+func (r *Replica) GetStatus() *meridianv1.NodeStatus {
+	node, context, counters := r.environment.Node(), r.refreshContext(), r.state.Counters()
+	status := &meridianv1.NodeStatus{
+		Node:           node.Name,
+		Region:         node.Region,
+		Role:           meridianv1.Role_ROLE_REPLICA,
+		Group:          r.group,
+		DirectoryIndex: r.state.View().Index,
+		Consensus:      r.member.GetStatus(),
+		Counters: map[string]uint64{
+			"writes":           counters.Writes,
+			"reads":            counters.Reads,
+			"expired_sessions": counters.ExpiredSessions,
+			"refused_batches":  r.refusedBatchCount,
+		},
+	}
+	r.member.AddCounters(status.Counters)
+	for _, lease := range r.state.Group().GetLeases() {
+		status.Leases = append(status.Leases, &meridianv1.LeaseStatus{
+			Group: r.group, Policy: lease.Policy, Epoch: lease.Epoch,
+			RemainingMs: clock.ToMilliseconds(r.getLeaseRemainder(lease.Policy, context.Now)),
+		})
+	}
+	for _, table := range r.state.Tables() {
+		status.Namespaces = append(status.Namespaces, table.GetStatus(context))
+	}
+	return status
+}
