@@ -179,7 +179,9 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 			if !isOpen {
 				return last
 			}
-			last = received
+			if last = received; last.Outcome != nil {
+				return last
+			}
 			if received.StopSignal != 0 && lost != nil {
 				terminal.handleStop(received.Group, received.StopSignal)
 				extendDeadline()

@@ -114,9 +114,9 @@ func (s *supervisedScript) signalSupervisor(sent syscall.Signal) {
 	require.NoError(s.t, s.supervisor.Process.Signal(sent))
 }
 
-func (s *supervisedScript) requireGroupEndsWithin(limit time.Duration) {
+func (s *supervisedScript) requireGroupEndsWithinTTL() {
 	start := time.Now()
-	require.Eventually(s.t, func() bool { return !signalGroup(s.group, 0) }, limit, time.Millisecond)
+	require.Eventually(s.t, func() bool { return !signalGroup(s.group, 0) }, testTTL, time.Millisecond)
 	s.t.Logf("the process group ended after %s", time.Since(start))
 }
 
@@ -171,7 +171,7 @@ func TestRenewedLeaseOutlastsTTL(t *testing.T) {
 func TestUnrenewedLeaseEndsGroupBeforeDeadline(t *testing.T) {
 	script := startScript(t, ignoreTerminationScript)
 	script.signalSupervisor(stopRenewalsSignal)
-	script.requireGroupEndsWithin(testTTL)
+	script.requireGroupEndsWithinTTL()
 	require.Equal(t, "terminated\n", script.requireExit(exitLeaseLost))
 }
 
@@ -184,21 +184,21 @@ func TestChildFinishesCleanupAfterCommandIsTerminated(t *testing.T) {
 func TestLostLeaseKillsGroupWithoutGracePeriod(t *testing.T) {
 	script := startScript(t, ignoreTerminationScript)
 	script.signalSupervisor(loseLeaseSignal)
-	script.requireGroupEndsWithin(testTTL)
+	script.requireGroupEndsWithinTTL()
 	require.Empty(t, script.requireExit(exitLeaseLost))
 }
 
 func TestKilledSupervisorEndsGroupBeforeDeadline(t *testing.T) {
 	script := startScript(t, ignoreTerminationScript)
 	script.signalSupervisor(unix.SIGKILL)
-	script.requireGroupEndsWithin(testTTL)
+	script.requireGroupEndsWithinTTL()
 	script.requireExit(-1)
 }
 
 func TestStoppedSupervisorEndsGroupBeforeDeadline(t *testing.T) {
 	script := startScript(t, ignoreTerminationScript)
 	script.signalSupervisor(unix.SIGSTOP)
-	script.requireGroupEndsWithin(testTTL)
+	script.requireGroupEndsWithinTTL()
 	script.signalSupervisor(unix.SIGCONT)
 	script.requireExit(exitLeaseLost)
 }
@@ -213,7 +213,7 @@ func TestStoppedWatchdogIsResumed(t *testing.T) {
 func TestKilledWatchdogEndsGroup(t *testing.T) {
 	script := startScript(t, ignoreTerminationScript)
 	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
-	script.requireGroupEndsWithin(testTTL)
+	script.requireGroupEndsWithinTTL()
 	require.Contains(t, script.requireExit(exitOtherError), "watchdog process ended")
 }
 

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func answerAcquireWith(status meridianv1.Status) requestHandler {
+	return func(request *meridianv1.Request, response *meridianv1.Response) {
+		if request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
+			response.Status, response.Token = status, 0
+		}
+	}
+}
+
+func TestLockRunsCommandAndReleases(t *testing.T) {
+	record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
+	output := startCommand(t, record, "lock", "ns/a", "ns/b", "--", "sh", "-c", `echo "$MERIDIAN_TOKEN $MERIDIAN_LOCK"; exit 3`).requireExit(3)
+	require.Equal(t, mockTokenText+" ns/a\nns/b\n", output)
+	require.NotEmpty(t, releases)
+	require.Equal(t, []string{"b"}, (<-releases).AdditionalNames)
+}
+
+func TestRefusedLockDoesNotRunCommand(t *testing.T) {
+	for status, expectedCode := range map[meridianv1.Status]int{
+		meridianv1.Status_STATUS_LOCKED:             exitLocked,
+		meridianv1.Status_STATUS_UNAVAILABLE:        exitUnavailable,
+		meridianv1.Status_STATUS_RESOURCE_EXHAUSTED: exitResourceExhausted,
+		meridianv1.Status_STATUS_NOT_FOUND:          exitNotFound,
+		meridianv1.Status_STATUS_PERMISSION_DENIED:  exitPermissionDenied,
+	} {
+		output := runCommandLine(t, answerAcquireWith(status), "lock --try ns/a -- echo executed", expectedCode)
+		require.Contains(t, output, "ns/a")
+		require.NotContains(t, output, "executed")
+	}
+}
+
+func TestLockWaitsForAvailabilityOnRequest(t *testing.T) {
+	attemptCount := 0
+	output := runCommandLine(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		if attemptCount++; attemptCount == 1 {
+			answerAcquireWith(meridianv1.Status_STATUS_UNAVAILABLE)(request, response)
+		}
+	}, "lock --wait-for-availability ns/a -- echo executed", 0)
+	require.Equal(t, "executed\n", output)
+}
+
+func TestTimeoutBoundsOnlyTheWaitForTheLock(t *testing.T) {
+	t.Parallel()
+	running := startCommand(t, nil, "lock", "--timeout", "2s", "ns/a", "--", "sleep", "2.5")
+	output := runCommandLine(t, answerAcquireWith(meridianv1.Status_STATUS_QUEUED), "lock --timeout 2s ns/a -- true", exitTimeout)
+	require.Contains(t, output, "timed out after 2s")
+	running.requireExit(0)
+}
+
+func TestSignalEndsWaitForLock(t *testing.T) {
+	record, acquires := recordRequests(meridianv1.Operation_OPERATION_ACQUIRE)
+	process := startCommand(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		answerAcquireWith(meridianv1.Status_STATUS_QUEUED)(request, response)
+		record(request, response)
+	}, "lock", "ns/a", "--", "echo", "executed")
+	<-acquires
+	require.NoError(t, process.Process.Signal(syscall.SIGINT))
+	require.Empty(t, process.requireExit(130))
+}
+
+func TestExpiredSessionEndsHolder(t *testing.T) {
+	t.Parallel()
+	expireSession := func(_ *meridianv1.Request, response *meridianv1.Response) { response.Renewals = []uint64{0} }
+	leader := startCommand(t, expireSession, "elect", "ns/a", "value")
+	require.Contains(t, runCommandLine(t, expireSession, "lock ns/a -- sleep 50", exitLockLost), "the command was terminated")
+	leader.requireExit(exitLockLost)
+}
+
+func TestElectResignsOnSignal(t *testing.T) {
+	for candidate, expectedSuccessor := range map[string]string{"green": "green", "red": ""} {
+		record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
+		process := startCommand(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+			response.Page = &meridianv1.ListPage{Waiters: []*meridianv1.WaiterState{{Name: "a", Label: candidate}}}
+			record(request, response)
+		}, "elect", "--successor", "green", "ns/a", "value")
+		require.Equal(t, mockTokenText, process.readLine())
+		require.Empty(t, releases)
+		require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+		process.requireExit(0)
+		require.NotEmpty(t, releases)
+		require.Equal(t, expectedSuccessor, (<-releases).Successor)
+	}
+}
+
+func TestInvalidCommandLinesNameTheCause(t *testing.T) {
+	record, adminRequests := recordRequests(meridianv1.Operation_OPERATION_ADMIN)
+	for commandLine, expected := range map[string]string{
+		"get --endpoints= ns/a":                         `eval "$(meridian dev env --region us-east)"`,
+		"get name":                                      "NAMESPACE/NAME",
+		"get --timeout -1s ns/a":                        "--timeout (-1s)",
+		"lock ns/a true":                                "-- COMMAND",
+		"lock ns/a --":                                  "COMMAND must follow",
+		"lock --ttl 1ms ns/a -- true":                   "1ms",
+		"lock ns/a other/b -- true":                     "one namespace",
+		"elect ns/a":                                    "2 arg(s)",
+		"validate ns/a 0x10":                            `token ("0x10")`,
+		"force-release --token= ns/a":                   `token ("")`,
+		"namespace rename":                              "unknown command",
+		"namespace move ns":                             "--to REGION",
+		"namespace set-policy ns strict":                `policy ("strict")`,
+		"member remove --group= node":                   "exactly one of",
+		"delegation set-duration 15":                    "unit",
+		"attest destroyed --region east":                "TWO HOLDERS",
+		"attest destroyed --region east --confirm west": "--confirm east",
+		"attest disk-current node --role voter":         "TWO HOLDERS",
+	} {
+		require.Contains(t, runCommandLine(t, record, commandLine, exitUsage), expected, commandLine)
+	}
+	require.Empty(t, adminRequests)
+	runCommandLine(t, nil, "lock ns/a -- missing-command", exitCommandNotFound)
+	runCommandLine(t, nil, "lock ns/a -- ./lock.go", exitCannotExecute)
+}

@@ -1,0 +1,59 @@
+# Ending a command before its lock's deadline
+
+## Problem
+
+`meridian lock -- COMMAND` runs a program that knows nothing about leases. If it still runs when the lock is granted
+again, there are two holders. Signaling it when the grant's context ends is too late for a grace period, since that
+context ends at the deadline. It also does nothing when `meridian lock` is itself killed or stopped, which is exactly
+when renewals stop.
+
+## Who enforces the deadline
+
+The first four options were reasoned about and not built.
+
+| Option | Defect |
+|---|---|
+| Timers in `meridian lock` | SIGKILL or SIGSTOP disables them along with the renewals |
+| `PR_SET_PDEATHSIG` alone | Linux only; reaches one process, not its children; does nothing for SIGSTOP |
+| A sibling watchdog that is told the process group | The command is unguarded between its start and that message |
+| A watchdog that leads the group, which the command joins | A signal to the group also stops the watchdog. A supervisor that is paused before the fork starts the command after the watchdog has fired |
+| **A watchdog that is the command's parent** (chosen) | One more process start, and job control has to be relayed |
+
+The watchdog gets absolute deadlines on the boot-time clock, so a message that waits in the pipe cannot extend one. It
+is the only process with deadline logic: a stopped supervisor looks like failed renewals, and a dead one closes the
+pipe, which is also how loss is reported. It polls every 20 ms, because Go timers omit time in suspend.
+
+The supervisor does not signal the group on loss, because after a long stop its copy of the group ID may have been
+reused. It sends the watchdog SIGCONT on each poll, and kills the group itself only if the watchdog dies.
+
+## Margins
+
+Renewals are sent every TTL/5. SIGTERM at TTL/4 before the deadline lets a reply take 5.5 s at the default TTL, which
+covers a 2 s spike in both directions on a 250 ms link. SIGKILL at TTL/10 leaves the command 1.5 s to clean up and the
+kernel 1 s. This is arithmetic; no other margins were tried. SIGTERM is final even if a renewal follows, because the
+exit code of a command that was told to stop no longer says whether its work is complete.
+
+Measured with `go test -v ./internal/supervisor`: one run on a shared 32-core machine, a 10 s TTL, and a shell and a
+background child that both survive SIGTERM.
+
+| Fault | Process group gone after |
+|---|---|
+| Renewals stop | 9.02 s |
+| Supervisor gets SIGSTOP | 9.00 s |
+| Lease lost, supervisor gets SIGKILL, or watchdog gets SIGKILL | 3 to 6 ms |
+
+## What failed
+
+- Seven of the first 15 tests failed. The main cause: only the supervisor was a subreaper, so killed background
+  children became its zombies. A zombie counts as a group member for `kill(-group, 0)`, so the watchdog waited for the
+  group while the supervisor waited for the watchdog. Both are subreapers now.
+- A process group does not contain every descendant: `timeout` and shells with job control create their own. On Linux
+  the watchdog also kills the orphans that it adopts. The first version listed them from `/proc/self/task/*/children`,
+  on the wrong guess that every kernel has that file. The test machine's did not, and the list was silently empty. It
+  now scans `/proc` and identifies its children with `wait4(WNOHANG)`.
+
+## Limits
+
+A daemon in its own session and a process of another user are not killed. If supervisor and watchdog are killed
+together, only the command's first process ends, and only on Linux. A paused machine or a blocked `execve` pauses the
+watchdog too. Only the fencing token covers these. The Darwin code compiles but has not been run.
