@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/bench/internal/driver"
+	"github.com/cinderholt/meridian/bench/internal/load"
+	"github.com/cinderholt/meridian/client"
+)
+
+type loadFlags struct {
+	endpoints, regions        []string
+	caFile, certFile, keyFile string
+	options                   load.Options
+	startAt                   int64
+	setupTimeout              time.Duration
+	outputPath                string
+	getWorkload               func(regions []string) load.Workload
+	report                    reportFlags
+}
+
+func newLoadCommand() *cobra.Command {
+	var f loadFlags
+	command := &cobra.Command{
+		Use:   "load --endpoints REGION=HOST:PORT[,HOST:PORT...]...",
+		Short: "Run one worker of a checked load; the defaults are the peak load",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return f.runWorker(command) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringArrayVar(&f.endpoints, "endpoints", nil, "`REGION=HOST:PORT,...`, once for each region whose clients this worker simulates")
+	flags.StringSliceVar(&f.regions, "regions", nil, "all `REGIONS` of the fleet, the hot one first (default: those of --endpoints)")
+	flags.StringVar(&f.caFile, "ca-file", os.Getenv("MERIDIAN_CA_FILE"), "certificate authority (MERIDIAN_CA_FILE)")
+	flags.StringVar(&f.certFile, "cert-file", os.Getenv("MERIDIAN_CERT_FILE"), "client certificate (MERIDIAN_CERT_FILE)")
+	flags.StringVar(&f.keyFile, "key-file", os.Getenv("MERIDIAN_KEY_FILE"), "client key (MERIDIAN_KEY_FILE)")
+	flags.IntVar(&f.options.WorkerIndex, "worker-index", 0, "this worker's index, from 0, among those with the same regions in --endpoints")
+	flags.IntVar(&f.options.WorkerCount, "worker-count", 1, "number of workers with the same regions in --endpoints")
+	flags.Int64Var(&f.startAt, "start-at", 0, "the fleet's shared start time, in Unix `SECONDS` (default: after the setup and warm-up)")
+	flags.DurationVar(&f.setupTimeout, "setup-timeout", 5*time.Minute, "limit on opening the connections, sessions and standing locks")
+	flags.StringVar(&f.outputPath, "output", "", "write the result to `FILE`, for the report command")
+	f.report.addFlags(flags)
+	f.getWorkload = addWorkloadFlags(flags)
+	addProfileFlag(command)
+	return command
+}
+
+// configureDriver sets options.Driver and options.LocalRegions.
+func (f *loadFlags) configureDriver() (err error) {
+	if len(f.endpoints) == 0 {
+		return errors.New("--endpoints REGION=HOST:PORT is required")
+	}
+	// Thousands of concurrent handshakes can exceed the default timeout.
+	config := client.Config{DialTimeout: 30 * time.Second}
+	if f.caFile+f.certFile+f.keyFile != "" {
+		if config.TLS, err = client.LoadTLS(f.caFile, f.certFile, f.keyFile); err != nil {
+			return err
+		}
+	}
+	configs := map[string]client.Config{}
+	for _, value := range f.endpoints {
+		region, addresses, _ := strings.Cut(value, "=")
+		if _, isRepeated := configs[region]; region == "" || addresses == "" || isRepeated {
+			return fmt.Errorf("--endpoints (%q) must have the form REGION=HOST:PORT[,HOST:PORT...], once per region", value)
+		}
+		config.Endpoints = strings.Split(addresses, ",")
+		configs[region], f.options.LocalRegions = config, append(f.options.LocalRegions, region)
+	}
+	f.options.Driver = driver.Meridian{Regions: configs}
+	return nil
+}
+
+func (f *loadFlags) runWorker(command *cobra.Command) error {
+	if err := f.configureDriver(); err != nil {
+		return err
+	}
+	if f.regions == nil {
+		f.regions = f.options.LocalRegions
+	}
+	workload := f.getWorkload(f.regions)
+	if err := workload.Traffic.Validate(); err != nil {
+		return err
+	}
+	f.report.AllowPartial = f.options.WorkerCount > 1 || len(f.regions) > len(f.options.LocalRegions)
+	if f.report.AllowPartial && (f.startAt == 0 || f.outputPath == "") {
+		return errors.New("--start-at and --output are required when the fleet has more than one worker")
+	}
+
+	ctx, setupStart := command.Context(), time.Now()
+	setupContext, cancel := context.WithTimeout(ctx, f.setupTimeout)
+	defer cancel()
+	f.options.Population = workload.Population
+	worker, err := load.Prepare(setupContext, f.options)
+	if err != nil {
+		return err
+	}
+	defer worker.Close(context.WithoutCancel(ctx))
+	startTime := time.Now().Add(workload.Traffic.Warmup + load.StartMargin)
+	if f.startAt != 0 {
+		startTime = time.Unix(f.startAt, 0)
+	}
+	command.PrintErrf("setup took %.1f s; the measurement starts in %.1f s\n", time.Since(setupStart).Seconds(), time.Until(startTime).Seconds())
+	measured, err := worker.Run(ctx, workload.Traffic, startTime)
+	if err != nil {
+		return err
+	}
+	if f.outputPath != "" {
+		err = measured.WriteFile(f.outputPath)
+	}
+	return errors.Join(err, f.report.printReport(command.OutOrStdout(), measured))
+}

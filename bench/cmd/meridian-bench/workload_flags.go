@@ -1,0 +1,45 @@
+package main
+
+import (
+	"github.com/spf13/pflag"
+
+	"github.com/cinderholt/meridian/bench/internal/load"
+)
+
+// addWorkloadFlags registers flags that default to the peak load. The returned
+// function gives the workload after they are parsed.
+func addWorkloadFlags(flags *pflag.FlagSet) func(regions []string) load.Workload {
+	workload := load.NewPeakWorkload(nil)
+	population, traffic := &workload.Population, &workload.Traffic
+	scale := flags.Float64("scale", 1, "factor for --connections, --sessions, --held-locks, --elections and --rate")
+	flags.IntVar(&population.ConnectionCount, "connections", population.ConnectionCount, "connections of the whole fleet")
+	flags.IntVar(&population.SessionCount, "sessions", population.SessionCount, "sessions of the whole fleet; at least one per connection")
+	flags.IntVar(&population.HeldLockCount, "held-locks", population.HeldLockCount, "standing locks of the whole fleet; at least one per session")
+	flags.DurationVar(&population.SessionTTL, "ttl", population.SessionTTL, "session TTL")
+	flags.IntVar(&population.NamespacesPerRegion, "namespaces", population.NamespacesPerRegion, "namespaces per region; missing ones are created")
+	flags.Float64Var(&population.RemoteShare, "remote-share", population.RemoteShare, "fraction of sessions that use another region's namespace")
+	flags.DurationVar(&traffic.Warmup, "warmup", traffic.Warmup, "unmeasured load before the start time")
+	flags.DurationVar(&traffic.Duration, "duration", traffic.Duration, "measured time, in whole seconds")
+	flags.Float64Var(&traffic.Rate, "rate", traffic.Rate, "open-loop acquires plus releases per second of the whole fleet")
+	flags.IntVar(&traffic.Concurrency, "concurrency", 0, "closed-loop requests in flight in the whole fleet; makes --rate default to 0")
+	flags.DurationVar(&traffic.HoldTime, "hold", traffic.HoldTime, "open-loop time from a grant to its release")
+	flags.Float64Var(&traffic.HotRegionShare, "hot-region-share", traffic.HotRegionShare, "the first region's fraction of the traffic; 0 divides it evenly")
+	flags.Float64Var(&traffic.BurstFactor, "burst-factor", traffic.BurstFactor, "rate during a burst, as a multiple of the mean")
+	flags.DurationVar(&traffic.BurstDuration, "burst-duration", traffic.BurstDuration, "length of a burst; 0 disables bursts")
+	flags.DurationVar(&traffic.BurstPeriod, "burst-period", traffic.BurstPeriod, "time between the starts of bursts")
+	flags.IntVar(&traffic.KeyCount, "keys", traffic.KeyCount, "private keys per worker and namespace")
+	flags.Float64Var(&traffic.KeySkew, "key-skew", traffic.KeySkew, "exponent s: the first fraction f of the keys gets f^(1/s) of the tries")
+	flags.Float64Var(&traffic.SharedKeyShare, "shared-key-share", traffic.SharedKeyShare, "fraction of tries on keys that all workers use")
+	flags.IntVar(&traffic.ElectionCount, "elections", traffic.ElectionCount, "elections of the whole fleet")
+	flags.IntVar(&traffic.CandidatesPerElection, "candidates", traffic.CandidatesPerElection, "candidates per election")
+	flags.IntVar(&traffic.ObserversPerElection, "observers", traffic.ObserversPerElection, "observers per election")
+	flags.DurationVar(&traffic.LeaderTenure, "tenure", traffic.LeaderTenure, "mean time until a leader resigns")
+	flags.StringSliceVar(&traffic.AllowedLossRegions, "allow-loss", nil, "`REGIONS` whose clients and namespaces are expected to lose grants")
+	return func(regions []string) load.Workload {
+		population.Regions = regions
+		if traffic.Concurrency > 0 && !flags.Changed("rate") {
+			traffic.Rate = 0
+		}
+		return workload.Scale(*scale)
+	}
+}

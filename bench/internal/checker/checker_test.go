@@ -1,0 +1,58 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlineAndHistoryChecksAgree(t *testing.T) {
+	for name, test := range map[string]struct {
+		a, b     Interval
+		expected string
+	}{
+		"sequential":                {Interval{1, 10, 20}, Interval{5, 20, 30}, ""},
+		"sequential without tokens": {Interval{0, -20, -10}, Interval{0, 25, 30}, ""},
+		"overlap":                   {Interval{1, 10, 20}, Interval{2, 19, 30}, "two holders"},
+		"overlap without tokens":    {Interval{0, 10, 20}, Interval{0, 19, 30}, "two holders"},
+		"nested":                    {Interval{2, 10, 40}, Interval{1, 20, 30}, "two holders"},
+		"equal tokens":              {Interval{3, 10, 20}, Interval{3, 30, 40}, "duplicate token"},
+		"lower token later":         {Interval{3, 10, 20}, Interval{2, 30, 40}, "decreasing token"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, pair := range []Intervals{{test.a, test.b}, {test.b, test.a}} {
+				var lock Lock
+				require.NoError(t, lock.CheckInterval(pair[0]))
+				err := lock.CheckInterval(pair[1])
+				violations := CheckHistory(History{"orders/a": pair}, 0)
+				if test.expected == "" {
+					require.NoError(t, err)
+					require.Zero(t, violations.Count)
+					continue
+				}
+				require.ErrorContains(t, err, test.expected)
+				require.Equal(t, []string{"orders/a: " + err.Error()}, violations.Examples)
+			}
+		})
+	}
+}
+
+func TestToleranceCoversOnlyClockOffset(t *testing.T) {
+	overlap := History{"a": {{1, 0, 100}, {2, 90, 200}}}
+	require.Zero(t, CheckHistory(overlap, 10).Count)
+	require.EqualValues(t, 1, CheckHistory(overlap, 9).Count)
+	require.EqualValues(t, 1, CheckHistory(History{"a": {{1, 0, 1}, {1, 5, 6}}}, time.Hour).Count)
+	// The tolerance does not accumulate along a chain of holders.
+	require.EqualValues(t, 1, CheckHistory(History{"a": {{1, 0, 100}, {2, 91, 92}, {3, 83, 84}}}, 10).Count)
+}
+
+func TestIntervalsRoundTrip(t *testing.T) {
+	expected := Intervals{{1 << 50, -time.Second, time.Microsecond}, {7, time.Minute, time.Hour}}
+	data, err := expected.MarshalBinary()
+	require.NoError(t, err)
+	var actual Intervals
+	require.NoError(t, actual.UnmarshalBinary(data))
+	require.Equal(t, expected, actual)
+	require.Error(t, actual.UnmarshalBinary(data[:len(data)-1]))
+}

@@ -1,0 +1,162 @@
+package compare
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/cinderholt/meridian/bench/internal/load"
+)
+
+const (
+	intervalWarmup = time.Second
+	// A sparse rate is sustained if its acquire p99 is at most sparseLatencyLimit
+	// milliseconds, no request fails, and minCompletedFraction of it completes.
+	sparseLatencyLimit   = 10
+	minCompletedFraction = 0.95
+	searchStepCount      = 6
+	memorySessionCount   = 1000
+
+	throughputName = "throughput"
+	sparseName     = "sparse"
+)
+
+// measurement is one of the compared quantities.
+type measurement struct {
+	name, unit string
+	// isMemory selects a new cluster with small heaps, and makes lower values better.
+	isMemory bool
+	measure  func(*trial, context.Context) (float64, error)
+}
+
+// measurements is in the order of execution: the cluster that measures memory is
+// not used for anything else.
+var measurements = []measurement{
+	{name: throughputName, unit: "ops/s", measure: (*trial).measureThroughput},
+	{name: "handoff", unit: "handoffs/s", measure: (*trial).measureHandoffs},
+	{name: sparseName, unit: "ops/s", measure: (*trial).measureSparseRate},
+	{name: "memory", unit: "MiB", isMemory: true, measure: (*trial).measureMemory},
+}
+
+func (m measurement) String() string { return m.name }
+
+func (o *Options) newTraffic() load.Traffic {
+	return load.NewUniformTraffic(intervalWarmup, o.Duration)
+}
+
+// runClients measures traffic from connectionCount new connections.
+func (t *trial) runClients(ctx context.Context, connectionCount int, traffic load.Traffic) (Point, error) {
+	worker, err := t.prepareWorker(ctx, connectionCount, 0)
+	if err != nil {
+		return Point{}, err
+	}
+	defer worker.Close(ctx)
+	return t.measurePoint(ctx, worker, traffic)
+}
+
+func (t *trial) runPipelined(ctx context.Context, traffic load.Traffic) (Point, error) {
+	traffic.Concurrency = cmp.Or(t.options.Concurrency, t.system.concurrency)
+	return t.runClients(ctx, t.options.PipelinedConnectionCount, traffic)
+}
+
+// recordOnlyPoint ends a measurement whose value is the rate of one point.
+func (t *trial) recordOnlyPoint(point Point, err error) (float64, error) {
+	if err == nil {
+		t.recordPoint(point)
+	}
+	return point.Rate, err
+}
+
+func (t *trial) measureThroughput(ctx context.Context) (float64, error) {
+	return t.recordOnlyPoint(t.runPipelined(ctx, t.options.newTraffic()))
+}
+
+func (t *trial) measureHandoffs(ctx context.Context) (float64, error) {
+	traffic := t.options.newTraffic()
+	// One candidate holds the lock while the others wait.
+	traffic.ElectionCount, traffic.CandidatesPerElection = 1, t.options.WaiterCount+1
+	traffic.Warmup *= 2
+	return t.recordOnlyPoint(t.runClients(ctx, traffic.CandidatesPerElection, traffic))
+}
+
+func (t *trial) measureSparseRate(ctx context.Context) (float64, error) {
+	worker, err := t.prepareWorker(ctx, t.options.SparseConnectionCount, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer worker.Close(ctx)
+	// The initial rate assumes coresPerServer.
+	initialRate, stepCount := t.system.initialSparseRate*float64(len(t.serverCPUs[0]))/coresPerServer, searchStepCount
+	if t.options.SparseRate > 0 {
+		initialRate, stepCount = t.options.SparseRate, 1
+	}
+	highestRate, err := searchHighestRate(initialRate, stepCount, func(rate float64) (bool, error) {
+		traffic := t.options.newTraffic()
+		traffic.Rate = rate
+		point, err := t.measurePoint(ctx, worker, traffic)
+		if err != nil {
+			return false, err
+		}
+		t.recordPoint(point)
+		return point.Latency.P99 <= sparseLatencyLimit && len(point.Errors) == 0 && point.Rate >= minCompletedFraction*rate, nil
+	})
+	if err != nil && highestRate > 0 && t.system.name != meridianName {
+		// A peer that fails under overload keeps the rate that it sustained before.
+		t.printProgress("the search ended early: %v", err)
+		err = nil
+	}
+	return highestRate, err
+}
+
+// searchHighestRate doubles or halves rate until the outcome changes, and then
+// bisects. It returns the highest rate that was sustained, or 0.
+func searchHighestRate(rate float64, stepCount int, isSustained func(rate float64) (bool, error)) (float64, error) {
+	highestSustained, lowestFailed := 0.0, math.Inf(1)
+	for range stepCount {
+		switch sustained, err := isSustained(rate); {
+		case err != nil:
+			return highestSustained, err
+		case sustained:
+			highestSustained = rate
+		default:
+			lowestFailed = rate
+		}
+		rate = math.Round(min(max(math.Sqrt(highestSustained*lowestFailed), rate/2), rate*2))
+	}
+	return highestSustained, nil
+}
+
+// measureMemory returns the median of the servers' resident set sizes.
+func (t *trial) measureMemory(ctx context.Context) (float64, error) {
+	worker, err := t.prepareWorker(ctx, min(memorySessionCount, t.options.LockCount), t.options.LockCount)
+	if err != nil {
+		return 0, err
+	}
+	defer func() {
+		// The cluster is discarded, so the sessions need not be closed in full.
+		closeContext, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		worker.Close(closeContext)
+	}()
+	// A light load verifies that the locks are still held.
+	traffic := load.NewUniformTraffic(0, 2*time.Second)
+	traffic.Rate = 100
+	if _, err := t.measurePoint(ctx, worker, traffic); err != nil {
+		return 0, err
+	}
+	sizes, err := t.cluster.readServerStatistic(func(process procfs.ProcStat) float64 { return float64(process.ResidentMemory()) / (1 << 20) })
+	if err != nil {
+		return 0, err
+	}
+	t.printProgress("resident MiB by server: %.0f", sizes)
+	return computeMedian(sizes), nil
+}
+
+func computeMedian(values []float64) float64 {
+	sorted := slices.Sorted(slices.Values(values))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}

@@ -1,0 +1,142 @@
+package load
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cinderholt/meridian/bench/internal/result"
+)
+
+const (
+	// maxOutstandingCycles bounds a worker's memory, release queues included, when
+	// the cluster does not keep up.
+	maxOutstandingCycles = 500_000
+	// arrivalRatePerPacer leaves a pacer time for bursts and releases.
+	arrivalRatePerPacer = 25_000
+	// minPacerSleep limits a pacer's wake-ups to 20,000 per second.
+	minPacerSleep = 50 * time.Microsecond
+	// maxPacerSleep bounds the time until a pacer notices the end of its context.
+	maxPacerSleep = 20 * time.Millisecond
+)
+
+// pacer sends open-loop requests at their scheduled times. It sleeps in nanosleep
+// on its own thread, because an idle Go runtime rounds timers up to a millisecond.
+type pacer struct {
+	run      *run
+	arrivals arrivalProcess
+	// cumulativeShares[i] is the sum of the traffic shares of Worker.regions[:i+1].
+	cumulativeShares []float64
+	lag              result.Histogram
+
+	mutex sync.Mutex
+	// releases is in order of scheduled time, because the hold time is constant.
+	releases []*cycle
+}
+
+func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
+	var cumulativeShares []float64
+	var totalShare float64
+	for _, region := range r.worker.regions {
+		totalShare += r.worker.getTrafficShare(r.traffic, region)
+		cumulativeShares = append(cumulativeShares, totalShare)
+	}
+	arrivalRate := r.traffic.Rate / 2 * totalShare
+	pacerCount := min(int(math.Ceil(arrivalRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)/2, 1))
+	for range pacerCount {
+		p := &pacer{run: r, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
+			traffic: &r.traffic, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			meanInterval: float64(time.Second) * float64(pacerCount) / arrivalRate, virtualTime: float64(min(r.readClock(), 0)),
+		}}
+		// A pacer counts as outstanding until it has sent its last arrival.
+		r.outstandingCount.Add(1)
+		tasks.Go(func() { p.sendRequests(ctx) })
+	}
+}
+
+func (p *pacer) sendRequests(ctx context.Context) {
+	// The thread ends with the goroutine, and its timer slack with it. If the slack
+	// stays at its default, the scheduling lag shows it.
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
+
+	traffic := &p.run.traffic
+	arrival := p.drawArrival()
+	for ctx.Err() == nil {
+		now := p.run.readClock()
+		// Requests go out in scheduled order, so a backlog starves neither kind.
+		release, releaseTime := p.takeRelease(min(now, arrival))
+		switch {
+		case release != nil:
+			p.recordLag(releaseTime, now)
+			release.sendRelease()
+		case arrival <= now:
+			p.recordLag(arrival, now)
+			p.sendArrival(arrival)
+			arrival = p.drawArrival()
+		default:
+			delay := min(arrival, releaseTime, now+maxPacerSleep) - now
+			if traffic.HoldTime > 0 {
+				// No release that is queued during the sleep is due before it ends.
+				delay = min(delay, traffic.HoldTime)
+			}
+			duration := unix.NsecToTimespec(int64(max(delay, minPacerSleep)))
+			_ = unix.Nanosleep(&duration, nil) // After EINTR the loop sleeps again.
+		}
+	}
+	p.run.recorder.updateResult(func(outcome *result.Result) { outcome.SchedulingLag.Merge(p.lag) })
+}
+
+// drawArrival returns the next arrival's time, or the greatest duration after the last.
+func (p *pacer) drawArrival() time.Duration {
+	if arrival := p.arrivals.drawArrival(); arrival < p.run.traffic.Duration {
+		return arrival
+	}
+	p.run.outstandingCount.Add(-1)
+	return math.MaxInt64
+}
+
+func (p *pacer) recordLag(scheduled, now time.Duration) {
+	if scheduled >= 0 {
+		p.lag.Record(now - scheduled)
+	}
+}
+
+func (p *pacer) sendArrival(scheduled time.Duration) {
+	regionIndex, _ := slices.BinarySearch(p.cumulativeShares, rand.Float64()*p.cumulativeShares[len(p.cumulativeShares)-1])
+	sessions := p.run.worker.regions[regionIndex].sessions
+	session := sessions[rand.IntN(len(sessions))]
+	if p.run.outstandingCount.Load() >= maxOutstandingCycles {
+		p.run.recordError(session, errDropped)
+		return
+	}
+	p.run.newCycle(session, p).sendAcquire(scheduled)
+}
+
+func (p *pacer) scheduleRelease(c *cycle) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.releases = append(p.releases, c)
+}
+
+// takeRelease returns the time of the first queued release, and dequeues and
+// returns its cycle if that time is not after limit.
+func (p *pacer) takeRelease(limit time.Duration) (*cycle, time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.releases) == 0 {
+		return nil, math.MaxInt64
+	}
+	first := p.releases[0]
+	if first.scheduled > limit {
+		return nil, first.scheduled
+	}
+	p.releases = p.releases[1:]
+	return first, first.scheduled
+}

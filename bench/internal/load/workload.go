@@ -1,0 +1,176 @@
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Population is the standing state of a whole fleet of workers. Its counts are
+// divided evenly among Regions, and then among each region's workers.
+type Population struct {
+	// Regions is in the same order for every worker. The first is the hot region.
+	Regions []string
+	// NamespacesPerRegion counts the namespaces REGION, REGION-1, REGION-2, ...,
+	// which get decreasing shares of the sessions, and so of the traffic.
+	NamespacesPerRegion int
+	// ConnectionCount is raised to one per worker and region.
+	ConnectionCount int
+	// SessionCount is raised to one per connection. A session uses one namespace.
+	SessionCount int
+	SessionTTL   time.Duration
+	// HeldLockCount counts the locks held throughout. It is raised to one per
+	// session, because the loss of that lock is how a lost session is detected.
+	HeldLockCount int
+	// RemoteShare is the fraction of sessions whose namespace is in another region.
+	RemoteShare float64
+}
+
+// Traffic is what a whole fleet of workers sends in one run.
+type Traffic struct {
+	// Warmup precedes the measured Duration, which is a whole number of seconds.
+	Warmup, Duration time.Duration
+	// Rate is the open-loop mean of acquires plus releases per second.
+	Rate float64
+	// Concurrency is the number of closed loops, each with one request in flight.
+	Concurrency int
+	// HoldTime is the open loop's delay from a grant to its release.
+	HoldTime time.Duration
+	// HotRegionShare is the first region's fraction of Rate and Concurrency.
+	// 0 divides them evenly.
+	HotRegionShare float64
+	// The arrival rate is BurstFactor times its mean for the first BurstDuration of
+	// each BurstPeriod, in all workers at once. A BurstDuration of 0 disables bursts.
+	BurstFactor                float64
+	BurstDuration, BurstPeriod time.Duration
+
+	// KeyCount is the number of private keys of each worker in each namespace.
+	KeyCount int
+	// KeySkew directs a fraction f^(1/KeySkew) of the tries to the first fraction f
+	// of the keys. 1 is uniform.
+	KeySkew float64
+	// SharedKeyShare is the fraction of tries that go to keys which all workers use.
+	// It is reduced if their history would exceed maxFleetHistoryLength.
+	SharedKeyShare float64
+
+	ElectionCount                               int
+	CandidatesPerElection, ObserversPerElection int
+	// LeaderTenure is the mean time for which a leader stays before it resigns and
+	// campaigns again. With 0, an election is a hot lock.
+	LeaderTenure time.Duration
+
+	// AllowedLossRegions lists the regions whose clients and namespaces may lose
+	// grants without failing the run.
+	AllowedLossRegions []string
+}
+
+// NewUniformTraffic returns valid traffic with no skew, bursts or elections, for
+// the caller to set Rate, Concurrency or ElectionCount.
+func NewUniformTraffic(warmup, duration time.Duration) Traffic {
+	return Traffic{Warmup: warmup, Duration: duration, KeyCount: 1 << 20, KeySkew: 1, SharedKeyShare: 0.01}
+}
+
+// Workload is a population and its traffic.
+type Workload struct {
+	Population Population
+	Traffic    Traffic
+}
+
+// NewPeakWorkload returns the peak load that Meridian is designed for.
+func NewPeakWorkload(regions []string) Workload {
+	return Workload{
+		Population{
+			Regions: regions, NamespacesPerRegion: 4, RemoteShare: 0.05,
+			ConnectionCount: 40_000, SessionCount: 200_000, HeldLockCount: 2_000_000,
+			// The client renews a session with this TTL every 2 s.
+			SessionTTL: 10 * time.Second,
+		},
+		Traffic{
+			Warmup: 3 * time.Second, Duration: 30 * time.Second,
+			Rate: 300_000, HoldTime: 5 * time.Millisecond, HotRegionShare: 0.6,
+			// A prime period keeps the bursts out of phase with the servers' timers.
+			BurstFactor: 4, BurstDuration: 3 * time.Millisecond, BurstPeriod: 241 * time.Millisecond,
+			KeyCount: 50_000, KeySkew: 3, SharedKeyShare: 0.05,
+			ElectionCount: 12_000, CandidatesPerElection: 3, ObserversPerElection: 2, LeaderTenure: time.Minute,
+		},
+	}
+}
+
+// Scale returns the workload with its rate and its numbers of connections,
+// sessions, held locks and elections multiplied by factor.
+func (w Workload) Scale(factor float64) Workload {
+	for _, count := range []*int{&w.Population.ConnectionCount, &w.Population.SessionCount, &w.Population.HeldLockCount, &w.Traffic.ElectionCount} {
+		*count = int(math.Round(float64(*count) * factor))
+	}
+	w.Traffic.Rate *= factor
+	return w
+}
+
+func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s (%v) must be from %v to %v", name, value, minimum, maximum)
+}
+
+// Validate reports the fields that are out of range.
+func (p Population) Validate() error {
+	return errors.Join(
+		checkRange("region count", len(p.Regions), 1, 100),
+		checkRange("namespaces per region", p.NamespacesPerRegion, 1, 1000),
+		checkRange("connection count", p.ConnectionCount, 0, math.MaxInt32),
+		checkRange("session count", p.SessionCount, 0, math.MaxInt32),
+		checkRange("held lock count", p.HeldLockCount, 0, math.MaxInt32),
+		checkRange("session TTL", p.SessionTTL, time.Second, time.Hour),
+		checkRange("remote share", p.RemoteShare, 0, 1))
+}
+
+// Validate reports the fields that are out of range.
+func (t Traffic) Validate() error {
+	errs := []error{
+		checkRange("warm-up", t.Warmup, 0, time.Hour),
+		checkRange("duration", t.Duration, time.Second, 24*time.Hour),
+		checkRange("fractional second of the duration", t.Duration%time.Second, 0, 0),
+		checkRange("rate", t.Rate, 0, 1e9),
+		checkRange("concurrency", t.Concurrency, 0, 1<<24),
+		checkRange("hold time", t.HoldTime, 0, drainTimeout/2),
+		checkRange("hot region share", t.HotRegionShare, 0, 1),
+		checkRange("key count", t.KeyCount, 1, 1<<26),
+		checkRange("key skew", t.KeySkew, 1, 100),
+		checkRange("shared key share", t.SharedKeyShare, 0, 1),
+		checkRange("election count", t.ElectionCount, 0, 1<<24),
+		checkRange("candidates per election", t.CandidatesPerElection, 0, 1<<20),
+		checkRange("observers per election", t.ObserversPerElection, 0, 1<<20),
+		checkRange("leader tenure", t.LeaderTenure, 0, 24*time.Hour),
+	}
+	if t.BurstDuration != 0 {
+		errs = append(errs,
+			checkRange("burst duration", t.BurstDuration, 0, t.BurstPeriod/2),
+			checkRange("burst factor", t.BurstFactor, 1, float64(t.BurstPeriod)/float64(t.BurstDuration)))
+	}
+	return errors.Join(errs...)
+}
+
+// getRegionShare returns the fraction of the traffic that a region's clients send.
+func (t Traffic) getRegionShare(regionIndex, regionCount int) float64 {
+	switch {
+	case t.HotRegionShare == 0 || regionCount == 1:
+		return 1 / float64(regionCount)
+	case regionIndex == 0:
+		return t.HotRegionShare
+	default:
+		return (1 - t.HotRegionShare) / float64(regionCount-1)
+	}
+}
+
+// divideEvenly returns the size of part index when total is split into partCount parts.
+func divideEvenly(total, partCount, index int) int {
+	return (total + partCount - 1 - index) / partCount
+}
+
+// selectSkewedIndex maps uniform, in [0, 1), to [0, count). See Traffic.KeySkew.
+func selectSkewedIndex(uniform, skew float64, count int) int {
+	return min(int(math.Pow(uniform, skew)*float64(count)), count-1)
+}
