@@ -1,0 +1,22 @@
+# Rotating certificates without a restart
+
+## Problem
+
+The certificate, its key and the authority bundle are three files that change at different instants, possibly through
+a tool that writes in place. A node that loads a mixture cannot accept any connection.
+
+## Options (reasoned about, not measured)
+
+| Option | Objection |
+|---|---|
+| Reload on SIGHUP | The client library has no signal of its own. |
+| Watch the files, or poll from a goroutine | Needs a dependency or a `Close` method in a package that every client links. |
+| Compare modification times | Misses a copy that preserves them. |
+| **Read the files at each handshake, and parse them if the bytes differ** | Chosen. |
+
+The three files replace the previous set together, only if all parse, the key matches, and a node's own certificate
+verifies against the new bundle. Only one handshake reads at a time, so a stalled disk delays one connection. A bundle
+that is cut exactly between two certificates cannot be told from a complete one.
+
+`tls.Config` fixes its authorities, so verification is in `VerifyConnection`. `GetConfigForClient` was rejected: the
+configuration that it returns would omit the ALPN protocols that an HTTP server adds to the outer one.
