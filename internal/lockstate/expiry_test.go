@@ -1,0 +1,95 @@
+package lockstate
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+)
+
+func TestExpiryWaitsForDriftAndStopsRenewals(t *testing.T) {
+	f := newFixture(t)
+	incarnation := f.acquire(1, "a").Incarnation
+	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(testTTL)-1))
+	expiry := f.advanceClock(1)
+	require.Len(t, expiry, 1)
+
+	// The expiry is proposed but not yet applied.
+	require.Equal(t, []uint64{0}, f.read(buildRenewal(1, incarnation)).Renewals)
+	require.Equal(t, statusExpired, f.acquire(1, "b").Status)
+
+	f.apply(expiry...)
+	require.Equal(t, statusOK, f.acquire(2, "a").Status, "the lock is free before it is reclaimed")
+	f.reclaim(100)
+	delayed := buildAcquire(1, false, "c")
+	delayed.Incarnation = incarnation
+	require.Equal(t, statusExpired, f.write(delayed).Status)
+}
+
+func TestMassExpiryHandsOnContendedLocksFirstAndSkipsEndedWaiters(t *testing.T) {
+	f := newFixture(t)
+	for i := range 1000 {
+		f.acquire(1, fmt.Sprint("plain/", i))
+	}
+	f.acquire(2, "contended")
+	f.acquire(3, "contended")
+	f.advanceClock(testTTL)
+	f.acquire(4, "contended")
+	f.apply(f.advanceClock(3 * time.Second)...)
+
+	f.reclaim(10)
+	require.Len(t, f.events, 1)
+	require.EqualValues(t, 4, f.events[0].SessionId)
+	require.Greater(t, f.getTable().LockCount(), 990)
+	for f.state.MayNeedReclaim() {
+		f.reclaim(10)
+	}
+	require.Equal(t, 1, f.getTable().LockCount())
+	require.Equal(t, 1, f.getTable().sessions.getCount())
+}
+
+func TestDisconnectedWaiterIsPassedOver(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "a")
+	incarnation := f.acquire(2, "a").Incarnation
+	f.connection = 2
+	f.acquire(3, "a")
+	f.connection = 1
+	for _, sessionID := range []uint64{2, 3} {
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: sessionID})
+	}
+	f.releaseHolder("a")
+	require.EqualValues(t, 3, f.getLock("a").SessionId, "session 3 uses another connection")
+	require.Greater(t, f.read(buildRenewal(2, incarnation)).Renewals[0], uint64(1), "session 2 learns that it must queue again")
+}
+
+func TestForcedReleaseWaitsOutTheHolder(t *testing.T) {
+	f := newFixture(t)
+	grant := f.acquire(1, "a")
+	require.Equal(t, grant.Token, f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "a"}).State.Token)
+	require.Empty(t, f.advanceClock(testTTL))
+	require.Equal(t, []uint64{0}, f.read(buildRenewal(1, grant.Incarnation)).Renewals)
+	require.Equal(t, statusLocked, f.write(buildAcquire(2, false, "a")).Status)
+	f.apply(f.advanceClock(3 * time.Second)...)
+	require.False(t, f.getLock("a").Held)
+}
+
+func TestRepeatedElectionsExpireOnlyTheSilentSession(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "silent")
+	incarnation := f.acquire(2, "renewed").Incarnation
+	for range maxUnstableTerms + 6 {
+		f.state.StartLeading(f.context.Now)
+		f.apply(&statepb.Command{Kind: &statepb.Command_TermEvent{TermEvent: statepb.TermEvent_TERM_EVENT_STARTED}})
+		if f.state.LogsRenewals() {
+			require.Equal(t, []uint64{1}, f.write(buildRenewal(2, incarnation)).Renewals)
+		}
+		f.apply(f.advanceClock(3 * time.Second)...)
+	}
+	require.False(t, f.getLock("silent").Held)
+	require.True(t, f.getLock("renewed").Held)
+}
