@@ -41,7 +41,7 @@ func newCompareCommand() *cobra.Command {
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "runs of each system")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "servers of each system: 3 or 5")
 	flags.BoolVar(&options.LeaderOnly, "leader-only", false, "connect every client to the leader")
-	flags.DurationVar(&options.Duration, "duration", 4*time.Second, "length of each measured interval, in whole seconds")
+	flags.DurationVar(&options.Duration, "duration", 3*time.Second, "length of each measured interval, in whole seconds")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "throughput: requests in flight (default: tuned for each system)")
 	flags.IntVar(&options.PipelinedConnectionCount, "pipelined-connections", 12, "throughput: connections")
 	flags.IntVar(&options.SparseConnectionCount, "sparse-connections", 8000, "sparse: connections")

@@ -15,6 +15,16 @@ func TestSearchFindsHighestSustainedRate(t *testing.T) {
 	}
 }
 
+func TestSearchSurvivesOneStall(t *testing.T) {
+	stepCount := 0
+	rate, err := searchHighestRate(10_000, searchStepCount, func(rate float64) (bool, error) {
+		stepCount++
+		return stepCount > 1 && rate <= 40_000, nil
+	})
+	require.NoError(t, err)
+	require.InDelta(t, 40_000, rate, 0)
+}
+
 func TestRatioComparesMedianWithBestPeerRun(t *testing.T) {
 	var outcome Outcome
 	for system, values := range map[string][]float64{meridianName: {900, 100, 200}, "etcd": {10, 40}, "zookeeper": {20, 50}} {

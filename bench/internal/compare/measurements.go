@@ -18,7 +18,7 @@ const (
 	// milliseconds, no request fails, and minCompletedFraction of it completes.
 	sparseLatencyLimit   = 10
 	minCompletedFraction = 0.95
-	searchStepCount      = 6
+	searchStepCount      = 7
 	memorySessionCount   = 1000
 
 	throughputName = "throughput"
@@ -33,8 +33,8 @@ type measurement struct {
 	measure  func(*trial, context.Context) (float64, error)
 }
 
-// measurements is in the order of execution: the cluster that measures memory is
-// not used for anything else.
+// measurements is in the order of execution: the sparse search may overload the
+// shared cluster, so it is the last to use it.
 var measurements = []measurement{
 	{name: throughputName, unit: "ops/s", measure: (*trial).measureThroughput},
 	{name: "handoff", unit: "handoffs/s", measure: (*trial).measureHandoffs},
@@ -88,7 +88,7 @@ func (t *trial) measureSparseRate(ctx context.Context) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer worker.Close(ctx)
+	defer abandonWorker(ctx, worker)
 	// The initial rate assumes coresPerServer.
 	initialRate, stepCount := t.system.initialSparseRate*float64(len(t.serverCPUs[0]))/coresPerServer, searchStepCount
 	if t.options.SparseRate > 0 {
@@ -113,15 +113,20 @@ func (t *trial) measureSparseRate(ctx context.Context) (float64, error) {
 }
 
 // searchHighestRate doubles or halves rate until the outcome changes, and then
-// bisects. It returns the highest rate that was sustained, or 0.
+// bisects. It returns the highest rate that was sustained, or 0. The first rate that
+// fails is tried again, because one stall would otherwise cap the result.
 func searchHighestRate(rate float64, stepCount int, isSustained func(rate float64) (bool, error)) (float64, error) {
 	highestSustained, lowestFailed := 0.0, math.Inf(1)
+	hasRetried := false
 	for range stepCount {
 		switch sustained, err := isSustained(rate); {
 		case err != nil:
 			return highestSustained, err
 		case sustained:
 			highestSustained = rate
+		case !hasRetried:
+			hasRetried = true
+			continue
 		default:
 			lowestFailed = rate
 		}
@@ -136,12 +141,7 @@ func (t *trial) measureMemory(ctx context.Context) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer func() {
-		// The cluster is discarded, so the sessions need not be closed in full.
-		closeContext, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		worker.Close(closeContext)
-	}()
+	defer abandonWorker(ctx, worker)
 	// A light load verifies that the locks are still held.
 	traffic := load.NewUniformTraffic(0, 2*time.Second)
 	traffic.Rate = 100
@@ -154,6 +154,14 @@ func (t *trial) measureMemory(ctx context.Context) (float64, error) {
 	}
 	t.printProgress("resident MiB by server: %.0f", sizes)
 	return computeMedian(sizes), nil
+}
+
+// abandonWorker closes the connections of a cluster's last worker without waiting
+// for all of its sessions to close.
+func abandonWorker(ctx context.Context, worker *load.Worker) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	worker.Close(ctx)
 }
 
 func computeMedian(values []float64) float64 {
