@@ -81,7 +81,7 @@ func (r *Router) Disconnect(connection *Connection) {
 			Namespace: attachment.namespace,
 			SessionId: attachment.sessionID,
 		})
-		r.forward(attachment.namespace, peerpb.BatchKind_BATCH_KIND_WRITE, connection.newSegment(item), len(item))
+		r.forward(attachment.namespace, peerpb.BatchKind_BATCH_KIND_WRITE, connection.newSegment(item), len(item), 1)
 	}
 }
 

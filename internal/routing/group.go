@@ -51,15 +51,19 @@ type batchQueue struct {
 	// openCost is the cost of segments. pendingCost adds the unanswered batches.
 	openCost    int
 	pendingCost int
+	// requestCount is the number of requests in segments.
+	requestCount int
+	latencies    LatencyHistogram
 }
 
 type batch struct {
 	group *group
 	// message is nil once the batch is finished.
-	message   *peerpb.Batch
-	cost      int
-	createdAt clock.Instant
-	sentAt    clock.Instant
+	message      *peerpb.Batch
+	cost         int
+	requestCount int
+	createdAt    clock.Instant
+	sentAt       clock.Instant
 }
 
 func newGroup(router *Router, entry *meridianv1.Group) *group {
@@ -73,12 +77,12 @@ func newGroup(router *Router, entry *meridianv1.Group) *group {
 }
 
 // admitSegment adds the requests of segment to the next batch, or refuses them.
-func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, cost int) {
+func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
 	switch {
 	case g.isUnreachable:
 		g.router.refuseSegment(segment, g.describeUnreachable)
 	case g.queues[kind].pendingCost+cost <= g.window:
-		g.appendSegment(kind, segment, cost)
+		g.appendSegment(kind, segment, cost, requestCount)
 	default:
 		g.shedRequests(kind, segment)
 	}
@@ -94,7 +98,7 @@ func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
 		}
 		if cost := getCost(request, item); g.queues[kind].pendingCost+cost <= window {
 			segment.Items = item
-			g.appendSegment(kind, segment, cost)
+			g.appendSegment(kind, segment, cost, 1)
 		} else {
 			refused = append(refused, item...)
 		}
@@ -103,7 +107,7 @@ func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
 	g.router.refuseSegment(segment, g.describeOverload)
 }
 
-func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, cost int) {
+func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
 	queue := &g.queues[kind]
 	if queue.openCost+cost+protocol.SegmentHeaderSize > maxBatchCost {
 		g.sealBatch(kind)
@@ -118,6 +122,7 @@ func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, c
 	}
 	queue.openCost += cost
 	queue.pendingCost += cost
+	queue.requestCount += requestCount
 }
 
 func (g *group) sealBatches() {
@@ -132,13 +137,13 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 	if len(queue.segments) == 0 {
 		return
 	}
-	sealed := &batch{group: g, cost: queue.openCost, createdAt: router.now, message: &peerpb.Batch{
+	sealed := &batch{group: g, cost: queue.openCost, requestCount: queue.requestCount, createdAt: router.environment.Now(), message: &peerpb.Batch{
 		Id:       router.allocateID(),
 		Kind:     kind,
 		Gateway:  router.environment.Node().Name,
 		Segments: slices.Clone(queue.segments),
 	}}
-	queue.segments, queue.openCost = queue.segments[:0], 0
+	queue.segments, queue.openCost, queue.requestCount = queue.segments[:0], 0, 0
 	g.batches = append(g.batches, sealed)
 	router.batches[sealed.message.Id] = sealed
 	router.counters.batchCount++
@@ -177,6 +182,7 @@ func (g *group) sendAllBatches() {
 func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOutcome) {
 	switch {
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
+		g.queues[batch.message.Kind].latencies.addRequests(g.router.environment.Now().Sub(batch.createdAt), batch.requestCount)
 		g.finishBatch(batch)
 		if from == g.leader {
 			g.heardAt = max(g.heardAt, g.router.now)

@@ -23,7 +23,7 @@ type Router struct {
 	environment actor.Environment
 	region      string
 	// now is the time of the last Tick. No timeout here affects safety, so the
-	// request path does not read the clock.
+	// request path reads the clock only to measure the latency of a batch.
 	now      clock.Instant
 	lastID   uint64
 	follower *directory.Follower
@@ -100,7 +100,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 	for _, update := range sessionUpdates {
 		connection.updateSession(name, update)
 	}
-	r.forward(name, run.kind, connection.newSegment(items), run.cost)
+	r.forward(name, run.kind, connection.newSegment(items), run.cost, run.requestCount)
 }
 
 func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.Request, item []byte) {

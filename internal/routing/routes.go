@@ -26,27 +26,28 @@ type route struct {
 
 // unroutedRun holds requests for a namespace that is not in the directory.
 type unroutedRun struct {
-	namespace string
-	kind      peerpb.BatchKind
-	segment   protocol.Segment
-	cost      int
-	deadline  clock.Instant
+	namespace    string
+	kind         peerpb.BatchKind
+	segment      protocol.Segment
+	cost         int
+	requestCount int
+	deadline     clock.Instant
 }
 
 // forward sends a copy of segment, whose requests all name namespace, to the
 // owner. Every request is eventually answered, by the owner or by the router.
-func (r *Router) forward(namespace string, kind peerpb.BatchKind, segment protocol.Segment, cost int) {
+func (r *Router) forward(namespace string, kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
 	route, isKnown := r.routes[namespace]
 	switch {
 	case route.group != nil:
-		route.group.admitSegment(kind, segment, cost)
+		route.group.admitSegment(kind, segment, cost, requestCount)
 	case isKnown:
 		r.refuseSegment(segment, describeMissingOwner)
 	case r.unroutedSize+len(segment.Items) > maxUnroutedSize:
 		r.refuseSegment(segment, describeUnroutedOverflow)
 	default:
 		segment.Items = slices.Clone(segment.Items)
-		r.unrouted = append(r.unrouted, unroutedRun{namespace, kind, segment, cost, r.now.Add(unroutedTimeout)})
+		r.unrouted = append(r.unrouted, unroutedRun{namespace, kind, segment, cost, requestCount, r.now.Add(unroutedTimeout)})
 		r.unroutedSize += len(segment.Items)
 		if len(r.unrouted) == 1 {
 			r.follower.Refresh()
@@ -86,7 +87,7 @@ func (r *Router) acceptDirectory(directory *meridianv1.Directory) {
 		_, isKnown := r.routes[run.namespace]
 		if isKnown {
 			r.unroutedSize -= len(run.segment.Items)
-			r.forward(run.namespace, run.kind, run.segment, run.cost)
+			r.forward(run.namespace, run.kind, run.segment, run.cost, run.requestCount)
 		}
 		return isKnown
 	})

@@ -30,6 +30,7 @@ type run struct {
 	namespaceSize      int
 	itemsSize          int
 	cost               int
+	requestCount       int
 	sessionUpdateCount int
 }
 
@@ -97,6 +98,7 @@ func (s *Submission) addRequest(connection *Connection, request *meridianv1.Requ
 	last := &s.runs[len(s.runs)-1]
 	s.data = append(s.data, item...)
 	last.itemsSize += len(item)
+	last.requestCount++
 	last.cost += getCost(request, item)
 
 	isWaiting := request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && request.Wait

@@ -149,7 +149,7 @@ func (t *watchTable) sendReads() {
 			Namespace: subscription.key.namespace,
 			Name:      subscription.key.name,
 		})
-		t.router.forward(subscription.key.namespace, peerpb.BatchKind_BATCH_KIND_READ, protocol.Segment{Items: item}, len(item))
+		t.router.forward(subscription.key.namespace, peerpb.BatchKind_BATCH_KIND_READ, protocol.Segment{Items: item}, len(item), 1)
 	}
 	t.scheduled = nil
 }
