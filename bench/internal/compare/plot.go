@@ -13,9 +13,10 @@ import (
 
 // writePlot draws p99 acquire latency against throughput on logarithmic axes.
 func writePlot(runs []Run, path string) error {
+	plot.DefaultFont.Variant = "Sans"
 	figure := plot.New()
 	figure.X.Label.Text, figure.Y.Label.Text = "acquires and releases per second", "p99 acquire latency (ms)"
-	figure.Legend.Top, figure.Legend.Left = true, true
+	figure.Legend.Top, figure.Legend.Left, figure.Legend.Padding = true, true, 2
 	// The ranges grow to include every point.
 	figure.X.Min, figure.X.Max, figure.Y.Min, figure.Y.Max = 1e3, 1e6, 1, 1000
 	for _, axis := range []*plot.Axis{&figure.X, &figure.Y} {
