@@ -1,0 +1,92 @@
+package delegation
+
+import (
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+func (s *State) listGroups(region string) []*meridianv1.Group {
+	return slices.DeleteFunc(slices.Clone(s.Directory.Groups), func(group *meridianv1.Group) bool { return group.Region != region })
+}
+
+func (s *State) resolveGroup(name string) (*meridianv1.Group, *Rejection) {
+	group := directory.FindGroup(s.Directory, name)
+	if group == nil {
+		return nil, newRejection(meridianv1.Status_STATUS_NOT_FOUND, "group %q does not exist", name)
+	}
+	return group, nil
+}
+
+func (s *State) resolveRegion(region string) ([]*meridianv1.Group, *Rejection) {
+	groups := s.listGroups(region)
+	if len(groups) == 0 {
+		return nil, newRejection(meridianv1.Status_STATUS_NOT_FOUND, "region %q does not exist or has no group", region)
+	}
+	return groups, nil
+}
+
+func (t *transition) addGroup(name, region string) *Rejection {
+	if group := directory.FindGroup(t.Directory, name); group != nil {
+		if group.Region == region && !group.Destroyed {
+			return nil
+		}
+		return newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "group %q already exists in region %q: remove it first", name, group.Region)
+	}
+	group := &meridianv1.Group{Name: name, Region: region}
+	group.Draining = slices.ContainsFunc(t.listGroups(region), (*meridianv1.Group).GetDraining)
+	for _, policy := range policies {
+		group.Leases = append(group.Leases, &meridianv1.Lease{Policy: policy, Epoch: t.LeaseEpochFloor + 1, Terms: computeTerms(t.Directory, policy)})
+	}
+	t.Directory.Groups = append(t.Directory.Groups, group)
+	slices.SortFunc(t.Directory.Groups, func(a, b *meridianv1.Group) int { return strings.Compare(a.Name, b.Name) })
+	return nil
+}
+
+func (t *transition) removeGroup(name string) *Rejection {
+	group, rejection := t.resolveGroup(name)
+	if rejection != nil {
+		return rejection
+	}
+	for _, namespace := range t.Directory.Namespaces {
+		if namespace.Group == name || namespace.Move.GetDestinationGroup() == name {
+			return rejectPrecondition("group %q owns or is receiving namespace %q: move or delete it first", name, namespace.Name)
+		}
+		if namespace.HomeGroup == name {
+			namespace.HomeGroup = namespace.Group
+		}
+	}
+	for _, lease := range group.Leases {
+		t.LeaseEpochFloor = max(t.LeaseEpochFloor, lease.Epoch)
+	}
+	t.Directory.Groups = slices.DeleteFunc(t.Directory.Groups, func(other *meridianv1.Group) bool { return other == group })
+	return nil
+}
+
+func (t *transition) drainRegion(request *meridianv1.DrainRegion) *Rejection {
+	groups, rejection := t.resolveRegion(request.Region)
+	if rejection != nil {
+		return rejection
+	}
+	for _, group := range groups {
+		group.Draining = request.Draining
+	}
+	if request.Draining && !slices.ContainsFunc(t.Directory.Groups, acceptsNamespaces) {
+		return rejectPrecondition("region %q cannot be drained: no other region accepts namespaces", request.Region)
+	}
+	return nil
+}
+
+func acceptsNamespaces(group *meridianv1.Group) bool {
+	return group != nil && !group.Draining && !group.Destroyed
+}
+
+func (t *transition) resetLapseCount(name string) *Rejection {
+	group, rejection := t.resolveGroup(name)
+	if rejection == nil {
+		group.LapseCount = 0
+	}
+	return rejection
+}

@@ -1,0 +1,112 @@
+package delegation
+
+import (
+	"cmp"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+// placement selects owners for namespaces.
+type placement struct {
+	state      *State
+	isRenewing map[LeaseID]bool
+	// namespaceCounts counts a moving namespace at its destination group.
+	namespaceCounts map[string]int
+}
+
+func newPlacement(state *State, renewing []*RenewingLease) *placement {
+	p := &placement{state: state, isRenewing: map[LeaseID]bool{}, namespaceCounts: map[string]int{}}
+	for _, lease := range renewing {
+		p.isRenewing[LeaseID{lease.Group, lease.Policy}] = true
+	}
+	for _, namespace := range state.Directory.Namespaces {
+		p.namespaceCounts[cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group)]++
+	}
+	return p
+}
+
+// isAvailable reports whether group can take a namespace with policy now.
+func (p *placement) isAvailable(group *meridianv1.Group, policy meridianv1.Policy) bool {
+	return acceptsNamespaces(group) && p.isRenewing[LeaseID{group.Name, policy}] && !directory.FindLease(group, policy).Revoked
+}
+
+// selectLeastLoaded returns the first group with the fewest namespaces among
+// those that match, or nil.
+func (p *placement) selectLeastLoaded(groups []*meridianv1.Group, matches func(*meridianv1.Group) bool) *meridianv1.Group {
+	var best *meridianv1.Group
+	for _, group := range groups {
+		if matches(group) && (best == nil || p.namespaceCounts[group.Name] < p.namespaceCounts[best.Name]) {
+			best = group
+		}
+	}
+	return best
+}
+
+// selectFailoverGroup returns the group that should take namespace, or "". The
+// home group is preferred within a failover region, and is the last candidate
+// if its region is not listed.
+func (p *placement) selectFailoverGroup(namespace *meridianv1.Namespace) string {
+	if checkEpochAvailable(namespace) != nil {
+		return ""
+	}
+	isAvailable := func(group *meridianv1.Group) bool { return p.isAvailable(group, namespace.Policy) }
+	isAvailableHome := func(group *meridianv1.Group) bool { return group.Name == namespace.HomeGroup && isAvailable(group) }
+	selectAmong := func(groups []*meridianv1.Group) string {
+		return cmp.Or(p.selectLeastLoaded(groups, isAvailableHome), p.selectLeastLoaded(groups, isAvailable)).GetName()
+	}
+	if len(namespace.FailoverRegions) == 0 {
+		return selectAmong(p.state.Directory.Groups)
+	}
+	for _, region := range namespace.FailoverRegions {
+		if name := selectAmong(p.state.listGroups(region)); name != "" {
+			return name
+		}
+	}
+	return p.selectLeastLoaded(p.state.Directory.Groups, isAvailableHome).GetName()
+}
+
+// selectRequestedGroup resolves an operator's region, group name, or both.
+func (p *placement) selectRequestedGroup(region, name string, policy meridianv1.Policy) (string, *Rejection) {
+	if name == "" {
+		return p.selectGroupInRegion(region, policy)
+	}
+	group, rejection := p.state.resolveGroup(name)
+	switch {
+	case rejection != nil:
+		return "", rejection
+	case region != "" && region != group.Region:
+		return "", newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "group %q is in region %q, not %q", name, group.Region, region)
+	case !acceptsNamespaces(group):
+		return "", rejectPrecondition("group %q is draining or destroyed", name)
+	}
+	return name, nil
+}
+
+func (p *placement) selectGroupInRegion(region string, policy meridianv1.Policy) (string, *Rejection) {
+	groups, rejection := p.state.resolveRegion(region)
+	if rejection != nil {
+		return "", rejection
+	}
+	isAvailable := func(group *meridianv1.Group) bool { return p.isAvailable(group, policy) }
+	group := cmp.Or(p.selectLeastLoaded(groups, isAvailable), p.selectLeastLoaded(groups, acceptsNamespaces))
+	if group == nil {
+		return "", rejectPrecondition("region %q is draining or destroyed", region)
+	}
+	return group.Name, nil
+}
+
+func (t *transition) assignUnownedNamespaces(renewing []*RenewingLease) {
+	if t.Restoring {
+		return
+	}
+	p := newPlacement(t.State, renewing)
+	for _, namespace := range t.Directory.Namespaces {
+		if !needsOwner(namespace) {
+			continue
+		}
+		if group := p.selectFailoverGroup(namespace); group != "" && t.assignEmptyTable(namespace, group) == nil {
+			p.namespaceCounts[group]++
+		}
+	}
+}

@@ -1,0 +1,142 @@
+// Package delegation decides which regional group owns each namespace, and for
+// how long. It is deterministic and does no I/O; callers pass the time.
+//
+// State is the global group's replicated state machine. PromiseTable holds one
+// voter's promises. Coordinator turns the voters' reports into the leader's
+// proposals. A comment such as "Guard ACK_UNREVOKED" names the condition of
+// spec/delegation.pml that the code implements.
+package delegation
+
+import (
+	"errors"
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// formatVersion is the version of encoded states and commands.
+const formatVersion = 1
+
+// EncodeState returns the snapshot of state.
+func EncodeState(state *State) ([]byte, error) { return state.MarshalVT() }
+
+// DecodeState reads a snapshot.
+func DecodeState(data []byte) (*State, error) {
+	state := &State{}
+	if err := decodeVersioned(state, data); err != nil {
+		return nil, fmt.Errorf("decode global snapshot: %w", err)
+	}
+	if state.Directory == nil {
+		return nil, errors.New("decode global snapshot: directory is missing")
+	}
+	return state, nil
+}
+
+// EncodeCommand returns the log entry for command.
+func EncodeCommand(command *Command) ([]byte, error) {
+	return (&Command{Version: formatVersion, Action: command.Action}).MarshalVT()
+}
+
+// DecodeCommand reads a log entry. A voter must stop on an error: if it skipped
+// the entry, its state would diverge.
+func DecodeCommand(data []byte) (*Command, error) {
+	command := &Command{}
+	if err := decodeVersioned(command, data); err != nil {
+		return nil, fmt.Errorf("decode global command: %w", err)
+	}
+	if command.Action == nil {
+		return nil, errors.New("decode global command: action is unknown to this release")
+	}
+	return command, nil
+}
+
+type versionedMessage interface {
+	UnmarshalVT(data []byte) error
+	GetVersion() uint32
+}
+
+func decodeVersioned(message versionedMessage, data []byte) error {
+	if err := message.UnmarshalVT(data); err != nil {
+		return err
+	}
+	if message.GetVersion() != formatVersion {
+		return fmt.Errorf("version is %d, expected %d", message.GetVersion(), formatVersion)
+	}
+	return nil
+}
+
+// Rejection is the reason that a command had no effect.
+type Rejection struct {
+	Status  meridianv1.Status
+	Message string
+}
+
+func newRejection(status meridianv1.Status, format string, arguments ...any) *Rejection {
+	return &Rejection{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func rejectPrecondition(format string, arguments ...any) *Rejection {
+	return newRejection(meridianv1.Status_STATUS_FAILED_PRECONDITION, format, arguments...)
+}
+
+// Result is the outcome of a command.
+type Result struct {
+	// State follows the command. Its Directory is the same pointer as before
+	// unless the directory changed.
+	State *State
+	// Rejection is nil if the command succeeded.
+	Rejection *Rejection
+	// TransferredTo is the lease that received a namespace with its holders, or nil.
+	TransferredTo *LeaseID
+}
+
+// transition applies one command to a private copy of the state. A rejection
+// discards the copy, so a command is atomic wherever it fails.
+type transition struct {
+	*State
+	index         uint64
+	transferredTo *LeaseID
+}
+
+// Apply returns the outcome of command as log entry index. It does not modify s.
+func (s *State) Apply(index uint64, command *Command) Result {
+	t := transition{State: s.CloneVT(), index: index}
+	if rejection := t.applyCommand(command); rejection != nil {
+		return Result{State: s, Rejection: rejection}
+	}
+	t.updateTerms()
+	if t.Directory.EqualVT(s.Directory) {
+		t.Directory = s.Directory
+	} else {
+		t.Directory.Index = index
+	}
+	return Result{State: t.State, TransferredTo: t.transferredTo}
+}
+
+func (t *transition) applyCommand(command *Command) *Rejection {
+	switch action := command.Action.(type) {
+	case *Command_Admin:
+		return t.applyAdminCommand(action.Admin)
+	case *Command_Revoke:
+		return t.revokeLease(action.Revoke)
+	case *Command_Expire:
+		return t.expireLease(action.Expire)
+	case *Command_RetireTerms:
+		return t.retireTerms(action.RetireTerms)
+	case *Command_StartMove:
+		return t.startAutomaticMove(action.StartMove)
+	case *Command_AbortMove:
+		return t.abortMove(action.AbortMove)
+	case *Command_NamespaceReport:
+		return t.applyNamespaceReport(action.NamespaceReport)
+	case *Command_Assign:
+		t.assignUnownedNamespaces(action.Assign.GetRenewing())
+	case *Command_SetVoters:
+		return t.setVoters(action.SetVoters.GetVoters())
+	case *Command_FinishRestore:
+		return t.finishRestore()
+	case *Command_ResetLapseCount:
+		return t.resetLapseCount(action.ResetLapseCount)
+	}
+	return nil
+}

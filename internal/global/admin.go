@@ -1,0 +1,58 @@
+package global
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// handleAdminCall drops a call that cannot be served yet; its gateway repeats it.
+func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
+	if removal := call.Request.GetRemoveMember(); removal != nil && v.leader != nil {
+		if rejection := v.promises.State().CheckVoterRemoval(removal.Node); rejection != nil {
+			v.replyToAdminCall(call, rejection)
+			return
+		}
+	}
+	switch {
+	case v.member.HandleAdminCall(call):
+	case call.Request.GetGetNodeStatus() != nil:
+		v.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: v.getStatus()}})
+	case call.Request.GetGetDirectory() != nil:
+		v.member.ReadIndex(func(confirmed bool) {
+			if confirmed {
+				v.replyToAdminCall(call, nil)
+			}
+		})
+	case v.leader == nil:
+		v.replyToAdminCall(call, &delegation.Rejection{
+			Status:  meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			Message: fmt.Sprintf("node %q is not the global leader: leave node unset", v.environment.Node().Name),
+		})
+	default:
+		v.leader.proposeAdminCall(call)
+	}
+}
+
+// proposeAdminCall logs the whole call, so that the leader can answer it when it
+// is applied without tracking it until then.
+func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
+	now := l.environment.Now()
+	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), call, now)
+	if rejection != nil {
+		l.replyToAdminCall(call, rejection)
+	} else if l.hasProposalCapacity() && (call.Request.GetMoveNamespace() == nil || l.coordinator.HasCollectedReports(now)) {
+		l.proposeCommand(command)
+	}
+}
+
+// replyToAdminCall answers with rejection or, if that is nil, with the directory.
+func (v *Voter) replyToAdminCall(call *peerpb.AdminCall, rejection *delegation.Rejection) {
+	response := &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: v.Directory()}}
+	if rejection != nil {
+		response = &meridianv1.Response{Status: rejection.Status, Message: rejection.Message}
+	}
+	v.member.ReplyToAdminCall(call, response)
+}

@@ -1,0 +1,85 @@
+package global
+
+import (
+	"maps"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	// planInterval is the longest time between evaluations of the coordinator's rules.
+	planInterval = 100 * time.Millisecond
+	// proposalRetryInterval is the least time between proposals of one command.
+	proposalRetryInterval = 800 * time.Millisecond
+	// maxRecentProposals bounds the admin calls and namespace reports that are
+	// proposed per proposalRetryInterval. Their senders retry.
+	maxRecentProposals = 1024
+)
+
+// leader is the state of a voter during one term as the global leader.
+type leader struct {
+	*Voter
+	coordinator *delegation.Coordinator
+	// proposedAt is keyed by the encoded command.
+	proposedAt     map[string]clock.Instant
+	nextPlanAt     clock.Instant
+	nextHandoverAt clock.Instant
+}
+
+func newLeader(voter *Voter) *leader {
+	return &leader{Voter: voter, coordinator: delegation.NewCoordinator(voter.reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{}}
+}
+
+func (l *leader) proposeDueCommands() (needsFlush bool) {
+	now := l.environment.Now()
+	if now < l.nextPlanAt {
+		return false
+	}
+	l.nextPlanAt = now.Add(planInterval)
+	maps.DeleteFunc(l.proposedAt, func(_ string, proposedAt clock.Instant) bool { return now.Sub(proposedAt) >= proposalRetryInterval })
+	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
+	for _, command := range commands {
+		l.proposeCommand(command)
+	}
+	return l.handOverIfWitness(now) || len(commands) > 0
+}
+
+// handOverIfWitness transfers leadership to a full voter. Raft drops proposals
+// for up to an election timeout during a transfer, so attempts are spaced out.
+func (l *leader) handOverIfWitness(now clock.Instant) (started bool) {
+	if !l.environment.Node().Witness || now < l.nextHandoverAt {
+		return false
+	}
+	started = l.member.TransferLeadership(func(node string) bool {
+		voter := directory.FindVoter(l.Directory(), node)
+		return voter != nil && !voter.Witness && !voter.Destroyed
+	})
+	if started {
+		l.nextHandoverAt = now.Add(4 * l.environment.Config().Timing.GlobalElectionTimeout)
+	}
+	return started
+}
+
+func (l *leader) hasProposalCapacity() bool { return len(l.proposedAt) < maxRecentProposals }
+
+func (l *leader) proposeNamespaceReport(report *peerpb.NamespaceReport) {
+	if l.hasProposalCapacity() && l.promises.State().CheckNamespaceReport(report) == nil {
+		l.proposeCommand(&delegation.Command{Action: &delegation.Command_NamespaceReport{NamespaceReport: report}})
+	}
+}
+
+// proposeCommand drops a command that it has recently proposed.
+func (l *leader) proposeCommand(command *delegation.Command) {
+	data, err := delegation.EncodeCommand(command)
+	if err != nil {
+		l.environment.Fail(err)
+		return
+	}
+	if _, isRecent := l.proposedAt[string(data)]; !isRecent && l.member.Propose(data) {
+		l.proposedAt[string(data)] = l.environment.Now()
+	}
+}

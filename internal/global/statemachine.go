@@ -1,0 +1,70 @@
+package global
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cinderholt/meridian/internal/delegation"
+)
+
+// stateMachine implements replication.StateMachine, and keeps those methods out
+// of Voter's exported API.
+type stateMachine struct{ *Voter }
+
+func (s stateMachine) Apply(index uint64, data []byte) {
+	if s.hasFailed {
+		return
+	}
+	command, err := delegation.DecodeCommand(data)
+	if err != nil {
+		s.hasFailed = true
+		s.environment.Fail(fmt.Errorf("apply global log entry %d: %w", index, err))
+		return
+	}
+	previous, now := s.Directory(), s.environment.Now()
+	result := s.promises.Apply(index, command, now, s.getDrift())
+	if s.Directory() != previous {
+		s.nextReportAt = 0
+		s.recordChange(command)
+	}
+	if s.leader == nil {
+		return
+	}
+	s.leader.coordinator.ObserveAttestations(result.State, now)
+	s.leader.nextPlanAt = 0
+	if admin := command.GetAdmin(); admin != nil {
+		s.replyToAdminCall(admin.Call, result.Rejection)
+	}
+}
+
+func (s stateMachine) CaptureSnapshot() func(io.Writer) error {
+	state, hasFailed := s.promises.State(), s.hasFailed
+	return func(writer io.Writer) error {
+		if hasFailed {
+			return errors.New("the global state lacks an entry that could not be decoded")
+		}
+		data, err := delegation.EncodeState(state)
+		if err == nil {
+			_, err = writer.Write(data)
+		}
+		return err
+	}
+}
+
+func (s stateMachine) RestoreSnapshot(data []byte) error {
+	state, err := delegation.DecodeState(data)
+	if err != nil {
+		return err
+	}
+	s.promises.InstallSnapshot(state, s.environment.Now(), s.getDrift())
+	s.nextReportAt = 0
+	return nil
+}
+
+func (s stateMachine) SetLeadership(isLeader bool) {
+	s.leader = nil
+	if isLeader {
+		s.leader = newLeader(s.Voter)
+	}
+}

@@ -1,0 +1,83 @@
+package global
+
+import (
+	"maps"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Names of the voter's counters in NodeStatus.
+const (
+	counterLeaseRequests    = "lease_requests"
+	counterLeasePromises    = "lease_promises"
+	counterDirectoryChanges = "directory_changes"
+	counterRevocations      = "lease_revocations"
+	counterTakeovers        = "takeovers"
+	counterCompletedMoves   = "moves_completed"
+	counterAbortedMoves     = "moves_aborted"
+)
+
+func newCounters() map[string]uint64 {
+	return map[string]uint64{
+		counterLeaseRequests: 0, counterLeasePromises: 0, counterDirectoryChanges: 0,
+		counterRevocations: 0, counterTakeovers: 0, counterCompletedMoves: 0, counterAbortedMoves: 0,
+	}
+}
+
+func (v *Voter) getStatus() *meridianv1.NodeStatus {
+	counters := maps.Clone(v.counters)
+	v.member.AddCounters(counters)
+	return &meridianv1.NodeStatus{
+		Node:           v.environment.Node().Name,
+		Region:         v.environment.Node().Region,
+		Role:           meridianv1.Role_ROLE_VOTER,
+		DirectoryIndex: v.Directory().GetIndex(),
+		Consensus:      v.member.GetStatus(),
+		Leases:         v.promises.ListPromises(v.environment.Now()),
+		Counters:       counters,
+	}
+}
+
+// recordChange counts a command that changed the directory, and the leader logs
+// it. Entries that are replayed after a restart are left out.
+func (v *Voter) recordChange(command *delegation.Command) {
+	if !v.promises.IsCaughtUp() {
+		return
+	}
+	v.counters[counterDirectoryChanges]++
+	switch action := command.Action.(type) {
+	case *delegation.Command_Revoke:
+		v.counters[counterRevocations]++
+		v.logLeaseChange("revoked a lapsed lease", action.Revoke)
+	case *delegation.Command_Expire:
+		v.counters[counterTakeovers]++
+		v.logLeaseChange("took over the namespaces of an expired lease", action.Expire.Lease)
+	case *delegation.Command_StartMove:
+		v.logChange("started a failback or drain move", "namespace", action.StartMove.Namespace, "destination_group", action.StartMove.DestinationGroup)
+	case *delegation.Command_AbortMove:
+		v.counters[counterAbortedMoves]++
+		v.logChange("aborted a move", "namespace", action.AbortMove.Namespace, "move_id", action.AbortMove.MoveId)
+	case *delegation.Command_NamespaceReport:
+		if report := action.NamespaceReport; report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED {
+			v.counters[counterCompletedMoves]++
+			v.logChange("completed a move or deletion", "namespace", report.Namespace, "move_id", report.MoveId)
+		}
+	case *delegation.Command_SetVoters:
+		v.logChange("changed the voters", "voter_count", len(v.Directory().Voters))
+	case *delegation.Command_Assign, *delegation.Command_FinishRestore:
+		v.logChange("assigned namespaces that had no owner")
+	}
+}
+
+func (v *Voter) logLeaseChange(message string, lease *delegation.LeaseEpoch) {
+	v.logChange(message, "lease_group", lease.Group, "policy", protocol.FormatPolicy(lease.Policy), "lease_epoch", lease.Epoch)
+}
+
+func (v *Voter) logChange(message string, attributes ...any) {
+	if v.leader != nil {
+		v.environment.Logger().Info(message, append(attributes, "directory_index", v.Directory().Index)...)
+	}
+}

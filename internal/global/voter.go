@@ -1,0 +1,131 @@
+// Package global is the voter role: a member of the global consensus group. It
+// connects the rules of package delegation to the replicated log and the network.
+package global
+
+import (
+	"fmt"
+	"path/filepath"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// groupName is the name of the consensus group and of its subdirectory.
+const groupName = "global"
+
+// Initialize formats the voter's part of the data directory of node. backup is
+// nil for a new cluster. Every voter must be given the same topology and backup.
+func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node, backup *meridianv1.Directory) error {
+	state, err := delegation.NewState(cfg, backup)
+	if err != nil {
+		return err
+	}
+	snapshot, err := delegation.EncodeState(state)
+	if err != nil {
+		return err
+	}
+	identity := storage.Identity{Cluster: cfg.Cluster, Generation: cfg.Generation, Group: groupName, Node: node.Name}
+	return replication.Initialize(fs, filepath.Join(node.DataDirectory, groupName), identity, cfg.ListVoters(), snapshot)
+}
+
+// Voter is the actor of a voter or witness.
+type Voter struct {
+	environment actor.Environment
+	member      *replication.Member
+	promises    *delegation.PromiseTable
+	reports     *delegation.ReportTable
+	// leader is nil unless this voter leads the global group.
+	leader   *leader
+	counters map[string]uint64
+
+	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
+	hasFailed        bool
+	isCatchUpPending bool
+	publishedIndex   uint64
+	// reportedTo is the leader that received the last report.
+	reportedTo   string
+	nextReportAt clock.Instant
+}
+
+// Open starts the voter from its data directory.
+func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
+	v := &Voter{environment: environment, promises: delegation.NewPromiseTable(), reports: delegation.NewReportTable(), counters: newCounters()}
+	node := environment.Node()
+	var err error
+	v.member, err = replication.Open(replication.Options{
+		Environment:     environment,
+		Role:            meridianv1.Role_ROLE_VOTER,
+		Group:           groupName,
+		FS:              fs,
+		Directory:       filepath.Join(node.DataDirectory, groupName),
+		StateMachine:    stateMachine{v},
+		ElectionTimeout: environment.Config().Timing.GlobalElectionTimeout,
+		CampaignsLast:   node.Witness,
+		Tuning:          tuning,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the global log: %w", err)
+	}
+	return v, nil
+}
+
+// Member returns the voter's member of the global consensus group.
+func (v *Voter) Member() *replication.Member { return v.member }
+
+// Directory returns the applied directory, or nil if the voter has not joined.
+func (v *Voter) Directory() *meridianv1.Directory { return v.promises.State().GetDirectory() }
+
+func (v *Voter) getDrift() clock.Drift { return v.environment.Config().Timing.MaxClockDrift }
+
+// Receive implements actor.Actor.
+func (v *Voter) Receive(envelope *peerpb.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *peerpb.Envelope_Replication:
+		v.member.Receive(envelope.From, body.Replication)
+	case *peerpb.Envelope_LeaseRequest:
+		v.answerLeaseRequest(envelope, body.LeaseRequest)
+	case *peerpb.Envelope_DirectoryQuery:
+		if v.Directory().GetIndex() > body.DirectoryQuery.GetKnownIndex() {
+			v.sendDirectory(envelope.From, envelope.FromRole)
+		}
+	case *peerpb.Envelope_VoterReport:
+		if envelope.FromRole == meridianv1.Role_ROLE_VOTER {
+			v.recordReport(envelope.From, body.VoterReport)
+		}
+	case *peerpb.Envelope_NamespaceReport:
+		if v.leader != nil && v.isFromReplica(envelope, body.NamespaceReport.GetGroup()) {
+			v.leader.proposeNamespaceReport(body.NamespaceReport)
+		}
+	case *peerpb.Envelope_AdminCall:
+		v.handleAdminCall(body.AdminCall)
+	}
+}
+
+// Tick implements actor.Actor.
+func (v *Voter) Tick() {
+	v.member.Tick()
+	v.requestCatchUp()
+}
+
+// Flush implements actor.Actor.
+func (v *Voter) Flush() {
+	v.member.Flush()
+	v.publishDirectory()
+	v.sendReport()
+	// The second flush sends the proposals that follow from what the first applied.
+	if v.leader != nil && v.leader.proposeDueCommands() {
+		v.member.Flush()
+	}
+}
+
+func (v *Voter) isFromReplica(envelope *peerpb.Envelope, group string) bool {
+	node := v.environment.Config().FindNode(envelope.From)
+	return envelope.FromRole == meridianv1.Role_ROLE_REPLICA && node != nil && node.Group == group
+}
