@@ -60,6 +60,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
+		newServerCommand(),
+		newInitCommand(),
 		newDevCommand(),
 		newCertsCommand(),
 		newVersionCommand(),
