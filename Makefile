@@ -1,6 +1,6 @@
 TOOL := go tool -modfile=$(CURDIR)/tools/go.mod
 
-.PHONY: build test lint generate bench-build bench-compare
+.PHONY: check-faults build test lint generate bench-build bench-compare
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -23,3 +23,7 @@ bench-build:
 # BENCH_FLAGS takes the flags of `meridian-bench compare`.
 bench-compare: build bench-build
 	bin/meridian-bench compare $(BENCH_FLAGS)
+
+# FAULT_FLAGS takes the flags of `go run ./test/faults run`, such as --seed 7.
+check-faults:
+	go run ./test/faults run --wall-clock-jumps $(FAULT_FLAGS)

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/test/faults/schedule"
+	"github.com/cinderholt/meridian/test/faults/workload"
+	"github.com/cinderholt/meridian/test/history"
+)
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// localRun is a fault run against a dev cluster.
+type localRun struct {
+	workload           *workload.Config
+	duration           time.Duration
+	delegationDuration time.Duration
+	replicaCount       int
+	binary             string
+	jumpsWallClock     bool
+	directory          string
+	output             io.Writer
+}
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run", Short: "Start a five-region cluster, inject faults under load, and check the history", Args: cobra.NoArgs}
+	run, flags := &localRun{workload: bindWorkloadFlags(command)}, command.Flags()
+	flags.DurationVar(&run.duration, "duration", 3*time.Minute, "time during which faults start")
+	flags.DurationVar(&run.delegationDuration, "delegation-duration", 5*time.Second, "the cluster's delegation duration, which scales TTLs and outages")
+	flags.IntVar(&run.replicaCount, "replicas", 3, "replicas in each region: 3 or 5")
+	flags.StringVar(&run.binary, "binary", "", "meridian executable (default: build it)")
+	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
+	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
+	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if run.directory, err = os.MkdirTemp("", "meridian-faults-"); err != nil {
+			return err
+		}
+		run.output = command.OutOrStdout()
+		fmt.Fprintf(run.output, "seed %d, files in %s\n", run.workload.Seed, run.directory)
+		if err := run.execute(command.Context()); err != nil || *keepsFiles {
+			return err
+		}
+		return os.RemoveAll(run.directory)
+	}
+	return command
+}
+
+func (r *localRun) execute(ctx context.Context) error {
+	cluster, err := r.startCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	if err := r.configureWorkload(cluster); err != nil {
+		return err
+	}
+	historyPath := filepath.Join(r.directory, "history.jsonl")
+	err = recordHistory(ctx, *r.workload, historyPath, func(clients *workload.Workload, writer *history.Writer) error {
+		return schedule.Run(ctx, schedule.Config{
+			Cluster: cluster, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
+			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output,
+		})
+	})
+	if err == nil {
+		err = cluster.WaitUntilReady(ctx) // Every node must rejoin by itself.
+	}
+	cluster.Stop()
+	options := newCheckOptions(defaultMinGrantCount)
+	options.MinCounts[history.FormatCountName(workload.PausedLeaderScenario, history.OK)] = 1
+	options.MinCounts[history.CountEpochChanges] = 1
+	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, options, historyPath))
+}
+
+func (r *localRun) startCluster(ctx context.Context) (*devcluster.Cluster, error) {
+	binary, err := r.buildBinary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return devcluster.Start(ctx, devcluster.Options{
+		Binary:        binary,
+		DataDirectory: filepath.Join(r.directory, "cluster"),
+		ReplicaCount:  r.replicaCount,
+		Timing:        config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
+		EditConfig: func(cfg *config.Config) {
+			for index := range cfg.Namespaces {
+				cfg.Namespaces[index].Policy = protocol.FormatPolicy(schedule.Policies[index%len(schedule.Policies)])
+			}
+		},
+	})
+}
+
+func (r *localRun) buildBinary(ctx context.Context) (string, error) {
+	if r.binary != "" {
+		return r.binary, nil
+	}
+	if !r.jumpsWallClock {
+		return devcluster.BuildBinary(ctx, r.directory)
+	}
+	overlayPath, err := writeWallClockOverlay(ctx, r.directory)
+	if err != nil {
+		return "", err
+	}
+	return devcluster.BuildBinary(ctx, r.directory, "-overlay", overlayPath)
+}
+
+func (r *localRun) configureWorkload(cluster *devcluster.Cluster) error {
+	w := r.workload
+	w.Name, w.RunID, w.MaxTTL, w.Namespaces = "local", "run", r.delegationDuration, cluster.ListRegions()
+	for _, region := range cluster.ListRegions() {
+		settings, err := cluster.GetClientSettings(region)
+		if err != nil {
+			return err
+		}
+		w.Endpoints[region], w.CAFile, w.CertFile, w.KeyFile = settings.Endpoints, settings.CAFile, settings.CertFile, settings.KeyFile
+	}
+	return nil
+}
+
+// findCrashes searches the logs, which also show a panic during a shutdown.
+func findCrashes(cluster *devcluster.Cluster) error {
+	var failures []error
+	for _, node := range cluster.ListNodes() {
+		log, err := os.ReadFile(node.LogPath)
+		if line := crashPattern.Find(log); line != nil {
+			err = fmt.Errorf("%s contains %q", node.LogPath, line)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}

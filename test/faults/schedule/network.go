@@ -1,0 +1,72 @@
+package schedule
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/test/faults/workload"
+)
+
+var networkFaults = []fault{
+	(*injection).isolateRegion,
+	(*injection).isolateRegion,
+	(*injection).splitSites,
+	(*injection).cutLink,
+	(*injection).cutLinkOneWay,
+	(*injection).cutRegionOneWay,
+	(*injection).slowLinks,
+}
+
+// healAfterOutage ends the network fault whose injection returned err.
+func (i *injection) healAfterOutage(ctx context.Context, err error, format string, values ...any) error {
+	defer i.Cluster.Heal()
+	if err == nil {
+		outage := i.drawOutage()
+		i.logFault("%s for %s", fmt.Sprintf(format, values...), outage)
+		workload.Sleep(ctx, outage)
+	}
+	return err
+}
+
+func (i *injection) isolateRegion(ctx context.Context) error {
+	region := i.drawRegion()
+	return i.healAfterOutage(ctx, i.Cluster.Partition(region), "isolate %s", region)
+}
+
+func (i *injection) splitSites(ctx context.Context) error {
+	sites := i.drawSubset(i.Cluster.ListSites(), 2+i.random.IntN(2))
+	return i.healAfterOutage(ctx, i.Cluster.Partition(sites...), "partition %v from the other sites", sites)
+}
+
+func (i *injection) cutLink(ctx context.Context) error {
+	sites := i.drawSubset(i.Cluster.ListSites(), 2)
+	return i.healAfterOutage(ctx, i.Cluster.Cut(sites[0], sites[1]), "cut the link %v", sites)
+}
+
+func (i *injection) cutLinkOneWay(ctx context.Context) error {
+	sites := i.drawSubset(i.Cluster.ListSites(), 2)
+	return i.healAfterOutage(ctx, i.Cluster.CutOneWay(sites[0], sites[1]), "cut the traffic from %s to %s", sites[0], sites[1])
+}
+
+func (i *injection) cutRegionOneWay(ctx context.Context) (err error) {
+	region, direction := i.drawRegion(), workload.DrawElement(i.random, []string{"from", "to"})
+	for _, site := range i.Cluster.ListSites() {
+		switch {
+		case site == region:
+		case direction == "from":
+			err = errors.Join(err, i.Cluster.CutOneWay(region, site))
+		default:
+			err = errors.Join(err, i.Cluster.CutOneWay(site, region))
+		}
+	}
+	return i.healAfterOutage(ctx, err, "cut all traffic %s %s", direction, region)
+}
+
+func (i *injection) slowLinks(ctx context.Context) error {
+	region := i.drawRegion()
+	conditions := wanproxy.Conditions{Jitter: 100 * time.Millisecond, SpikeDuration: 2 * time.Second, SpikeInterval: 4 * time.Second, LossRate: 0.03}
+	return i.healAfterOutage(ctx, i.Cluster.Slow(region, "", conditions), "slow the links of %s", region)
+}

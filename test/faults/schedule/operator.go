@@ -1,0 +1,47 @@
+package schedule
+
+import (
+	"context"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/test/faults/workload"
+)
+
+// An action returns once its move has started, so other faults interrupt the move.
+var operatorActions = []fault{(*injection).moveNamespace, (*injection).moveNamespace, (*injection).changePolicy}
+
+// Policies lists every lease policy.
+var Policies = []meridianv1.Policy{meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_PINNED}
+
+func (i *injection) drawNamespace() string {
+	return workload.DrawElement(i.random, i.Cluster.Config().Namespaces).Name
+}
+
+func (i *injection) moveNamespace(ctx context.Context) error {
+	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Region: i.drawRegion()}
+	i.logFault("move namespace %s to %s", move.Name, move.Region)
+	return i.startMove(ctx, move)
+}
+
+func (i *injection) changePolicy(ctx context.Context) error {
+	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Policy: workload.DrawElement(i.random, Policies)}
+	i.logFault("set the policy of namespace %s to %s", move.Name, protocol.FormatPolicy(move.Policy))
+	return i.startMove(ctx, move)
+}
+
+func (i *injection) startMove(ctx context.Context, move *meridianv1.MoveNamespace) error {
+	_, err := i.sendAdminRequest(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}})
+	return wrapSkipped(err)
+}
+
+func (i *injection) sendAdminRequest(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	connection, err := i.Cluster.Connect(ctx, i.drawRegion())
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return connection.Admin(ctx, request)
+}

@@ -1,0 +1,139 @@
+// Package schedule injects seeded random faults into a dev cluster.
+//
+// Process faults, network faults and operator actions each run as a sequence,
+// and the three sequences overlap. A seed fixes the order, targets and durations
+// that are drawn, but not the cluster's reaction to them.
+package schedule
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/test/faults/workload"
+	"github.com/cinderholt/meridian/test/history"
+)
+
+const (
+	// queryTimeout bounds a request to a cluster that other faults may have disabled.
+	queryTimeout = 5 * time.Second
+	// pausedLeaderTimeout bounds the attempts at the fault that starts every run.
+	pausedLeaderTimeout = time.Minute
+)
+
+// errSkipped marks a fault that the cluster's current state did not allow.
+var errSkipped = errors.New("skipped")
+
+func wrapSkipped(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errSkipped, err)
+}
+
+// Config describes a schedule.
+type Config struct {
+	Cluster  *devcluster.Cluster
+	Workload *workload.Workload
+	Seed     uint64
+	// Duration is how long new faults start.
+	Duration    time.Duration
+	Clock       history.Clock
+	WriteRecord func(*history.Record)
+	// Log receives a line for each fault, from several goroutines.
+	Log io.Writer
+}
+
+// fault injects a fault, waits, and reverts it.
+type fault func(*injection, context.Context) error
+
+// injection is one occurrence of a fault.
+type injection struct {
+	Config
+	random *rand.Rand
+	name   string
+}
+
+// Run injects faults, and returns once all are reverted. It fails if a server
+// exits by itself or cannot be restarted.
+func Run(ctx context.Context, config Config) error {
+	deadline := time.Now().Add(config.Duration)
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	retryCtx, cancel := context.WithTimeout(ctx, pausedLeaderTimeout)
+	defer cancel()
+	if err := workload.RetryUntilSuccess(retryCtx, func() error { return config.injectFault(ctx, (*injection).pauseLeader, random) }); err != nil {
+		return fmt.Errorf("pause a leader of the healthy cluster: %w", err)
+	}
+	sequences, ctx := errgroup.WithContext(ctx)
+	for index, faults := range [][]fault{processFaults, networkFaults, operatorActions} {
+		sequences.Go(func() error {
+			return config.runSequence(ctx, faults, rand.New(rand.NewPCG(config.Seed, uint64(index+1))), deadline)
+		})
+	}
+	return sequences.Wait()
+}
+
+// runSequence injects every one of faults once before it repeats any.
+func (c Config) runSequence(ctx context.Context, faults []fault, random *rand.Rand, deadline time.Time) error {
+	for {
+		for _, index := range random.Perm(len(faults)) {
+			workload.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), time.Until(deadline)))
+			if ctx.Err() != nil || !time.Now().Before(deadline) {
+				return ctx.Err()
+			}
+			if err := c.injectFault(ctx, faults[index], random); err != nil && !errors.Is(err, errSkipped) {
+				return err
+			}
+		}
+	}
+}
+
+// injectFault gives the fault a generator of its own, so that a skipped fault
+// does not change the later ones.
+func (c Config) injectFault(ctx context.Context, inject fault, random *rand.Rand) error {
+	i := &injection{Config: c, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+	record := &history.Record{Kind: history.Fault, Call: c.Clock.Now(), Outcome: history.OK}
+	err := inject(i, ctx)
+	record.Name, record.Return = i.name, c.Clock.Now()
+	if err != nil {
+		record.Outcome, record.Error = history.Unknown, err.Error()
+	}
+	c.WriteRecord(record)
+	return err
+}
+
+// logFault names the fault once its targets are known.
+func (i *injection) logFault(format string, values ...any) {
+	i.name = fmt.Sprintf(format, values...)
+	fmt.Fprintln(i.Log, time.Now().Format("15:04:05.000"), i.name)
+}
+
+func (c Config) getDelegationDuration() time.Duration {
+	return c.Cluster.Config().Timing.DelegationDuration
+}
+
+// drawOutage returns a duration that leases survive, one that ends near their
+// expiry, or one that allows a takeover.
+func (i *injection) drawOutage() time.Duration {
+	lease := i.getDelegationDuration()
+	bounds := workload.DrawElement(i.random, [][2]time.Duration{{0, lease / 4}, {3 * lease / 4, 3 * lease / 2}, {2 * lease, 5 * lease / 2}})
+	return workload.DrawDuration(i.random, bounds[0], bounds[1]).Round(time.Millisecond)
+}
+
+func (i *injection) drawRegion() string {
+	return workload.DrawElement(i.random, i.Cluster.ListRegions())
+}
+
+// drawSubset returns count distinct elements of items.
+func (i *injection) drawSubset(items []string, count int) (subset []string) {
+	for _, index := range i.random.Perm(len(items))[:count] {
+		subset = append(subset, items[index])
+	}
+	return subset
+}

@@ -1,0 +1,60 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+const livenessScenario = "liveness"
+
+// errViolation marks the error of a scenario that saw a broken promise.
+var errViolation = errors.New("promise violated")
+
+func (w *worker) formatProbePath() string { return w.formatPath("probe-" + w.label) }
+
+// checkLiveness runs after the faults. Before ctx ends, the worker's session must
+// get a lock again, its oldest watch must report that grant, and every lock that
+// it released or abandoned must be free although the session is still renewed.
+func (w *worker) checkLiveness(ctx context.Context) {
+	_ = w.recordScenario(livenessScenario, func() error { // The history has the outcome.
+		for _, probe := range []func(context.Context) error{w.probeGrant, w.findLeakedGrant} {
+			if err := RetryUntilSuccess(ctx, func() error { return probe(ctx) }); err != nil {
+				return fmt.Errorf("%w: namespace %s has not recovered for region %s: %w", errViolation, w.namespace, w.region, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (w *worker) probeGrant(ctx context.Context) error {
+	held, err := w.tryLocks(ctx, w.formatProbePath())
+	if err != nil {
+		return err
+	}
+	defer held.finish(ctx)
+	watchCtx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if err := RetryUntilSuccess(watchCtx, func() error {
+		if w.watchedToken.Load() != held.grant.Token() {
+			return fmt.Errorf("the watch of %s has not delivered token %d", held.paths[0], held.grant.Token())
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return held.release(ctx)
+}
+
+// findLeakedGrant requires that the session holds nothing but its sentinel.
+func (s *session) findLeakedGrant(ctx context.Context) error {
+	states, err := s.listLocks(ctx, s.formatPath(""))
+	for _, state := range states {
+		isSentinel := s.sentinel != nil && state.Token == s.sentinel.grant.Token()
+		if strings.HasPrefix(state.Value, s.label+":") && !isSentinel {
+			return fmt.Errorf("%w: %s is still held under token %d with value %q", errViolation, state.Lock, state.Token, state.Value)
+		}
+	}
+	return err
+}

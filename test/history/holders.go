@@ -1,0 +1,96 @@
+package history
+
+import (
+	"strings"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// checkHolders checks the acknowledged grants of a lock. Comparing neighbors in
+// token order is enough, because each relation is transitive.
+func (c *checker) checkHolders(lock *lockHistory) {
+	promises := collectPromises(lock)
+	grants := lock.listAcknowledgedGrants()
+	for index, next := range grants {
+		if validity := next.hold.Deadline.Sub(next.hold.Return); validity > next.acquire.TTL {
+			c.addViolation(RuleLossNotice, []*Record{next.acquire, next.hold}, "the validity of a grant of %s (%s) exceeds its TTL (%s)", lock.path, validity, next.acquire.TTL)
+		}
+		if index == 0 {
+			continue
+		}
+		previous := grants[index-1]
+		promise := promises[previous]
+		evidence := []*Record{previous.acquire, promise, previous.release, next.acquire, next.hold}
+		switch end := previous.getEarliestEnd(promise.Deadline); {
+		case c.isBefore(next.hold.Return, previous.hold.Call):
+			c.addViolation(RuleTokenOrder, evidence, "token %d of %s was held after token %d", previous.token, lock.path, next.token)
+		case c.isBefore(next.hold.Call, previous.hold.Return):
+			c.addViolation(RuleMutualExclusion, evidence, "tokens %d and %d of %s were valid at the same time", previous.token, next.token, lock.path)
+		case c.isBefore(next.observedAt, end):
+			c.addViolation(RuleHandover, evidence, "token %d of %s was granted %s before the deadline of token %d", next.token, lock.path, end.Sub(next.observedAt), previous.token)
+		}
+	}
+	c.checkForcedReleases(lock)
+}
+
+// collectPromises returns the record with the latest Deadline for each
+// acknowledged grant: its Hold, or a Validate.
+func collectPromises(lock *lockHistory) map[*grant]*Record {
+	promises := map[*grant]*Record{}
+	for _, g := range lock.grants {
+		promises[g] = g.hold
+	}
+	for _, record := range lock.tokenQueries {
+		if g := lock.grants[record.Token]; promises[g] != nil && record.Deadline > promises[g].Deadline {
+			promises[g] = record
+		}
+	}
+	return promises
+}
+
+// checkForcedReleases checks that no renewal succeeds after a forced release.
+func (c *checker) checkForcedReleases(lock *lockHistory) {
+	for _, record := range lock.tokenQueries {
+		g := lock.grants[record.Token]
+		if record.Kind == ForceRelease && record.Outcome == OK && g != nil && g.hold != nil && c.isBefore(record.Return.Add(g.acquire.TTL), g.hold.Deadline) {
+			c.addViolation(RuleForcedRelease, []*Record{g.acquire, record, g.hold}, "token %d of %s was renewed after its forced release", g.token, lock.path)
+		}
+	}
+}
+
+// checkEpochOrder checks that a namespace has one owner at a time: once a grant
+// of one epoch is acknowledged, no later acquisition gets a token of an earlier one.
+func (c *checker) checkEpochOrder() {
+	firstGrants := map[string]map[int64]*Record{} // By namespace and epoch.
+	for _, record := range c.recordsByKind[Acquire] {
+		if record.Outcome != OK {
+			continue
+		}
+		namespace, _, _ := strings.Cut(record.Locks[0], "/")
+		epoch := record.Token >> protocol.SequenceBits
+		if firstGrants[namespace] == nil {
+			firstGrants[namespace] = map[int64]*Record{}
+		}
+		if first := firstGrants[namespace][epoch]; first == nil || record.Return < first.Return {
+			firstGrants[namespace][epoch] = record
+		}
+		for otherEpoch, first := range firstGrants[namespace] {
+			if otherEpoch > epoch && c.isBefore(first.Return, record.Call) {
+				c.addViolation(RuleHandover, []*Record{first, record}, "namespace %s granted in epoch %d after epoch %d had started", namespace, epoch, otherEpoch)
+			}
+		}
+	}
+	for _, epochs := range firstGrants {
+		c.report.Counts[CountEpochChanges] += len(epochs) - 1
+	}
+}
+
+func (c *checker) checkLossNotices() {
+	for _, record := range c.recordsByKind[LossNotice] {
+		limit := time.Duration(float64(record.TTL)*(1+c.MaxClockDrift)) + record.Stall
+		if delay := record.Return.Sub(record.Call); delay > limit {
+			c.addViolation(RuleLossNotice, []*Record{record}, "a cut-off holder was notified after %s, but TTL + drift + stall is %s", delay, limit)
+		}
+	}
+}
