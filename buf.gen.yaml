@@ -6,3 +6,6 @@ plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
     opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal]
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-connect-go]
+    out: .
+    opt: [paths=source_relative, simple]
