@@ -19,7 +19,7 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 	switch {
 	case v.member.HandleAdminCall(call):
 	case call.Request.GetGetNodeStatus() != nil:
-		v.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: v.getStatus()}})
+		v.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: v.GetStatus()}})
 	case call.Request.GetGetDirectory() != nil:
 		v.member.ReadIndex(func(confirmed bool) {
 			if confirmed {

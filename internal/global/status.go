@@ -27,7 +27,8 @@ func newCounters() map[string]uint64 {
 	}
 }
 
-func (v *Voter) getStatus() *meridianv1.NodeStatus {
+// GetStatus describes the voter to an operator.
+func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 	counters := maps.Clone(v.counters)
 	v.member.AddCounters(counters)
 	return &meridianv1.NodeStatus{

@@ -16,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/global"
+	"github.com/cinderholt/meridian/internal/httpapi"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/regional"
@@ -40,6 +41,7 @@ type Server struct {
 	credentials *pki.Credentials
 	transport   *transport.Transport
 	gateway     *gateway.Gateway
+	http        *httpapi.Server
 	// roles does not change once the transport has started.
 	roles map[meridianv1.Role]*role
 
@@ -65,6 +67,9 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	}
 	for _, opened := range s.roles {
 		s.loops.Go(func() { opened.loop.Run(s.lifetime, opened.actor) })
+	}
+	if err := s.startHTTP(); err != nil {
+		return nil, errors.Join(err, s.close())
 	}
 	s.logger.Info("started", "region", node.Region, "peer_address", node.PeerListenAddress, "client_address", node.ClientAddress)
 	return s, nil
@@ -187,6 +192,7 @@ func (s *Server) Failed() <-chan struct{} { return s.lifetime.Done() }
 
 // Stop hands over the node's leaderships and stops it.
 func (s *Server) Stop() error {
+	s.stopHTTP()
 	s.handOverLeadership()
 	return errors.Join(context.Cause(s.lifetime), s.close())
 }

@@ -1,0 +1,131 @@
+package lockservice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	maxWait = time.Hour
+	// pollInterval is how often a waiting call renews its session. It bounds the
+	// delay of a grant whose event was lost or went to another gateway.
+	pollInterval = protocol.MinSessionTTL / 5
+)
+
+var errWaitElapsed = errors.New("wait_ms has elapsed")
+
+// Acquire implements LockService.
+func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) (*meridianv1.AcquireResponse, error) {
+	request, err := buildLockCommand(meridianv1.Operation_OPERATION_ACQUIRE, call, call.AdditionalLocks)
+	if err != nil {
+		return nil, err
+	}
+	wait := clock.FromMilliseconds(call.WaitMs)
+	if wait > maxWait {
+		return nil, newArgumentError("wait_ms (%d) must not exceed %d", call.WaitMs, maxWait.Milliseconds())
+	}
+	request.AcquireId, request.Wait, request.Value = cmp.Or(call.AcquireId, generateID()), wait > 0, call.Value
+
+	caller := getCaller(ctx)
+	ctx, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	started, err := caller.acquisitions.addAcquisition(request, interrupt)
+	if err != nil {
+		return nil, err
+	}
+	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, request: request, granted: started.granted}, wait)
+
+	// Only an ID that the caller does not know may be canceled. With its own ID,
+	// the caller may have repeated the call elsewhere and be using the grant,
+	// which a CANCEL would release.
+	if err != nil && call.AcquireId == 0 && getStatus(err) != meridianv1.Status_STATUS_LOCKED {
+		if cancelErr := s.cancelAbandoned(caller.identity, started, request); cancelErr != nil && errors.Is(err, errWaitElapsed) {
+			return nil, cancelErr
+		}
+	} else {
+		caller.acquisitions.removeAcquisition(started)
+	}
+	switch {
+	case !errors.Is(err, errWaitElapsed):
+		return grant, err
+	case call.AcquireId == 0:
+		return nil, newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs)
+	default:
+		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
+			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
+	}
+}
+
+// waiter follows one acquisition through the queue.
+type waiter struct {
+	connection *connection
+	request    *meridianv1.Request
+	granted    <-chan struct{}
+	// timeout is nil until the acquisition has been queued.
+	timeout <-chan time.Time
+	// notificationCount was read before the latest transmission of request.
+	notificationCount uint64
+}
+
+// awaitGrant takes a grant only from the response to an ACQUIRE, which has the
+// token and a validity from the same instant. Events only prompt a transmission.
+func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration) (*meridianv1.AcquireResponse, error) {
+	receivedAt := clock.Now()
+	for {
+		elapsed := clock.Now().Sub(receivedAt)
+		response, err := w.connection.execute(ctx, w.request)
+		switch {
+		case ctx.Err() != nil:
+			return nil, getContextError(ctx)
+		case err != nil && (w.timeout == nil || !isTransient(err)):
+			return nil, err
+		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
+			// The caller sent its request before receivedAt, so its clock had advanced
+			// by at least Shrink(elapsed) at this transmission.
+			validity := s.drift.Shrink(elapsed) + clock.FromMilliseconds(response.ValidityMs)
+			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
+		case w.timeout == nil:
+			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
+		}
+		if err := w.waitForChange(ctx, err != nil); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForChange renews the session until the ACQUIRE should be sent again.
+// hasFailed says that its latest transmission was not answered by the owner.
+func (w *waiter) waitForChange(ctx context.Context, hasFailed bool) error {
+	renewal := &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: w.request.Namespace,
+		SessionIds: []uint64{w.request.SessionId}, Incarnations: []uint64{w.request.Incarnation},
+	}
+	for {
+		select {
+		case <-w.granted:
+			return nil
+		case <-w.timeout:
+			return errWaitElapsed
+		case <-ctx.Done():
+			return getContextError(ctx)
+		case <-time.After(pollInterval):
+		}
+		response, err := w.connection.execute(ctx, renewal)
+		switch {
+		case isTransient(err) && !w.connection.isClosed():
+			// The queue outlasts an outage.
+		case err != nil:
+			return err
+		case hasFailed || response.Renewals[0] != w.notificationCount+1:
+			// If the session has expired, the ACQUIRE reports that.
+			w.notificationCount = max(response.Renewals[0], 1) - 1
+			return nil
+		}
+	}
+}

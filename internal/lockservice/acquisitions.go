@@ -1,0 +1,82 @@
+package lockservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// maxAcquisitionsPerNamespace bounds an identity's Acquire calls and pending
+// cancellations. An unreachable namespace cannot use the share of another.
+const maxAcquisitionsPerNamespace = 32768
+
+type acquisitionKey struct{ sessionID, acquireID uint64 }
+
+// acquisition is an Acquire call in progress, or its pending cancellation.
+type acquisition struct {
+	key       acquisitionKey
+	namespace string
+	interrupt context.CancelCauseFunc
+	// granted holds an element after an EVENT_GRANTED.
+	granted chan struct{}
+}
+
+// acquisitionTable holds the acquisitions of one identity.
+type acquisitionTable struct {
+	mutex             sync.Mutex
+	byKey             map[acquisitionKey]*acquisition
+	countsByNamespace map[string]int
+}
+
+func newAcquisitionTable() *acquisitionTable {
+	return &acquisitionTable{byKey: map[acquisitionKey]*acquisition{}, countsByNamespace: map[string]int{}}
+}
+
+// addAcquisition registers request until removeAcquisition. It interrupts an
+// earlier call with the same key, which could otherwise acquire the locks again
+// after the caller has released them.
+func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt context.CancelCauseFunc) (*acquisition, error) {
+	added := &acquisition{acquisitionKey{request.SessionId, request.AcquireId}, request.Namespace, interrupt, make(chan struct{}, 1)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.countsByNamespace[added.namespace] >= maxAcquisitionsPerNamespace {
+		return nil, newStatusError(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+			"the identity has reached this gateway's limit of %d unfinished acquisitions in namespace %q", maxAcquisitionsPerNamespace, added.namespace)
+	}
+	if earlier := t.byKey[added.key]; earlier != nil {
+		earlier.interrupt(connect.NewError(connect.CodeCanceled, errors.New("a later call has the same acquire_id")))
+	}
+	t.byKey[added.key] = added
+	t.countsByNamespace[added.namespace]++
+	return added, nil
+}
+
+func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byKey[removed.key] == removed {
+		delete(t.byKey, removed.key)
+	}
+	if t.countsByNamespace[removed.namespace]--; t.countsByNamespace[removed.namespace] == 0 {
+		delete(t.countsByNamespace, removed.namespace)
+	}
+}
+
+func (t *acquisitionTable) findAcquisition(key acquisitionKey) *acquisition {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byKey[key]
+}
+
+func (t *acquisitionTable) notifyGrant(key acquisitionKey) {
+	if waiting := t.findAcquisition(key); waiting != nil {
+		select {
+		case waiting.granted <- struct{}{}:
+		default:
+		}
+	}
+}
