@@ -1,0 +1,234 @@
+package global
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// wanDelay is the one-way delay between regions.
+const wanDelay = 120 * time.Millisecond
+
+// testCluster runs real voters on a simulated clock. Each region R has a voter
+// "voter-R" and a node "R", which stands for the gateway and for group R.
+type testCluster struct {
+	t        *testing.T
+	config   *config.Config
+	now      clock.Instant
+	random   *rand.Rand
+	nodes    map[string]*testNode
+	inFlight map[clock.Instant][]*peerpb.Envelope
+}
+
+// testNode implements actor.Environment.
+type testNode struct {
+	cluster     *testCluster
+	name        string
+	isIsolated  bool
+	fs          *vfs.Memory
+	voter       *Voter
+	background  []func()
+	follower    *directory.Follower
+	leaseReply  *peerpb.LeaseReply
+	adminReply  *peerpb.AdminReply
+	nextRenewAt clock.Instant
+}
+
+func (n *testNode) Node() *config.Node     { return n.cluster.config.FindNode(n.name) }
+func (n *testNode) Config() *config.Config { return n.cluster.config }
+func (n *testNode) Logger() *slog.Logger   { return slog.New(slog.DiscardHandler) }
+func (n *testNode) Random() *rand.Rand     { return n.cluster.random }
+func (n *testNode) Now() clock.Instant     { return n.cluster.now }
+func (n *testNode) Fail(err error)         { n.cluster.t.Fatalf("node %s failed: %v", n.name, err) }
+
+func (n *testNode) RunInBackground(work func() error, done func(error)) {
+	n.background = append(n.background, func() { done(work()) })
+}
+
+func (n *testNode) Send(envelope *peerpb.Envelope) {
+	envelope.From, envelope.FromRole = n.name, meridianv1.Role_ROLE_REPLICA
+	if n.Node().Voter {
+		envelope.FromRole = meridianv1.Role_ROLE_VOTER
+	}
+	recipient, arrivesAt := n.cluster.nodes[envelope.To], n.Now().Add(wanDelay)
+	if recipient.Node().Region == n.Node().Region {
+		arrivesAt = n.Now().Add(actor.TickInterval)
+	}
+	if n.isIsolated == recipient.isIsolated {
+		n.cluster.inFlight[arrivesAt] = append(n.cluster.inFlight[arrivesAt], envelope)
+	}
+}
+
+func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
+	switch {
+	case n.voter != nil:
+		n.voter.Receive(envelope)
+	case envelope.GetDirectory() != nil:
+		n.follower.Accept(envelope.GetDirectory())
+	case envelope.GetLeaseReply().GetBootId() != 0:
+		n.leaseReply = envelope.GetLeaseReply()
+	case envelope.GetAdminReply() != nil:
+		n.adminReply = envelope.GetAdminReply()
+	}
+}
+
+func (n *testNode) runTick() {
+	if n.voter != nil {
+		background := n.background
+		n.background = nil
+		for _, work := range background {
+			work()
+		}
+		n.voter.Tick()
+		n.voter.Flush()
+		return
+	}
+	n.follower.Tick()
+	if n.Now() >= n.nextRenewAt {
+		n.nextRenewAt = n.Now().Add(time.Second)
+		for _, voter := range n.Config().ListVoters() {
+			n.sendLeaseRequest(voter, n.name, 0)
+		}
+	}
+}
+
+func (n *testNode) sendLeaseRequest(voter, group string, bootID uint64) {
+	request := &peerpb.LeaseRequest{Group: group, BootId: bootID}
+	for _, lease := range directory.FindGroup(n.follower.Current(), group).GetLeases() {
+		request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
+	}
+	n.Send(&peerpb.Envelope{To: voter, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
+}
+
+func (n *testNode) startVoter(fs *vfs.Memory) {
+	voter, err := Open(n, fs, replication.Tuning{SnapshotInterval: 256, RetainedLogSize: 256})
+	require.NoError(n.cluster.t, err)
+	n.fs, n.voter, n.background = fs, voter, nil
+}
+
+// startCluster starts regions a to e, each the owner of a namespace with its
+// name, and two witnesses.
+func startCluster(t *testing.T) *testCluster {
+	cfg := &config.Config{Cluster: "test", Timing: config.DefaultTiming()}
+	for _, region := range []string{"a", "b", "c", "d", "e"} {
+		cfg.Nodes = append(cfg.Nodes,
+			config.Node{Name: "voter-" + region, Region: region, Voter: true, DataDirectory: "/data"},
+			config.Node{Name: region, Region: region, Group: region})
+		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: region, Group: region})
+	}
+	for _, name := range []string{"witness-1", "witness-2"} {
+		cfg.Nodes = append(cfg.Nodes, config.Node{Name: name, Region: "site", Voter: true, Witness: true, DataDirectory: "/data"})
+	}
+	c := &testCluster{
+		t: t, config: cfg, now: clock.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)),
+		nodes: map[string]*testNode{}, inFlight: map[clock.Instant][]*peerpb.Envelope{},
+	}
+	for _, entry := range cfg.Nodes {
+		node := &testNode{cluster: c, name: entry.Name}
+		c.nodes[entry.Name] = node
+		if !entry.Voter {
+			node.follower = directory.NewFollower(node)
+			continue
+		}
+		fs := vfs.NewMemory()
+		require.NoError(t, Initialize(fs, cfg, &entry, nil))
+		node.startVoter(fs)
+	}
+	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil })
+	c.runFor(30 * time.Second)
+	return c
+}
+
+// addVoterNode adds a voter with an empty disk to the configuration.
+func (c *testCluster) addVoterNode(name, region string) {
+	reloaded := *c.config
+	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: name, Region: region, Voter: true, DataDirectory: "/data"})
+	c.config, c.nodes[name] = &reloaded, &testNode{cluster: c, name: name}
+	c.nodes[name].startVoter(vfs.NewMemory())
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	for range duration / actor.TickInterval {
+		c.now = c.now.Add(actor.TickInterval)
+		for _, envelope := range c.inFlight[c.now] {
+			c.nodes[envelope.To].receiveEnvelope(envelope)
+		}
+		delete(c.inFlight, c.now)
+		for _, node := range c.config.Nodes {
+			c.nodes[node.Name].runTick()
+		}
+	}
+}
+
+func (c *testCluster) runUntil(timeout time.Duration, condition func() bool) (elapsed time.Duration) {
+	c.t.Helper()
+	for ; !condition(); elapsed += actor.TickInterval {
+		require.Less(c.t, elapsed, timeout, "the condition did not hold within the timeout")
+		c.runFor(actor.TickInterval)
+	}
+	return elapsed
+}
+
+// isolateNodes partitions the named nodes from all others, replacing the last partition.
+func (c *testCluster) isolateNodes(names ...string) {
+	for name, node := range c.nodes {
+		node.isIsolated = slices.Contains(names, name)
+	}
+}
+
+func (c *testCluster) findLeader() *testNode {
+	for _, name := range c.config.ListVoters() {
+		if node := c.nodes[name]; node.voter.Member().IsLeader() && !node.isIsolated {
+			return node
+		}
+	}
+	return nil
+}
+
+// findNamespace looks name up in the directory that the node of region has received.
+func (c *testCluster) findNamespace(region, name string) *meridianv1.Namespace {
+	return directory.FindNamespace(c.nodes[region].follower.Current(), name)
+}
+
+// callAdmin sends request from node "e" to every voter, or to request.Node, and
+// returns the last reply.
+func (c *testCluster) callAdmin(request *meridianv1.AdminRequest) *meridianv1.Response {
+	c.t.Helper()
+	gateway, call := c.nodes["e"], &peerpb.AdminCall{Id: c.random.Uint64(), Gateway: "e", Request: request}
+	for _, voter := range c.config.ListVoters() {
+		if request.Node == "" || request.Node == voter {
+			gateway.Send(&peerpb.Envelope{To: voter, Body: &peerpb.Envelope_AdminCall{AdminCall: call}})
+		}
+	}
+	c.runFor(time.Second)
+	require.Equal(c.t, call.Id, gateway.adminReply.GetId(), "the call was not answered")
+	return gateway.adminReply.Response
+}
+
+func (c *testCluster) requireAdminSuccess(request *meridianv1.AdminRequest) *meridianv1.AdminResponse {
+	c.t.Helper()
+	response := c.callAdmin(request)
+	require.Equal(c.t, meridianv1.Status_STATUS_OK, response.Status, response.Message)
+	return response.Admin
+}
+
+func (c *testCluster) requestLeases(sender, voter, group string) *peerpb.LeaseReply {
+	c.t.Helper()
+	bootID := c.random.Uint64()
+	c.nodes[sender].sendLeaseRequest(voter, group, bootID)
+	c.runUntil(time.Second, func() bool { return c.nodes[sender].leaseReply.GetBootId() == bootID })
+	return c.nodes[sender].leaseReply
+}

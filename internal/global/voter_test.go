@@ -1,0 +1,143 @@
+package global
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+func newCreateRequest(name, region string) *meridianv1.AdminRequest {
+	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &meridianv1.CreateNamespace{Name: name, Region: region}}}
+}
+
+func TestTakeoverAndFailback(t *testing.T) {
+	for name, losesLeader := range map[string]bool{"leader region": true, "follower region": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			lost := c.findLeader().Node().Region
+			others := slices.DeleteFunc([]string{"a", "b", "c"}, func(region string) bool { return region == lost })
+			if !losesLeader {
+				lost = others[1]
+			}
+			c.isolateNodes(lost, "voter-"+lost)
+			elapsed := c.runUntil(time.Minute, func() bool { return c.findNamespace(others[0], lost).Group != lost })
+			t.Logf("takeover after %s of simulated time", elapsed)
+			promised := c.config.Timing.MaxClockDrift.Stretch(c.config.Timing.DelegationDuration)
+			require.Greater(t, elapsed, promised-time.Second)
+			require.Less(t, elapsed, promised+3*time.Second)
+			require.EqualValues(t, 2, c.findNamespace(others[0], lost).Epoch)
+
+			c.isolateNodes()
+			elapsed = c.runUntil(2*time.Minute, func() bool { return c.findNamespace(others[0], lost).Move.GetDestinationGroup() == lost })
+			require.InDelta(t, c.config.Timing.FailbackHoldDown.Seconds(), elapsed.Seconds(), 5)
+		})
+	}
+}
+
+func TestRenewalNeedsNoQuorumExceptAfterRestart(t *testing.T) {
+	c := startCluster(t)
+	c.isolateNodes("a", "voter-a", "voter-b")
+	c.runFor(time.Minute)
+	require.Len(t, c.requestLeases("a", "voter-b", "a").Leases, 2)
+	require.Equal(t, "a", c.findNamespace("e", "a").Group)
+
+	c.nodes["voter-b"].startVoter(c.nodes["voter-b"].fs.Clone())
+	c.runFor(5 * time.Second)
+	reply := c.requestLeases("a", "voter-b", "a")
+	require.Empty(t, reply.Leases)
+	require.EqualValues(t, 1, reply.DirectoryIndex)
+
+	c.isolateNodes()
+	c.runFor(20 * time.Second)
+	require.Len(t, c.requestLeases("a", "voter-b", "a").Leases, 2)
+}
+
+func TestLeaseRequestForAnotherGroupIsNotAcknowledged(t *testing.T) {
+	require.Empty(t, startCluster(t).requestLeases("a", "voter-a", "b").Leases)
+}
+
+func TestAdminCalls(t *testing.T) {
+	c := startCluster(t)
+	created := c.requireAdminSuccess(newCreateRequest("orders", "b")).Directory
+	require.Equal(t, "b", directory.FindNamespace(created, "orders").Group)
+	require.NotNil(t, c.findNamespace("a", "orders"))
+	require.Equal(t, meridianv1.Status_STATUS_ALREADY_EXISTS, c.callAdmin(newCreateRequest("orders", "b")).Status)
+	require.Equal(t, meridianv1.Status_STATUS_INVALID_ARGUMENT, c.callAdmin(newCreateRequest("or/ders", "b")).Status)
+
+	read := c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
+	require.True(t, created.EqualVT(read.Directory))
+
+	status := c.requireAdminSuccess(&meridianv1.AdminRequest{
+		Node: "voter-c", Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}},
+	}).NodeStatus
+	require.Equal(t, created.Index, status.DirectoryIndex)
+	require.Len(t, status.Leases, 10)
+	require.Positive(t, status.Leases[0].RemainingMs)
+	require.EqualValues(t, 1, status.Counters[counterDirectoryChanges])
+}
+
+func TestOnlyTheOwnerCanSurrender(t *testing.T) {
+	c := startCluster(t)
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: "b"}}})
+	report := &peerpb.NamespaceReport{
+		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, Group: "a", Namespace: "a", MoveId: c.findNamespace("a", "a").Move.Id,
+	}
+	for _, step := range []struct{ sender, expectedOwner string }{{"b", "a"}, {"a", "b"}} {
+		c.nodes[step.sender].Send(&peerpb.Envelope{To: c.findLeader().name, Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report}})
+		c.runFor(time.Second)
+		require.Equal(t, step.expectedOwner, c.findNamespace("c", "a").Group)
+	}
+}
+
+func TestWitnessHandsOverLeadership(t *testing.T) {
+	c := startCluster(t)
+	require.True(t, c.findLeader().voter.Member().TransferLeadership(func(node string) bool { return node == "witness-1" }))
+	c.runUntil(time.Minute, func() bool { return c.findLeader() == c.nodes["witness-1"] })
+	c.runUntil(5*time.Second, func() bool { return c.findLeader() != nil && !c.findLeader().Node().Witness })
+}
+
+func TestVoterReplacementChangesTheTerms(t *testing.T) {
+	c := startCluster(t)
+	c.addVoterNode("voter-a2", "a")
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "voter-a2"}}})
+	c.runUntil(time.Minute, func() bool { return directory.FindVoter(c.nodes["e"].follower.Current(), "voter-a2") != nil })
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: "voter-a"}}})
+	c.runFor(time.Minute)
+
+	for _, group := range c.nodes["a"].follower.Current().Groups {
+		for _, lease := range group.Leases[:2] {
+			require.Contains(t, lease.Terms.Voters, "voter-a2")
+			require.NotContains(t, lease.Terms.Voters, "voter-a")
+			require.Nil(t, lease.PreviousTerms)
+		}
+		require.EqualValues(t, 1, c.findNamespace("a", group.Name).Epoch, "no namespace was taken over")
+	}
+	require.Len(t, c.requestLeases("b", "voter-a2", "b").Leases, 2)
+}
+
+func TestVoterWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
+	c := startCluster(t)
+	expected := c.requireAdminSuccess(newCreateRequest("orders", "b")).Directory
+	c.nodes["voter-d"].startVoter(vfs.NewMemory())
+	require.Empty(t, c.requestLeases("d", "voter-d", "d").Leases)
+	c.runFor(30 * time.Second)
+	require.Len(t, c.requestLeases("d", "voter-d", "d").Leases, 2)
+	require.True(t, expected.EqualVT(c.nodes["voter-d"].voter.Directory()))
+}
+
+func TestFollowerPollsRemoteVotersWhenItsLocalVoterIsUnreachable(t *testing.T) {
+	c := startCluster(t)
+	c.isolateNodes("a")
+	c.requireAdminSuccess(newCreateRequest("orders", "b"))
+	c.isolateNodes("voter-a")
+	require.Nil(t, c.findNamespace("a", "orders"))
+	c.runUntil(3*time.Second, func() bool { return c.findNamespace("a", "orders") != nil })
+	require.False(t, c.nodes["a"].follower.Accept(&meridianv1.Directory{Index: 1}))
+}
