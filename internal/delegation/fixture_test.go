@@ -1,0 +1,207 @@
+package delegation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	testDrift    clock.Drift = 0.1
+	testDuration             = 9 * time.Second
+	// promiseDuration is testDrift.Stretch(testDuration), to the millisecond.
+	promiseDuration = 11 * time.Second
+	testHoldDown    = 20 * time.Second
+)
+
+// newTestConfig gives each region R a voter, a group and a namespace, all called
+// R, and adds the witnesses w1 and w2.
+func newTestConfig(regions ...string) *config.Config {
+	cfg := &config.Config{Timing: config.Timing{MaxClockDrift: testDrift, DelegationDuration: testDuration, FailbackHoldDown: testHoldDown}}
+	for _, region := range regions {
+		cfg.Nodes = append(cfg.Nodes, config.Node{Name: region, Region: region, Group: region, Voter: true})
+		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: region, Group: region})
+	}
+	for _, name := range []string{"w1", "w2"} {
+		cfg.Nodes = append(cfg.Nodes, config.Node{Name: name, Region: "site", Voter: true, Witness: true})
+	}
+	return cfg
+}
+
+// fixture connects voters and a coordinator with no network delay.
+type fixture struct {
+	t           testing.TB
+	config      *config.Config
+	now         clock.Instant
+	index       uint64
+	state       *State
+	members     []string
+	voters      map[string]*PromiseTable
+	reports     *ReportTable
+	coordinator *Coordinator
+	// stoppedGroups do not renew. silentVoters neither acknowledge nor report.
+	stoppedGroups, silentVoters []string
+}
+
+// newFixture returns five regions whose startup promises have expired.
+func newFixture(t testing.TB) *fixture {
+	f := newStartingFixture(t, "a", "b", "c", "d", "e")
+	f.runFor(2 * promiseDuration)
+	return f
+}
+
+func newStartingFixture(t testing.TB, regions ...string) *fixture {
+	cfg := newTestConfig(regions...)
+	state, err := NewState(cfg, nil)
+	require.NoError(t, err)
+	f := &fixture{
+		t: t, config: cfg, now: clock.Instant(time.Hour), index: initialIndex, state: state,
+		members: cfg.ListVoters(), voters: map[string]*PromiseTable{},
+	}
+	for _, node := range f.members {
+		f.restartVoter(node)
+	}
+	f.changeLeader()
+	return f
+}
+
+func (f *fixture) restartVoter(node string) {
+	f.voters[node] = NewPromiseTable()
+	f.voters[node].InstallSnapshot(f.state, f.now, testDrift)
+	f.voters[node].MarkCaughtUp(f.now, testDrift)
+}
+
+func (f *fixture) changeLeader() {
+	f.reports = NewReportTable()
+	f.coordinator = NewCoordinator(f.reports, f.now)
+}
+
+func newLeaseRequest(group *meridianv1.Group) *peerpb.LeaseRequest {
+	request := &peerpb.LeaseRequest{Group: group.Name}
+	for _, lease := range group.Leases {
+		request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
+	}
+	return request
+}
+
+func (f *fixture) planCommands() []*Command {
+	membership := &peerpb.Membership{Nodes: f.members}
+	for _, node := range f.members {
+		membership.Members = append(membership.Members, &peerpb.Member{Node: node})
+	}
+	return f.coordinator.Plan(f.state, f.config, membership, f.now)
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	for range duration / ReportInterval {
+		f.now = f.now.Add(ReportInterval)
+		for _, node := range f.members {
+			if slices.Contains(f.silentVoters, node) {
+				continue
+			}
+			for _, group := range f.state.Directory.Groups {
+				if !slices.Contains(f.stoppedGroups, group.Name) {
+					f.voters[node].Acknowledge(node, newLeaseRequest(group), f.now, testDrift)
+				}
+			}
+			report, _ := f.voters[node].BuildReport(f.now)
+			f.reports.Record(node, report, f.now)
+		}
+		for _, command := range f.planCommands() {
+			f.commitAction(command.Action)
+		}
+	}
+}
+
+func (f *fixture) commitAction(action isCommand_Action) *Rejection {
+	data, err := EncodeCommand(&Command{Action: action})
+	require.NoError(f.t, err)
+	command, err := DecodeCommand(data)
+	require.NoError(f.t, err)
+	f.index++
+	for _, voter := range f.voters {
+		voter.Apply(f.index, command, f.now, testDrift)
+	}
+	result := f.state.Apply(f.index, command)
+	f.state = result.State
+	return result.Rejection
+}
+
+// newAdminCommand takes an AdminRequest in the protobuf text format.
+func (f *fixture) newAdminCommand(text string) (*Command, *Rejection) {
+	request := &meridianv1.AdminRequest{}
+	require.NoError(f.t, prototext.Unmarshal([]byte(text), request))
+	return f.coordinator.NewAdminCommand(f.state, f.config, &peerpb.AdminCall{Id: f.index, Request: request}, f.now)
+}
+
+func (f *fixture) callAdmin(text string) *Rejection {
+	command, rejection := f.newAdminCommand(text)
+	if rejection != nil {
+		return rejection
+	}
+	return f.commitAction(command.Action)
+}
+
+func (f *fixture) requireAdminSuccess(text string) {
+	f.t.Helper()
+	require.Nil(f.t, f.callAdmin(text), text)
+}
+
+func (f *fixture) findNamespace(name string) *meridianv1.Namespace {
+	return directory.FindNamespace(f.state.Directory, name)
+}
+
+func (f *fixture) findGroup(name string) *meridianv1.Group {
+	return directory.FindGroup(f.state.Directory, name)
+}
+
+func (f *fixture) findAnyPeerLease(group string) *meridianv1.Lease {
+	return f.state.findLease(LeaseID{group, policyAnyPeer})
+}
+
+func (f *fixture) getAnyPeerEpoch(group string) *LeaseEpoch {
+	return &LeaseEpoch{Group: group, Policy: policyAnyPeer, Epoch: f.findAnyPeerLease(group).Epoch}
+}
+
+func (f *fixture) revokeLease(group string) {
+	f.t.Helper()
+	require.Nil(f.t, f.commitAction(&Command_Revoke{f.getAnyPeerEpoch(group)}))
+}
+
+func newSurrender(namespace *meridianv1.Namespace) isCommand_Action {
+	return &Command_NamespaceReport{&peerpb.NamespaceReport{
+		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, Group: namespace.Group, Namespace: namespace.Name, MoveId: namespace.Move.GetId(),
+	}}
+}
+
+func (f *fixture) surrenderNamespace(name string) {
+	f.t.Helper()
+	require.Nil(f.t, f.commitAction(newSurrender(f.findNamespace(name))))
+}
+
+// requireTransitionAfter checks that condition becomes true after delay, give or
+// take one second.
+func (f *fixture) requireTransitionAfter(delay time.Duration, condition func() bool) {
+	f.t.Helper()
+	for range (delay - time.Second) / ReportInterval {
+		f.runFor(ReportInterval)
+		require.False(f.t, condition(), "the transition happened before %s", delay)
+	}
+	f.runFor(2 * time.Second)
+	require.True(f.t, condition(), "the transition did not happen after %s", delay)
+}
+
+func (f *fixture) requireTakeoverAfter(delay time.Duration, name string) {
+	f.t.Helper()
+	owner := f.findNamespace(name).Group
+	f.requireTransitionAfter(delay, func() bool { return f.findNamespace(name).Group != owner })
+}
