@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/backup"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/server"
 )
@@ -33,13 +30,6 @@ that it has had, and run this command with --from-backup on every node.`,
 			if backupPath != "" {
 				if restored, err = backup.Read(backupPath); err != nil {
 					return err
-				}
-				// Only voters restore state, and no lock is granted without them.
-				if node := cfg.FindNode(flags.node); node != nil && node.Voter && cfg.Generation > restored.Generation {
-					longest := max(clock.FromMilliseconds(restored.LongestDurationMs), cfg.Timing.DelegationDuration)
-					delay := cfg.Timing.MaxClockDrift.Stretch(longest)
-					command.PrintErrf("waiting %s for the old cluster's grants to expire\n", delay.Round(100*time.Millisecond))
-					time.Sleep(delay)
 				}
 			}
 			return server.Initialize(cfg, flags.node, restored)

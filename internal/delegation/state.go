@@ -135,6 +135,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.setVoters(action.SetVoters.GetVoters())
 	case *Command_FinishRestore:
 		return t.finishRestore()
+	case *Command_RegisterLog:
+		return t.registerLog(action.RegisterLog)
 	case *Command_ResetLapseCount:
 		return t.resetLapseCount(action.ResetLapseCount)
 	}

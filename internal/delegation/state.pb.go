@@ -141,6 +141,7 @@ type Command struct {
 	//	*Command_SetVoters
 	//	*Command_FinishRestore
 	//	*Command_ResetLapseCount
+	//	*Command_RegisterLog
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -289,6 +290,15 @@ func (x *Command) GetResetLapseCount() string {
 	return ""
 }
 
+func (x *Command) GetRegisterLog() *peerpb.LogRegistration {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RegisterLog); ok {
+			return x.RegisterLog
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -339,6 +349,10 @@ type Command_ResetLapseCount struct {
 	ResetLapseCount string `protobuf:"bytes,12,opt,name=reset_lapse_count,json=resetLapseCount,proto3,oneof"`
 }
 
+type Command_RegisterLog struct {
+	RegisterLog *peerpb.LogRegistration `protobuf:"bytes,13,opt,name=register_log,json=registerLog,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -360,6 +374,8 @@ func (*Command_SetVoters) isCommand_Action() {}
 func (*Command_FinishRestore) isCommand_Action() {}
 
 func (*Command_ResetLapseCount) isCommand_Action() {}
+
+func (*Command_RegisterLog) isCommand_Action() {}
 
 type LeaseEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -844,7 +860,7 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\rformer_voters\x18\x05 \x03(\v2\x12.meridian.v1.VoterR\fformerVoters\x12\x1f\n" +
 	"\vcall_hashes\x18\x06 \x03(\x06R\n" +
 	"callHashes\x12\x1c\n" +
-	"\trestoring\x18\a \x01(\bR\trestoring\"\x8c\x06\n" +
+	"\trestoring\x18\a \x01(\bR\trestoring\"\xd1\x06\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\x05admin\x18\x02 \x01(\v2!.meridian.delegation.AdminCommandH\x00R\x05admin\x129\n" +
@@ -861,7 +877,8 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"set_voters\x18\n" +
 	" \x01(\v2%.meridian.delegation.SetVotersCommandH\x00R\tsetVoters\x12R\n" +
 	"\x0efinish_restore\x18\v \x01(\v2).meridian.delegation.FinishRestoreCommandH\x00R\rfinishRestore\x12,\n" +
-	"\x11reset_lapse_count\x18\f \x01(\tH\x00R\x0fresetLapseCountB\b\n" +
+	"\x11reset_lapse_count\x18\f \x01(\tH\x00R\x0fresetLapseCount\x12C\n" +
+	"\fregister_log\x18\r \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\vregisterLogB\b\n" +
 	"\x06action\"e\n" +
 	"\n" +
 	"LeaseEpoch\x12\x14\n" +
@@ -920,8 +937,9 @@ var file_internal_delegation_state_proto_goTypes = []any{
 	(*v1.Directory)(nil),           // 11: meridian.v1.Directory
 	(*v1.Voter)(nil),               // 12: meridian.v1.Voter
 	(*peerpb.NamespaceReport)(nil), // 13: meridian.peer.NamespaceReport
-	(v1.Policy)(0),                 // 14: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 15: meridian.peer.AdminCall
+	(*peerpb.LogRegistration)(nil), // 14: meridian.peer.LogRegistration
+	(v1.Policy)(0),                 // 15: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 16: meridian.peer.AdminCall
 }
 var file_internal_delegation_state_proto_depIdxs = []int32{
 	11, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
@@ -936,19 +954,20 @@ var file_internal_delegation_state_proto_depIdxs = []int32{
 	13, // 9: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
 	9,  // 10: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
 	10, // 11: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	14, // 12: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	14, // 13: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	15, // 14: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	3,  // 15: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	2,  // 16: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	3,  // 17: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 18: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	12, // 19: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 12: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	15, // 13: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	15, // 14: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	16, // 15: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	3,  // 16: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	2,  // 17: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	3,  // 18: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	3,  // 19: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	12, // 20: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_delegation_state_proto_init() }
@@ -968,6 +987,7 @@ func file_internal_delegation_state_proto_init() {
 		(*Command_SetVoters)(nil),
 		(*Command_FinishRestore)(nil),
 		(*Command_ResetLapseCount)(nil),
+		(*Command_RegisterLog)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -193,6 +193,23 @@ func (m *Command_ResetLapseCount) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_RegisterLog) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_RegisterLog)(nil)
+	}
+	r := new(Command_RegisterLog)
+	if rhs := m.RegisterLog; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *peerpb.LogRegistration
+		}); ok {
+			r.RegisterLog = vtpb.CloneVT()
+		} else {
+			r.RegisterLog = proto.Clone(rhs).(*peerpb.LogRegistration)
+		}
+	}
+	return r
+}
+
 func (m *LeaseEpoch) CloneVT() *LeaseEpoch {
 	if m == nil {
 		return (*LeaseEpoch)(nil)
@@ -751,6 +768,37 @@ func (this *Command_ResetLapseCount) EqualVT(thatIface isCommand_Action) bool {
 	}
 	if this.ResetLapseCount != that.ResetLapseCount {
 		return false
+	}
+	return true
+}
+
+func (this *Command_RegisterLog) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_RegisterLog)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RegisterLog, that.RegisterLog; p != q {
+		if p == nil {
+			p = &peerpb.LogRegistration{}
+		}
+		if q == nil {
+			q = &peerpb.LogRegistration{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*peerpb.LogRegistration) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1430,6 +1478,41 @@ func (m *Command_ResetLapseCount) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x62
 	return len(dAtA) - i, nil
 }
+func (m *Command_RegisterLog) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RegisterLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RegisterLog != nil {
+		if vtmsg, ok := interface{}(m.RegisterLog).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.RegisterLog)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x6a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *LeaseEpoch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2101,6 +2184,26 @@ func (m *Command_ResetLapseCount) SizeVT() (n int) {
 	_ = l
 	l = len(m.ResetLapseCount)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Command_RegisterLog) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RegisterLog != nil {
+		if size, ok := interface{}(m.RegisterLog).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.RegisterLog)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
 	return n
 }
 func (m *LeaseEpoch) SizeVT() (n int) {
@@ -3046,6 +3149,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Action = &Command_ResetLapseCount{ResetLapseCount: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisterLog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_RegisterLog); ok {
+				if unmarshal, ok := interface{}(oneof.RegisterLog).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterLog); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &peerpb.LogRegistration{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Action = &Command_RegisterLog{RegisterLog: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4801,6 +4961,63 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Action = &Command_ResetLapseCount{ResetLapseCount: stringValue}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisterLog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_RegisterLog); ok {
+				if unmarshal, ok := interface{}(oneof.RegisterLog).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RegisterLog); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &peerpb.LogRegistration{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Action = &Command_RegisterLog{RegisterLog: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

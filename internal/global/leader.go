@@ -72,6 +72,12 @@ func (l *leader) proposeNamespaceReport(report *peerpb.NamespaceReport) {
 	}
 }
 
+func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
+	if l.hasProposalCapacity() && l.promises.State().CheckLogRegistration(registration) == nil {
+		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RegisterLog{RegisterLog: registration}})
+	}
+}
+
 // proposeCommand drops a command that it has recently proposed.
 func (l *leader) proposeCommand(command *delegation.Command) {
 	data, err := delegation.EncodeCommand(command)

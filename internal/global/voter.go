@@ -103,6 +103,10 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		if v.leader != nil && v.isFromReplica(envelope, body.NamespaceReport.GetGroup()) {
 			v.leader.proposeNamespaceReport(body.NamespaceReport)
 		}
+	case *peerpb.Envelope_LogRegistration:
+		if v.leader != nil && v.isFromReplica(envelope, body.LogRegistration.GetGroup()) {
+			v.leader.proposeLogRegistration(body.LogRegistration)
+		}
 	case *peerpb.Envelope_AdminCall:
 		v.handleAdminCall(body.AdminCall)
 	}

@@ -24,7 +24,7 @@ func Restore(snapshot []byte, now clock.Instant) (*State, error) {
 			if version := record.Header.GetVersion(); version != formatVersion {
 				return fmt.Errorf("format version is %d; this release reads version %d", version, formatVersion)
 			}
-			hasHeader, s.unstableTermCount = true, record.Header.UnstableTermCount
+			hasHeader, s.unstableTermCount, s.logID = true, record.Header.UnstableTermCount, record.Header.LogId
 			return s.setView(record.Header.View)
 		case record.TableStart != nil:
 			table, err = s.startTable(record.TableStart)

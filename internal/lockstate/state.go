@@ -6,6 +6,7 @@
 package lockstate
 
 import (
+	"cmp"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -33,6 +34,7 @@ type State struct {
 	tablesByName      map[string]*Table
 	imports           map[string]*tableImport
 	unstableTermCount uint32
+	logID             uint64
 
 	// The fields below are local to this replica.
 	mayNeedReclaim bool
@@ -52,6 +54,9 @@ func New() *State {
 
 // View returns the adopted directory.
 func (s *State) View() *meridianv1.Directory { return s.view }
+
+// LogID returns the identity of the group's log, or 0 before it has one.
+func (s *State) LogID() uint64 { return s.logID }
 
 // Tables returns the tables of the group's namespaces, sorted by name.
 func (s *State) Tables() []*Table { return s.tables }
@@ -123,6 +128,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		if reply := s.importChunk(kind.ImportChunk); reply != nil && context.Output != nil {
 			context.Output.SendImportReply(kind.ImportChunk.SourceNode, reply)
 		}
+	case *statepb.Command_SetLogId:
+		s.logID = cmp.Or(s.logID, kind.SetLogId)
 	case *statepb.Command_TermEvent:
 		s.applyTermEvent(kind.TermEvent, context.Now)
 	default:

@@ -258,6 +258,7 @@ type Envelope struct {
 	//	*Envelope_ImportReply
 	//	*Envelope_AdminCall
 	//	*Envelope_AdminReply
+	//	*Envelope_LogRegistration
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -470,6 +471,15 @@ func (x *Envelope) GetAdminReply() *AdminReply {
 	return nil
 }
 
+func (x *Envelope) GetLogRegistration() *LogRegistration {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_LogRegistration); ok {
+			return x.LogRegistration
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -534,6 +544,10 @@ type Envelope_AdminReply struct {
 	AdminReply *AdminReply `protobuf:"bytes,20,opt,name=admin_reply,json=adminReply,proto3,oneof"`
 }
 
+type Envelope_LogRegistration struct {
+	LogRegistration *LogRegistration `protobuf:"bytes,21,opt,name=log_registration,json=logRegistration,proto3,oneof"`
+}
+
 func (*Envelope_Replication) isEnvelope_Body() {}
 
 func (*Envelope_Batch) isEnvelope_Body() {}
@@ -563,6 +577,8 @@ func (*Envelope_ImportReply) isEnvelope_Body() {}
 func (*Envelope_AdminCall) isEnvelope_Body() {}
 
 func (*Envelope_AdminReply) isEnvelope_Body() {}
+
+func (*Envelope_LogRegistration) isEnvelope_Body() {}
 
 // Batch carries validated requests from a gateway to a regional leader.
 type Batch struct {
@@ -1361,6 +1377,68 @@ func (x *NamespaceReport) GetMoveId() uint64 {
 	return 0
 }
 
+// LogRegistration goes from a regional leader to every voter, until the directory
+// names its log. It can replace another log only once the group has no namespace.
+type LogRegistration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	LogId         uint64                 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	ReplacedLogId uint64                 `protobuf:"fixed64,3,opt,name=replaced_log_id,json=replacedLogId,proto3" json:"replaced_log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRegistration) Reset() {
+	*x = LogRegistration{}
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRegistration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRegistration) ProtoMessage() {}
+
+func (x *LogRegistration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
+func (*LogRegistration) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LogRegistration) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *LogRegistration) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetReplacedLogId() uint64 {
+	if x != nil {
+		return x.ReplacedLogId
+	}
+	return 0
+}
+
 // ImportChunk carries part of a moving namespace to the destination group,
 // which logs it.
 type ImportChunk struct {
@@ -1382,7 +1460,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1472,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1485,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -1473,7 +1551,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1563,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1576,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -1550,7 +1628,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1640,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1653,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1617,7 +1695,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1707,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1720,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -1663,7 +1741,7 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\xfa\b\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\xc7\t\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -1690,7 +1768,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"admin_call\x18\x13 \x01(\v2\x18.meridian.peer.AdminCallH\x00R\tadminCall\x12<\n" +
 	"\vadmin_reply\x18\x14 \x01(\v2\x19.meridian.peer.AdminReplyH\x00R\n" +
-	"adminReplyB\x06\n" +
+	"adminReply\x12K\n" +
+	"\x10log_registration\x18\x15 \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\x0flogRegistrationB\x06\n" +
 	"\x04body\"{\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
@@ -1752,7 +1831,11 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xc8\x01\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"f\n" +
+	"\x0fLogRegistration\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
+	"\x0freplaced_log_id\x18\x03 \x01(\x06R\rreplacedLogId\"\xc8\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
@@ -1808,7 +1891,7 @@ func file_internal_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                  // 0: meridian.peer.Lane
 	(BatchKind)(0),             // 1: meridian.peer.BatchKind
@@ -1827,54 +1910,56 @@ var file_internal_peerpb_peer_proto_goTypes = []any{
 	(*VoterReport)(nil),        // 14: meridian.peer.VoterReport
 	(*PromiseReport)(nil),      // 15: meridian.peer.PromiseReport
 	(*NamespaceReport)(nil),    // 16: meridian.peer.NamespaceReport
-	(*ImportChunk)(nil),        // 17: meridian.peer.ImportChunk
-	(*ImportReply)(nil),        // 18: meridian.peer.ImportReply
-	(*AdminCall)(nil),          // 19: meridian.peer.AdminCall
-	(*AdminReply)(nil),         // 20: meridian.peer.AdminReply
-	(v1.Role)(0),               // 21: meridian.v1.Role
-	(*ReplicationMessage)(nil), // 22: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),       // 23: meridian.v1.Directory
-	(*v1.LockState)(nil),       // 24: meridian.v1.LockState
-	(v1.Policy)(0),             // 25: meridian.v1.Policy
-	(*v1.AdminRequest)(nil),    // 26: meridian.v1.AdminRequest
-	(*v1.Response)(nil),        // 27: meridian.v1.Response
+	(*LogRegistration)(nil),    // 17: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),        // 18: meridian.peer.ImportChunk
+	(*ImportReply)(nil),        // 19: meridian.peer.ImportReply
+	(*AdminCall)(nil),          // 20: meridian.peer.AdminCall
+	(*AdminReply)(nil),         // 21: meridian.peer.AdminReply
+	(v1.Role)(0),               // 22: meridian.v1.Role
+	(*ReplicationMessage)(nil), // 23: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),       // 24: meridian.v1.Directory
+	(*v1.LockState)(nil),       // 25: meridian.v1.LockState
+	(v1.Policy)(0),             // 26: meridian.v1.Policy
+	(*v1.AdminRequest)(nil),    // 27: meridian.v1.AdminRequest
+	(*v1.Response)(nil),        // 28: meridian.v1.Response
 }
 var file_internal_peerpb_peer_proto_depIdxs = []int32{
-	21, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	21, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	22, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	22, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	22, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	23, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	5,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	6,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
 	8,  // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
 	9,  // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
 	10, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	23, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	24, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	11, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	12, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
 	14, // 12: meridian.peer.Envelope.voter_report:type_name -> meridian.peer.VoterReport
 	16, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	17, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	18, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	19, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	20, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	1,  // 18: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 19: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	7,  // 20: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	24, // 21: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	13, // 22: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	13, // 23: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	25, // 24: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	15, // 25: meridian.peer.VoterReport.promises:type_name -> meridian.peer.PromiseReport
-	25, // 26: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 27: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	26, // 28: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	27, // 29: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	19, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	20, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	21, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	17, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	1,  // 19: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 20: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	7,  // 21: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	25, // 22: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	13, // 23: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	13, // 24: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	26, // 25: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	15, // 26: meridian.peer.VoterReport.promises:type_name -> meridian.peer.PromiseReport
+	26, // 27: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 28: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	27, // 29: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	28, // 30: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -1899,6 +1984,7 @@ func file_internal_peerpb_peer_proto_init() {
 		(*Envelope_ImportReply)(nil),
 		(*Envelope_AdminCall)(nil),
 		(*Envelope_AdminReply)(nil),
+		(*Envelope_LogRegistration)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1906,7 +1992,7 @@ func file_internal_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_peer_proto_rawDesc), len(file_internal_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ type leadership struct {
 
 	// queuedDirectoryIndex is the newest directory queued for adoption.
 	queuedDirectoryIndex uint64
+	registrationSentAt   clock.Instant
 	watchersExpiredAt    clock.Instant
 	moves                moveState
 }
@@ -50,6 +51,9 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STARTED)
+	if r.state.LogID() == 0 {
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_SetLogId{SetLogId: r.environment.Random().Uint64() | 1}})
+	}
 	for _, gateway := range r.environment.Config().SelectNodes((*config.Node).IsGateway) {
 		r.sendLeaderInfo(gateway, 0)
 	}
@@ -96,12 +100,15 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STABLE)
 	}
 	r.requestEpochs(now)
+	r.registerLog(now)
 }
 
 // flushLeadership reports whether it gave the Raft member more work.
 func (r *Replica) flushLeadership() bool {
 	r.adoptDirectory()
-	r.advanceMoves()
+	if r.isRegistered() {
+		r.advanceMoves()
+	}
 	hasReads := r.confirmReads(&r.leadership.reads, peerpb.Lane_LANE_DATA)
 	return r.proposeCommands() || hasReads
 }

@@ -47,7 +47,7 @@ func (l *leaseTracker) startLeading(now clock.Instant) {
 func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant) time.Duration {
 	lease := directory.FindLease(r.state.Group(), policy)
 	switch {
-	case lease == nil || lease.Revoked || r.state.Group().Destroyed:
+	case lease == nil || !r.isRegistered() || lease.Revoked || r.state.Group().Destroyed:
 		return 0
 	case policy == meridianv1.Policy_POLICY_PINNED:
 		return pinnedRemainder
@@ -59,7 +59,7 @@ func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant)
 func (r *Replica) tickLeases(now clock.Instant) {
 	view := r.state.View()
 	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(view.DurationMs))
-	if r.state.Group() == nil || r.leases.requestedViewIndex == view.Index && now.Sub(r.leases.requestedAt) < interval {
+	if !r.isRegistered() || r.leases.requestedViewIndex == view.Index && now.Sub(r.leases.requestedAt) < interval {
 		return
 	}
 	r.leases.requestedAt, r.leases.requestedViewIndex = now, view.Index

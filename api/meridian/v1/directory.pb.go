@@ -253,7 +253,10 @@ type Group struct {
 	// An operator has attested that the group's region is destroyed.
 	Destroyed bool `protobuf:"varint,5,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	// Recent takeovers from this group. Each doubles the failback hold-down.
-	LapseCount    uint32 `protobuf:"varint,6,opt,name=lapse_count,json=lapseCount,proto3" json:"lapse_count,omitempty"`
+	LapseCount uint32 `protobuf:"varint,6,opt,name=lapse_count,json=lapseCount,proto3" json:"lapse_count,omitempty"`
+	// Identifies the regional log that may serve as this group, or 0 before one
+	// has registered. Replicas that are initialized again start a different log.
+	LogId         uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +329,13 @@ func (x *Group) GetDestroyed() bool {
 func (x *Group) GetLapseCount() uint32 {
 	if x != nil {
 		return x.LapseCount
+	}
+	return 0
+}
+
+func (x *Group) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -679,7 +689,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\bR\awitness\x12\x1c\n" +
-	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xba\x01\n" +
+	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xd1\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +
@@ -687,7 +697,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
 	"\tdestroyed\x18\x05 \x01(\bR\tdestroyed\x12\x1f\n" +
 	"\vlapse_count\x18\x06 \x01(\rR\n" +
-	"lapseCount\"\xd3\x01\n" +
+	"lapseCount\x12\x15\n" +
+	"\x06log_id\x18\a \x01(\x06R\x05logId\"\xd3\x01\n" +
 	"\x05Lease\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

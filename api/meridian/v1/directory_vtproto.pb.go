@@ -5,6 +5,7 @@
 package meridianv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -91,6 +92,7 @@ func (m *Group) CloneVT() *Group {
 	r.Draining = m.Draining
 	r.Destroyed = m.Destroyed
 	r.LapseCount = m.LapseCount
+	r.LogId = m.LogId
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
 		for k, v := range rhs {
@@ -345,6 +347,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		return false
 	}
 	if this.LapseCount != that.LapseCount {
+		return false
+	}
+	if this.LogId != that.LogId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -681,6 +686,12 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.LapseCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LapseCount))
@@ -1111,6 +1122,9 @@ func (m *Group) SizeVT() (n int) {
 	}
 	if m.LapseCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LapseCount))
+	}
+	if m.LogId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1802,6 +1816,16 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3145,6 +3169,16 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

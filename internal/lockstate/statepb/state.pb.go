@@ -140,6 +140,7 @@ type Command struct {
 	//	*Command_Freeze
 	//	*Command_ImportChunk
 	//	*Command_TermEvent
+	//	*Command_SetLogId
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -254,6 +255,15 @@ func (x *Command) GetTermEvent() TermEvent {
 	return TermEvent_TERM_EVENT_UNSPECIFIED
 }
 
+func (x *Command) GetSetLogId() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetLogId); ok {
+			return x.SetLogId
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -294,6 +304,11 @@ type Command_TermEvent struct {
 	TermEvent TermEvent `protobuf:"varint,8,opt,name=term_event,json=termEvent,proto3,enum=meridian.lockstate.TermEvent,oneof"`
 }
 
+type Command_SetLogId struct {
+	// Gives the log a random identity, unless it has one.
+	SetLogId uint64 `protobuf:"fixed64,9,opt,name=set_log_id,json=setLogId,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Adopt) isCommand_Kind() {}
@@ -309,6 +324,8 @@ func (*Command_Freeze) isCommand_Kind() {}
 func (*Command_ImportChunk) isCommand_Kind() {}
 
 func (*Command_TermEvent) isCommand_Kind() {}
+
+func (*Command_SetLogId) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -539,6 +556,7 @@ type Header struct {
 	Version           uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	View              *v1.Directory          `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
 	UnstableTermCount uint32                 `protobuf:"varint,3,opt,name=unstable_term_count,json=unstableTermCount,proto3" json:"unstable_term_count,omitempty"`
+	LogId             uint64                 `protobuf:"fixed64,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -590,6 +608,13 @@ func (x *Header) GetView() *v1.Directory {
 func (x *Header) GetUnstableTermCount() uint32 {
 	if x != nil {
 		return x.UnstableTermCount
+	}
+	return 0
+}
+
+func (x *Header) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -1025,7 +1050,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"&internal/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1ainternal/peerpb/peer.proto\"Z\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\"\xc0\x03\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\"\xe0\x03\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
@@ -1037,7 +1062,9 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06freeze\x18\x06 \x01(\v2\x1a.meridian.lockstate.FreezeH\x00R\x06freeze\x12?\n" +
 	"\fimport_chunk\x18\a \x01(\v2\x1a.meridian.peer.ImportChunkH\x00R\vimportChunk\x12>\n" +
 	"\n" +
-	"term_event\x18\b \x01(\x0e2\x1d.meridian.lockstate.TermEventH\x00R\ttermEventB\x06\n" +
+	"term_event\x18\b \x01(\x0e2\x1d.meridian.lockstate.TermEventH\x00R\ttermEvent\x12\x1e\n" +
+	"\n" +
+	"set_log_id\x18\t \x01(\x06H\x00R\bsetLogIdB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
@@ -1057,11 +1084,12 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06waiter\x18\x05 \x01(\v2\x1a.meridian.lockstate.WaiterR\x06waiter\x129\n" +
 	"\ttable_end\x18\x06 \x01(\v2\x1c.meridian.lockstate.TableEndR\btableEnd\x12!\n" +
 	"\fremoved_lock\x18\a \x01(\tR\vremovedLock\x12'\n" +
-	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\"~\n" +
+	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\"\x95\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
-	"\x13unstable_term_count\x18\x03 \x01(\rR\x11unstableTermCount\"\x95\x01\n" +
+	"\x13unstable_term_count\x18\x03 \x01(\rR\x11unstableTermCount\x12\x15\n" +
+	"\x06log_id\x18\x04 \x01(\x06R\x05logId\"\x95\x01\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -1180,6 +1208,7 @@ func file_internal_lockstate_statepb_state_proto_init() {
 		(*Command_Freeze)(nil),
 		(*Command_ImportChunk)(nil),
 		(*Command_TermEvent)(nil),
+		(*Command_SetLogId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

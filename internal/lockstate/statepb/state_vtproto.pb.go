@@ -156,6 +156,15 @@ func (m *Command_TermEvent) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_SetLogId) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_SetLogId)(nil)
+	}
+	r := new(Command_SetLogId)
+	r.SetLogId = m.SetLogId
+	return r
+}
+
 func (m *SessionList) CloneVT() *SessionList {
 	if m == nil {
 		return (*SessionList)(nil)
@@ -233,6 +242,7 @@ func (m *Header) CloneVT() *Header {
 	r := new(Header)
 	r.Version = m.Version
 	r.UnstableTermCount = m.UnstableTermCount
+	r.LogId = m.LogId
 	if rhs := m.View; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.View = vtpb.CloneVT()
@@ -659,6 +669,23 @@ func (this *Command_TermEvent) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_SetLogId) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_SetLogId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetLogId != that.SetLogId {
+		return false
+	}
+	return true
+}
+
 func (this *SessionList) EqualVT(that *SessionList) bool {
 	if this == that {
 		return true
@@ -778,6 +805,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.UnstableTermCount != that.UnstableTermCount {
+		return false
+	}
+	if this.LogId != that.LogId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1268,6 +1298,19 @@ func (m *Command_TermEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x40
 	return len(dAtA) - i, nil
 }
+func (m *Command_SetLogId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetLogId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SetLogId))
+	i--
+	dAtA[i] = 0x49
+	return len(dAtA) - i, nil
+}
 func (m *SessionList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1522,6 +1565,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.UnstableTermCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnstableTermCount))
@@ -2090,6 +2139,15 @@ func (m *Command_TermEvent) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEvent))
 	return n
 }
+func (m *Command_SetLogId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
 func (m *SessionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2196,6 +2254,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.UnstableTermCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnstableTermCount))
+	}
+	if m.LogId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2822,6 +2883,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_TermEvent{TermEvent: v}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetLogId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_SetLogId{SetLogId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3596,6 +3668,16 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5054,6 +5136,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_TermEvent{TermEvent: v}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetLogId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_SetLogId{SetLogId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5840,6 +5933,16 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,29 @@
+package regional
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// isRegistered reports whether the directory names this log. If a group's
+// replicas are wiped and initialized again, their new log would otherwise serve
+// the group's namespaces from empty tables, at epochs that already have holders.
+// An unregistered log neither serves, renews, imports nor surrenders anything.
+func (r *Replica) isRegistered() bool {
+	return r.state.LogID() != 0 && r.state.Group().GetLogId() == r.state.LogID()
+}
+
+func (r *Replica) registerLog(now clock.Instant) {
+	group := r.state.Group()
+	if group == nil || r.isRegistered() || now.Sub(r.leadership.registrationSentAt) < reportInterval {
+		return
+	}
+	r.leadership.registrationSentAt = now
+	registration := &peerpb.LogRegistration{Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId}
+	for _, voter := range r.environment.Config().ListVoters() {
+		r.environment.Send(&peerpb.Envelope{
+			To: voter, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration},
+		})
+	}
+}
