@@ -55,3 +55,7 @@ The first search halved the rate after any failure. ZooKeeper's p99 was 25 ms at
 not load, failed those steps, and a search that has gone down never returns. That understates a peer, so the first failed
 rate now gets a second try. For the same reason a ratio divides Meridian's median run by the best run of either peer, and
 is null if a peer is missing.
+
+Four generator CPUs are enough for pipelined clients (Meridian's first run: 808,000 operations/s on 2.2 generator cores), but
+not for 8,000 sparse TLS connections. There the generator used 3.3 cores at 85,000 operations/s, with a lag p99 above 100 ms.
+System calls were 35% of a profile of it, mostly socket writes. By default the generator gets every CPU that the servers do not.
