@@ -165,7 +165,7 @@ func (f *fixture) findGroup(name string) *meridianv1.Group {
 }
 
 func (f *fixture) findAnyPeerLease(group string) *meridianv1.Lease {
-	return f.state.findLease(LeaseID{group, policyAnyPeer})
+	return directory.FindLease(f.findGroup(group), policyAnyPeer)
 }
 
 func (f *fixture) getAnyPeerEpoch(group string) *LeaseEpoch {
@@ -200,8 +200,8 @@ func (f *fixture) requireTransitionAfter(delay time.Duration, condition func() b
 	require.True(f.t, condition(), "the transition did not happen after %s", delay)
 }
 
-func (f *fixture) requireTakeoverAfter(delay time.Duration, name string) {
+func (f *fixture) requireTakeoverAfterPromise(name string) {
 	f.t.Helper()
 	owner := f.findNamespace(name).Group
-	f.requireTransitionAfter(delay, func() bool { return f.findNamespace(name).Group != owner })
+	f.requireTransitionAfter(promiseDuration, func() bool { return f.findNamespace(name).Group != owner })
 }

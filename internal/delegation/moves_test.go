@@ -80,7 +80,7 @@ func TestTransferDelaysTheTakeoverOfItsDestination(t *testing.T) {
 			if policy == "POLICY_PINNED" {
 				f.requireAdminSuccess(`attest_destroyed {region: "b"}`)
 			}
-			f.requireTakeoverAfter(promiseDuration, "a")
+			f.requireTakeoverAfterPromise("a")
 		})
 	}
 }
@@ -115,7 +115,7 @@ func TestFailbackHoldDownDoublesAndResets(t *testing.T) {
 	f := newFixture(t)
 	for _, holdDown := range []time.Duration{testHoldDown, 2 * testHoldDown} {
 		f.stoppedGroups = []string{"a"}
-		f.requireTakeoverAfter(promiseDuration, "a")
+		f.requireTakeoverAfterPromise("a")
 		f.stoppedGroups = nil
 		f.runFor(holdDown / 2)
 		f.stoppedGroups = []string{"a"} // An interruption restarts the hold-down.

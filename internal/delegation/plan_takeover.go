@@ -70,7 +70,7 @@ func (p *planner) hasProofOfExpiry(id LeaseID, lease *meridianv1.Lease) bool {
 
 // havePreviousTermsLapsed reports whether every renewal quorum of the previous
 // terms contains a voter that has left the previous epoch and outlasted its
-// promises to it.
+// promises to it. Guard RETIRE_LAPSED.
 func (p *planner) havePreviousTermsLapsed(id LeaseID, lease *meridianv1.Lease) bool {
 	return intersectsEveryQuorum(lease.PreviousTerms, func(node string) bool {
 		return p.reports.findPromise(node, id, lease.Epoch).GetPreviousLapsed() || p.isAttestationEffective(p.destroyedVoters, node)

@@ -168,7 +168,7 @@ func TestEpochIsRaisedOnRequestButNeverOverflows(t *testing.T) {
 	require.NotNil(t, requestEpoch(protocol.MaxAssignment))
 	require.NotNil(t, f.callAdmin(`move_namespace {name: "a" region: "b"}`))
 	f.stoppedGroups = []string{"a"}
-	f.requireTakeoverAfter(promiseDuration, "a")
+	f.requireTakeoverAfterPromise("a")
 	require.EqualValues(t, protocol.MaxAssignment, f.findNamespace("a").Epoch)
 	require.Empty(t, f.findNamespace("a").Group)
 	require.Empty(t, f.planCommands())
@@ -177,13 +177,13 @@ func TestEpochIsRaisedOnRequestButNeverOverflows(t *testing.T) {
 func TestReturningGroupReusesNoLeaseEpoch(t *testing.T) {
 	f := newFixture(t)
 	f.stoppedGroups = []string{"a"}
-	f.requireTakeoverAfter(promiseDuration, "a")
+	f.requireTakeoverAfterPromise("a")
 	f.requireAdminSuccess(`remove_group {name: "a"}`)
 	require.Equal(t, "b", f.findNamespace("a").HomeGroup)
 	f.requireAdminSuccess(`add_group {name: "a" region: "a"}`)
 	require.EqualValues(t, 3, f.findAnyPeerLease("a").Epoch)
 	f.requireAdminSuccess(`create_namespace {name: "n" region: "a"}`)
-	f.requireTakeoverAfter(promiseDuration, "n")
+	f.requireTakeoverAfterPromise("n")
 }
 
 func TestDecodersRejectUnknownFormats(t *testing.T) {

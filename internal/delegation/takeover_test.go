@@ -15,7 +15,7 @@ func TestTakeoverStartsAnEmptyTableInNewEpochs(t *testing.T) {
 	f.requireAdminSuccess(`create_namespace {name: "m" region: "a" policy: POLICY_MAJORITY failover_regions: ["e", "d"]}`)
 	f.requireAdminSuccess(`create_namespace {name: "p" region: "a" policy: POLICY_PINNED}`)
 	f.stoppedGroups = []string{"a", "e"}
-	f.requireTakeoverAfter(promiseDuration, "a")
+	f.requireTakeoverAfterPromise("a")
 
 	namespace := f.findNamespace("a")
 	require.Equal(t, "b", namespace.Group)
@@ -84,7 +84,7 @@ func TestNamespaceWithNoCandidateReturnsToItsOwner(t *testing.T) {
 	f.requireAdminSuccess(`create_namespace {name: "n" region: "a" failover_regions: "b"}`)
 	f.requireAdminSuccess(`drain_region {region: "b" draining: true}`)
 	f.stoppedGroups = []string{"a"}
-	f.requireTakeoverAfter(promiseDuration, "n")
+	f.requireTakeoverAfterPromise("n")
 	require.Empty(t, f.findNamespace("n").Group)
 	expiryIndex := f.index
 	f.stoppedGroups = nil
@@ -105,7 +105,7 @@ func TestAttestationCountsOneDurationAfterTheLeaderSawIt(t *testing.T) {
 			f.requireAdminSuccess(`attest_destroyed {region: "a"}`)
 			f.runFor(promiseDuration / 2)
 			f.changeLeader()
-			f.requireTakeoverAfter(promiseDuration, name)
+			f.requireTakeoverAfterPromise(name)
 		})
 	}
 }
@@ -121,7 +121,7 @@ func TestAttestationDoesNotCoverALaterTransfer(t *testing.T) {
 	for _, node := range f.members {
 		f.voters[node].promiseLease(LeaseID{"b", policyAnyPeer}, f.now, testDrift)
 	}
-	f.requireTakeoverAfter(promiseDuration, "n")
+	f.requireTakeoverAfterPromise("n")
 }
 
 func TestTermsChangeOneAtATime(t *testing.T) {
@@ -153,7 +153,7 @@ func TestRemovedVotersBlockTakeoverUntilAttested(t *testing.T) {
 			require.Equal(t, "a", f.findNamespace("a").Group, "voters d and e are a quorum of the previous terms")
 			require.Equal(t, isRevoked, f.findAnyPeerLease("a").Revoked)
 			f.requireAdminSuccess(`attest_destroyed {voter: "d"}`)
-			f.requireTakeoverAfter(promiseDuration, "a")
+			f.requireTakeoverAfterPromise("a")
 			require.Empty(t, f.state.FormerVoters)
 		})
 	}

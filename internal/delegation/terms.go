@@ -73,7 +73,7 @@ func intersectsEveryQuorum(terms *meridianv1.LeaseTerms, matches func(node strin
 }
 
 // intersectsBothTerms is intersectsEveryQuorum under the current and the
-// previous terms of lease.
+// previous terms of lease. Guard BOTH_TERMS.
 func intersectsBothTerms(lease *meridianv1.Lease, matches func(node string) bool) bool {
 	return intersectsEveryQuorum(lease.Terms, matches) && intersectsEveryQuorum(lease.PreviousTerms, matches)
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
-func newCreateRequest(name, region string) *meridianv1.AdminRequest {
-	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &meridianv1.CreateNamespace{Name: name, Region: region}}}
+func newCreateRequest(name string) *meridianv1.AdminRequest {
+	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &meridianv1.CreateNamespace{Name: name, Region: "b"}}}
 }
 
 func TestTakeoverAndFailback(t *testing.T) {
@@ -65,11 +65,11 @@ func TestLeaseRequestForAnotherGroupIsNotAcknowledged(t *testing.T) {
 
 func TestAdminCalls(t *testing.T) {
 	c := startCluster(t)
-	created := c.requireAdminSuccess(newCreateRequest("orders", "b")).Directory
+	created := c.requireAdminSuccess(newCreateRequest("orders")).Directory
 	require.Equal(t, "b", directory.FindNamespace(created, "orders").Group)
 	require.NotNil(t, c.findNamespace("a", "orders"))
-	require.Equal(t, meridianv1.Status_STATUS_ALREADY_EXISTS, c.callAdmin(newCreateRequest("orders", "b")).Status)
-	require.Equal(t, meridianv1.Status_STATUS_INVALID_ARGUMENT, c.callAdmin(newCreateRequest("or/ders", "b")).Status)
+	require.Equal(t, meridianv1.Status_STATUS_ALREADY_EXISTS, c.callAdmin(newCreateRequest("orders")).Status)
+	require.Equal(t, meridianv1.Status_STATUS_INVALID_ARGUMENT, c.callAdmin(newCreateRequest("or/ders")).Status)
 
 	read := c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
 	require.True(t, created.EqualVT(read.Directory))
@@ -124,7 +124,7 @@ func TestVoterReplacementChangesTheTerms(t *testing.T) {
 
 func TestVoterWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
 	c := startCluster(t)
-	expected := c.requireAdminSuccess(newCreateRequest("orders", "b")).Directory
+	expected := c.requireAdminSuccess(newCreateRequest("orders")).Directory
 	c.nodes["voter-d"].startVoter(vfs.NewMemory())
 	require.Empty(t, c.requestLeases("d", "voter-d", "d").Leases)
 	c.runFor(30 * time.Second)
@@ -135,7 +135,7 @@ func TestVoterWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
 func TestFollowerPollsRemoteVotersWhenItsLocalVoterIsUnreachable(t *testing.T) {
 	c := startCluster(t)
 	c.isolateNodes("a")
-	c.requireAdminSuccess(newCreateRequest("orders", "b"))
+	c.requireAdminSuccess(newCreateRequest("orders"))
 	c.isolateNodes("voter-a")
 	require.Nil(t, c.findNamespace("a", "orders"))
 	c.runUntil(3*time.Second, func() bool { return c.findNamespace("a", "orders") != nil })
