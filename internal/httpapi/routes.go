@@ -12,9 +12,14 @@ import (
 	"github.com/cinderholt/meridian/internal/webui"
 )
 
+// minCompressedSize limits gzip to listings and directories. On smaller responses
+// it costs more than it saves: see journal/http-adapter.md.
+const minCompressedSize = 32 << 10
+
 func (s *Server) buildRoutes() http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(protocol.MaxFrameSize),
+		connect.WithCompressMinBytes(minCompressedSize),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
