@@ -35,6 +35,36 @@ func TestAbandonedWaitLeavesNoGrant(t *testing.T) {
 	}
 }
 
+func TestWaitAndCancellationOutlastOutage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api := c.connect("worker", 0)
+	release, session := api.holdLock(), api.openSession("waiter")
+	ctx, cancel := context.WithCancel(t.Context())
+	api.startWait(ctx, session, 0)
+	api.waitForWaiterCount(1)
+	awaitGrant := api.startWait(t.Context(), session, 0)
+	api.waitForWaiterCount(2)
+
+	isAvailable := func() bool {
+		_, err := api.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
+		return err == nil
+	}
+	c.stopNode(1)
+	c.stopNode(2)
+	require.False(t, isAvailable())
+	cancel()
+	c.startNode(1)
+	c.startNode(2)
+	waitUntil(t, isAvailable)
+
+	api.waitForWaiterCount(1)
+	api.releaseLock(release)
+	grant, err := awaitGrant()
+	require.NoError(t, err)
+	require.Equal(t, api.getState().Token, grant.Token)
+}
+
 func TestTimeoutThatRacesWithGrantHasDefiniteOutcome(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

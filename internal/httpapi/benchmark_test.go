@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,6 +91,7 @@ func BenchmarkProtocols(b *testing.B) {
 // runCallers gives each caller the path of its own lock.
 func runCallers(b *testing.B, name string, callerCount int, operation func(path string) error) {
 	b.Run(name, func(b *testing.B) {
+		initialCPUTime := getCPUTime(b)
 		var startedCount atomic.Int64
 		var callers errgroup.Group
 		for index := range callerCount {
@@ -102,5 +104,13 @@ func runCallers(b *testing.B, name string, callerCount int, operation func(path 
 			})
 		}
 		require.NoError(b, callers.Wait())
+		b.ReportMetric(float64(getCPUTime(b)-initialCPUTime)/float64(b.N), "cpu-ns/op")
 	})
+}
+
+// getCPUTime covers the client and all the servers.
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

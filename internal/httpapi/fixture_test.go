@@ -39,7 +39,7 @@ const (
 type cluster struct {
 	t       testing.TB
 	config  *config.Config
-	servers []*server.Server
+	servers [voterIndex + 1]*server.Server
 }
 
 var allocatedPortCount atomic.Int32
@@ -89,9 +89,7 @@ func startCluster(t testing.TB, edits ...func(*config.Config)) *cluster {
 	require.NoError(t, c.config.Validate())
 	for index, node := range c.config.Nodes {
 		require.NoError(t, server.Initialize(c.config, node.Name, nil))
-		started, err := server.Start(c.config, node.Name, slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		c.servers = append(c.servers, started)
+		c.startNode(index)
 		t.Cleanup(func() { c.stopNode(index) })
 	}
 	for index := range voterIndex {
@@ -103,6 +101,12 @@ func startCluster(t testing.TB, edits ...func(*config.Config)) *cluster {
 		})
 	}
 	return c
+}
+
+func (c *cluster) startNode(index int) {
+	var err error
+	c.servers[index], err = server.Start(c.config, c.config.Nodes[index].Name, slog.New(slog.DiscardHandler))
+	require.NoError(c.t, err)
 }
 
 func (c *cluster) stopNode(index int) {
