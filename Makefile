@@ -1,21 +1,27 @@
 TOOL := go tool -modfile=$(CURDIR)/tools/go.mod
+TYPESCRIPT := clients/typescript
+NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
+# Without Node.js the TypeScript checks are skipped, except with CI=true.
+CHECK_TYPESCRIPT := $(or $(filter true,$(CI)),$(shell command -v npm))
 
+.PHONY: release typescript-build typescript-lint typescript-test
 .PHONY: check-faults build test lint generate bench-build bench-compare
 
 build:
 	go build -o bin/meridian ./cmd/meridian
 
-test:
+test: typescript-test
 	go test ./...
 	cd bench && go test ./...
 
-lint:
+lint: typescript-lint
 	go vet ./...
 	$(TOOL) golangci-lint run --allow-parallel-runners ./...
 	cd bench && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
 
-generate:
+generate: $(NODE_MODULES)
 	$(TOOL) buf generate
+	$(TOOL) buf generate --template $(TYPESCRIPT)/buf.gen.yaml
 
 bench-build:
 	cd bench && go build -o ../bin/meridian-bench ./cmd/meridian-bench
@@ -27,3 +33,21 @@ bench-compare: build bench-build
 # FAULT_FLAGS takes the flags of `go run ./test/faults run`, such as --seed 7.
 check-faults:
 	go run ./test/faults run --wall-clock-jumps $(FAULT_FLAGS)
+
+# VERSION and PLATFORMS override the defaults of the script.
+release:
+	scripts/release.sh dist
+
+$(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
+	cd $(TYPESCRIPT) && npm ci --no-audit --no-fund
+
+typescript-build: $(NODE_MODULES)
+	cd $(TYPESCRIPT) && npm run --silent build
+
+ifneq ($(CHECK_TYPESCRIPT),)
+typescript-lint typescript-test: typescript-%: $(NODE_MODULES)
+	cd $(TYPESCRIPT) && npm run --silent $*
+else
+typescript-lint typescript-test:
+	@echo "Skipping $@ and the TypeScript conformance scenarios: they need Node.js 20 and npm."
+endif

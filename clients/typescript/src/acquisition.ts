@@ -1,0 +1,95 @@
+import type { Attachment, Dependent, Waiter } from "./attachment.js";
+import type { Call, CallOptions } from "./call.js";
+import { runCleanup } from "./cleanup.js";
+import { createResponseError, type MeridianError } from "./errors.js";
+import { Grant } from "./grant.js";
+import type { LockNames } from "./validate.js";
+import { Operation, type Response, Status } from "./wire.js";
+
+/** What to acquire, and where the result goes. */
+export interface AcquisitionOptions extends CallOptions {
+  names: LockNames;
+  acquireId: bigint;
+  wait: boolean;
+  value: Uint8Array | undefined;
+  /** Returns the session's current attachment to the namespace. */
+  getAttachment(): Attachment;
+  resolve(grant: Grant): void;
+  reject(reason: unknown): void;
+}
+
+/** One attempt to acquire locks. It restarts on a new attachment if its attachment ends. */
+export class Acquisition implements Dependent, Waiter {
+  #attachment!: Attachment;
+  #call!: Call;
+  #wasQueued = false;
+  readonly #handleAbort = () => this.#abandon(this.options.signal?.reason, this.#call.sendCount > 0);
+
+  constructor(private readonly options: AcquisitionOptions) {
+    this.#bindAttachment();
+  }
+
+  transmit(): void {
+    this.#call.transmit();
+  }
+
+  /** Requires a confirmed attachment whose deadline was just checked. */
+  acceptGrant(token: bigint): void {
+    this.#unbindAttachment();
+    this.options.resolve(new Grant(this.#attachment, this.options.names, token));
+  }
+
+  handleAttachmentEnd(): void {
+    this.#unbindAttachment();
+    this.#bindAttachment();
+    this.#call.scheduleRetry();
+  }
+
+  handleSessionClose(cause: MeridianError): void {
+    this.#abandon(cause, false); // CLOSE_SESSION does the work of CANCEL.
+  }
+
+  #bindAttachment(): void {
+    const { names, acquireId, wait, value, signal, waitForAvailability } = this.options;
+    this.#attachment = this.options.getAttachment();
+    this.#attachment.dependents.add(this);
+    if (wait) this.#attachment.waiters.set(acquireId, this);
+    signal?.addEventListener("abort", this.#handleAbort);
+    this.#call = this.#attachment.createCall({
+      buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
+      handleResponse: (response) => this.#handleResponse(response),
+      handleUnavailable: (error) => {
+        if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > 0);
+      },
+    });
+  }
+
+  #unbindAttachment(): void {
+    this.#call.finish();
+    this.#attachment.dependents.delete(this);
+    this.#attachment.waiters.delete(this.options.acquireId);
+    this.options.signal?.removeEventListener("abort", this.#handleAbort);
+  }
+
+  #handleResponse(response: Response): void {
+    if (response.status === Status.OK) {
+      this.acceptGrant(response.token);
+    } else if (response.status === Status.QUEUED) {
+      this.#wasQueued = true;
+      this.#call.park();
+    } else {
+      // LOCKED covers all transmissions. Any other refusal covers only the last.
+      this.#abandon(createResponseError(response), response.status !== Status.LOCKED && this.#call.sendCount > 1);
+    }
+  }
+
+  /** needsCancel says that the server may have queued or granted the acquisition. */
+  #abandon(reason: unknown, needsCancel: boolean): void {
+    this.#unbindAttachment();
+    this.options.reject(reason);
+    if (!needsCancel) return;
+    const { names, acquireId } = this.options;
+    // The caller already has a result, and the cleanup retries by itself.
+    runCleanup(this.#attachment, { operation: Operation.CANCEL, acquireId, ...names }).catch(() => undefined);
+  }
+}

@@ -1,0 +1,190 @@
+import { randomBytes } from "node:crypto";
+import { Call, type CallHandlers } from "./call.js";
+import type { Channel } from "./channel.js";
+import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
+import { MeridianError } from "./errors.js";
+import { type RequestFields, type Response, Status } from "./wire.js";
+
+/** An attachment ends this long before its deadline, to absorb the clock's resolution and timer latency. */
+const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
+/** Timers stop while the system is suspended, so none is set for longer than this. */
+const MAX_TIMER_DELAY_MS = 250;
+/** How long an unused attachment is renewed. */
+const IDLE_TIMEOUT_MS = 60_000;
+const RENEWALS_PER_TTL = 5;
+const MIN_RENEWAL_INTERVAL_MS = 50;
+/** Shared by the process, so that attachments with one TTL renew in one request. */
+const RENEWAL_PHASE = Math.random();
+const STATUSES_WITH_VALIDITY = [Status.OK, Status.QUEUED, Status.LOCKED, Status.NOT_HELD];
+
+/** A grant or an unfinished command. */
+export interface Dependent {
+  handleAttachmentEnd(cause: MeridianError): void;
+  /** Runs before CLOSE_SESSION is sent. */
+  handleSessionClose?(cause: MeridianError): void;
+}
+
+/** An acquisition that may be in a queue. */
+export interface Waiter {
+  transmit(): void;
+  acceptGrant(token: bigint): void;
+}
+
+/** The session's settings, and the callbacks of the attachment's owner. */
+export interface AttachmentOptions {
+  namespace: string;
+  ttlMs: number;
+  label: string;
+  onRenewalDue(): void;
+  onEnd(): void;
+}
+
+/** A session's presence in one namespace. It implements the deadline rules of docs/protocol.md. */
+export class Attachment {
+  readonly id = randomBytes(8).readBigUInt64BE() || 1n;
+  /** 0 until a response confirms the attachment. */
+  incarnation = 0n;
+  endCause: MeridianError | undefined;
+  readonly dependents = new Set<Dependent>();
+  /** Keyed by acquire ID. */
+  readonly waiters = new Map<bigint, Waiter>();
+  /** The cleanups that found the owner unavailable. Only the first retries. */
+  readonly deferredCleanups = new Set<Call>();
+  readonly #nonce = randomBytes(8).readBigUInt64BE();
+  /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
+  #endsAt = Infinity;
+  #renewAt = Infinity;
+  #lastCommandAt = readClock();
+  #notificationCount = 0n;
+  #timer: NodeJS.Timeout | undefined;
+
+  constructor(
+    private readonly channel: Channel,
+    readonly options: AttachmentOptions,
+  ) {
+    this.#scheduleMaintenance();
+  }
+
+  /** Reads the clock, and ends the attachment if no time is left. Returns 0 if it has ended. */
+  checkDeadline(): number {
+    const remainingMs = this.#endsAt - readClock();
+    if (remainingMs <= 0) this.#expire("the session was not renewed before its deadline");
+    return this.endCause ? 0 : remainingMs;
+  }
+
+  /** Returns an unsent session command. handlers receive a response only if the attachment is valid after it. */
+  createCall(handlers: CallHandlers): Call {
+    return new Call(this.channel, {
+      buildRequest: () => this.#addressRequest(handlers.buildRequest()),
+      handleUnavailable: (error) => handlers.handleUnavailable(error),
+      handleResponse: (response, sentAt) => {
+        if (this.checkDeadline() > 0) this.#applyResponse(response, sentAt);
+        if (this.checkDeadline() > 0) handlers.handleResponse(response, sentAt);
+      },
+    });
+  }
+
+  /** Applies this attachment's element of Response.renewals. */
+  handleRenewal(renewal: bigint, sentAt: number, validityMs: number): void {
+    if (renewal === 0n) this.#expire("the session has expired or was revoked");
+    if (this.checkDeadline() === 0) return;
+    this.#extendDeadline(sentAt, validityMs);
+    this.#recordNotifications(renewal - 1n, 0n);
+  }
+
+  handleGrantEvent(event: Response): void {
+    if (this.checkDeadline() === 0) return;
+    const waiter = this.waiters.get(event.acquireId);
+    if (this.incarnation === 0n) {
+      // An event carries no validity, and the attachment has none yet. A response has both.
+      waiter?.transmit();
+    } else if (this.#checkIncarnation(event)) {
+      waiter?.acceptGrant(event.token);
+      this.#recordNotifications(event.notificationCount, 1n);
+    }
+  }
+
+  /** Makes the next renewal happen within delayMs. */
+  scheduleRenewal(delayMs: number): void {
+    if (this.incarnation === 0n || this.endCause) return;
+    this.#renewAt = Math.min(this.#renewAt, readClock() + delayMs);
+    this.#scheduleMaintenance();
+  }
+
+  /** Ends the attachment without telling the server: the application may rely on the deadline while it stops. */
+  end(cause: MeridianError): void {
+    if (this.endCause) return;
+    this.endCause = cause;
+    clearTimeout(this.#timer);
+    this.options.onEnd();
+    for (const dependent of this.dependents) dependent.handleAttachmentEnd(cause);
+  }
+
+  #expire(detail: string): void {
+    if (!this.endCause) this.end(new MeridianError("LOCK_LOST", detail));
+  }
+
+  #addressRequest(request: RequestFields): RequestFields {
+    const { namespace, ttlMs, label } = this.options;
+    this.#lastCommandAt = readClock();
+    if (this.#endsAt === Infinity) this.#endsAt = this.#lastCommandAt + ttlMs - EXPIRY_MARGIN_MS;
+    const attach = this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label } : undefined;
+    return { ...request, namespace, sessionId: this.id, incarnation: this.incarnation, attach };
+  }
+
+  #applyResponse(response: Response, sentAt: number): void {
+    if (response.status === Status.SESSION_EXPIRED) this.#expire("the session has expired or was revoked");
+    if (!STATUSES_WITH_VALIDITY.includes(response.status)) return;
+    const isConfirmation = this.incarnation === 0n;
+    if (isConfirmation) {
+      this.incarnation = response.incarnation;
+      this.#endsAt = -Infinity; // The provisional deadline ignored the delegation lease.
+    }
+    if (!this.#checkIncarnation(response)) return;
+    this.#extendDeadline(sentAt, response.validityMs);
+    if (isConfirmation) this.scheduleRenewal(this.#getRenewalDelay(readClock()));
+  }
+
+  #checkIncarnation({ incarnation }: Response): boolean {
+    const isMatch = this.incarnation !== 0n && (incarnation === 0n || incarnation === this.incarnation);
+    if (!isMatch) this.#expire("the server has a different incarnation of the session");
+    return isMatch;
+  }
+
+  #extendDeadline(sentAt: number, validityMs: number): void {
+    this.#endsAt = Math.max(this.#endsAt, sentAt + Math.min(validityMs, this.options.ttlMs) - EXPIRY_MARGIN_MS);
+  }
+
+  /** Takes the server's count from a message that delivers deliveredCount notifications, and repairs any gap. */
+  #recordNotifications(count: bigint, deliveredCount: bigint): void {
+    if (count > this.#notificationCount + deliveredCount) {
+      for (const waiter of this.waiters.values()) waiter.transmit();
+    }
+    if (count > this.#notificationCount) this.#notificationCount = count;
+  }
+
+  /** Returns the time until the next periodic renewal, or a third of the remaining validity if that is shorter. */
+  #getRenewalDelay(now: number): number {
+    const intervalMs = this.options.ttlMs / RENEWALS_PER_TTL;
+    const periodicMs = intervalMs - ((now + RENEWAL_PHASE * intervalMs) % intervalMs);
+    return Math.min(periodicMs, Math.max((this.#endsAt - now) / 3, MIN_RENEWAL_INTERVAL_MS));
+  }
+
+  #scheduleMaintenance(): void {
+    const delayMs = Math.max(1, Math.ceil(Math.min(this.#renewAt, this.#endsAt) - readClock()));
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#runMaintenance(), Math.min(delayMs, MAX_TIMER_DELAY_MS));
+  }
+
+  #runMaintenance(): void {
+    const now = readClock();
+    if (this.dependents.size === 0 && now - this.#lastCommandAt >= IDLE_TIMEOUT_MS)
+      this.#expire("the session was idle");
+    if (this.checkDeadline() === 0) return;
+    if (now >= this.#renewAt) {
+      this.#renewAt = now + this.#getRenewalDelay(now);
+      this.options.onRenewalDue();
+    }
+    this.#scheduleMaintenance();
+  }
+}

@@ -1,0 +1,93 @@
+import type { Channel } from "./channel.js";
+import { addJitter } from "./clock.js";
+import { createResponseError, type MeridianError } from "./errors.js";
+import { type RequestFields, type Response, Status } from "./wire.js";
+
+/** How long a call waits for a response or a connection. */
+const RESPONSE_TIMEOUT_MS = 3000;
+const MIN_RETRY_DELAY_MS = 3;
+const MAX_RETRY_DELAY_MS = 100;
+
+/** Options of an acquisition, a read or a watch. */
+export interface CallOptions {
+  /** Rejects the call with the signal's reason. It does not affect a grant that was already returned. */
+  signal?: AbortSignal;
+  /** Retries instead of failing with UNAVAILABLE or RESOURCE_EXHAUSTED. */
+  waitForAvailability?: boolean;
+}
+
+/** What differs between the kinds of call. */
+export interface CallHandlers {
+  buildRequest(): RequestFields;
+  /** Takes a response that calls for no retry. */
+  handleResponse(response: Response, sentAt: number): void;
+  /** Takes UNAVAILABLE or RESOURCE_EXHAUSTED. A retry follows unless it finishes or parks the call. */
+  handleUnavailable(error: MeridianError): void;
+  /** Takes the ID of a transmission on the current connection whose responses are now ignored. */
+  handleSuperseded?(id: bigint): void;
+}
+
+/** The retry state of one operation. Only the response to its latest transmission is used. */
+export class Call {
+  sendCount = 0;
+  #id = 0n;
+  #backoffMs = 0;
+  #timer: NodeJS.Timeout | undefined;
+
+  constructor(
+    private readonly channel: Channel,
+    private readonly handlers: CallHandlers,
+  ) {}
+
+  /** Sends the request under a new ID, or waits for a connection. */
+  transmit(): void {
+    this.park();
+    this.channel.calls.add(this);
+    this.#timer = setTimeout(() => {
+      this.transmit();
+      if (!this.channel.isConnected) this.handlers.handleUnavailable(this.channel.createDisconnectedError());
+    }, RESPONSE_TIMEOUT_MS);
+    if (!this.channel.isConnected) return;
+    this.sendCount++;
+    this.#id = this.channel.sendRequest(this.handlers.buildRequest(), (response, sentAt) =>
+      this.#handleResponse(response, sentAt),
+    );
+  }
+
+  /** Stops retries and ignores responses until the next transmit or connection. */
+  park(): void {
+    clearTimeout(this.#timer);
+    if (this.channel.removeHandler(this.#id)) this.handlers.handleSuperseded?.(this.#id);
+  }
+
+  finish(): void {
+    this.park();
+    this.channel.calls.delete(this);
+  }
+
+  /** Transmits again after at least minDelayMs. The first retry needs no delay; later ones back off. */
+  scheduleRetry(minDelayMs = MIN_RETRY_DELAY_MS): void {
+    const delayMs = Math.min(minDelayMs, RESPONSE_TIMEOUT_MS) + addJitter(this.#backoffMs);
+    this.#backoffMs = Math.min(2 * this.#backoffMs + MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+    this.park();
+    if (delayMs === 0) this.transmit();
+    else this.#timer = setTimeout(() => this.transmit(), delayMs);
+  }
+
+  #handleResponse(response: Response, sentAt: number): void {
+    switch (response.status) {
+      case Status.RETRY:
+        this.scheduleRetry(response.retryAfterMs);
+        break;
+      case Status.UNAVAILABLE:
+      case Status.RESOURCE_EXHAUSTED:
+        this.scheduleRetry(Math.max(response.retryAfterMs, MIN_RETRY_DELAY_MS));
+        this.handlers.handleUnavailable(createResponseError(response));
+        break;
+      default:
+        clearTimeout(this.#timer);
+        this.#backoffMs = 0;
+        this.handlers.handleResponse(response, sentAt);
+    }
+  }
+}

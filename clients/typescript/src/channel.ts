@@ -1,0 +1,133 @@
+import { EventEmitter } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { addJitter, readClock } from "./clock.js";
+import type { Config } from "./config.js";
+import { type Connection, PING_ID } from "./connection.js";
+import { dialAnyEndpoint } from "./dial.js";
+import { MeridianError } from "./errors.js";
+import type { RequestFields, Response } from "./wire.js";
+
+const MIN_REDIAL_DELAY_MS = 20;
+const MAX_REDIAL_DELAY_MS = 500;
+/** Releases, cancellations and closes are exempt from this bound. */
+const MAX_UNFINISHED_CALLS = 1 << 17;
+
+type ResponseHandler = (response: Response, sentAt: number) => void;
+
+/** Numbers requests and matches responses, over a connection that it replaces when that fails. */
+export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
+  /** The unfinished calls, which are sent again on each new connection. */
+  readonly calls = new Set<{ transmit(): void }>();
+  readonly #lifetime = new AbortController();
+  readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
+  #connection: Connection | undefined;
+  #lastId = PING_ID;
+  #isDialing = false;
+  #disconnectCause = "";
+
+  constructor(private readonly config: Config) {
+    super();
+  }
+
+  get isConnected(): boolean {
+    return this.#connection !== undefined;
+  }
+
+  /** Tries each endpoint once. */
+  async connect(): Promise<void> {
+    await this.#dialCandidates();
+    if (!this.isConnected) throw this.createDisconnectedError();
+  }
+
+  close(): void {
+    this.#lifetime.abort();
+    this.#dropConnection();
+  }
+
+  createDisconnectedError(): MeridianError {
+    return new MeridianError("UNAVAILABLE", `no gateway is reachable: ${this.#disconnectCause}`);
+  }
+
+  /** Throws if no further call may start. */
+  checkCapacity(): void {
+    if (this.calls.size >= MAX_UNFINISHED_CALLS) {
+      throw new MeridianError(
+        "RESOURCE_EXHAUSTED",
+        `the client has reached its limit of ${MAX_UNFINISHED_CALLS} unfinished calls`,
+      );
+    }
+  }
+
+  /** Returns a number above all earlier results. */
+  allocateId(): bigint {
+    return ++this.#lastId;
+  }
+
+  /** Sends request once, if connected, and returns its ID. handler receives responses until removeHandler. */
+  sendRequest(request: RequestFields, handler?: ResponseHandler): bigint {
+    const id = this.allocateId();
+    if (handler) this.#transmissions.set(id, { handler, sentAt: readClock() });
+    this.#connection?.sendRequest({ ...request, id });
+    return id;
+  }
+
+  /** Ignores further responses to id. Returns false if they were already ignored. */
+  removeHandler(id: bigint): boolean {
+    return this.#transmissions.delete(id);
+  }
+
+  #dropConnection(): void {
+    this.#connection?.removeAllListeners().close();
+    this.#connection = undefined;
+    this.#transmissions.clear();
+  }
+
+  #adoptConnection(connection: Connection): void {
+    this.#dropConnection();
+    this.#connection = connection;
+    connection.on("response", (response) => {
+      const transmission = this.#transmissions.get(response.id);
+      transmission?.handler(response, transmission.sentAt);
+      if (response.id === 0n) this.emit("event", response);
+    });
+    connection.on("suspect", () => void this.#dialUntilConnected());
+    connection.on("close", (cause) => {
+      this.#disconnectCause = cause.message;
+      this.#dropConnection();
+      void this.#dialUntilConnected();
+    });
+    for (const call of this.calls) call.transmit();
+    this.emit("connect");
+  }
+
+  /** Returns no endpoints if no new connection is needed. */
+  #listCandidates(): string[] {
+    if (this.#lifetime.signal.aborted || this.#connection?.isSuspect === false) return [];
+    return this.config.endpoints.filter((endpoint) => endpoint !== this.#connection?.endpoint);
+  }
+
+  /** Replaces a suspect connection only if another gateway answers before it does. */
+  async #dialCandidates(): Promise<void> {
+    let connection;
+    try {
+      connection = await dialAnyEndpoint({ ...this.config, endpoints: this.#listCandidates() }, this.#lifetime.signal);
+    } catch (error) {
+      this.#disconnectCause = (error as Error).message;
+      return;
+    }
+    if (this.#listCandidates().length > 0) this.#adoptConnection(connection);
+    else connection.close();
+  }
+
+  async #dialUntilConnected(): Promise<void> {
+    if (this.#isDialing) return;
+    this.#isDialing = true;
+    let delayMs = MIN_REDIAL_DELAY_MS;
+    while (this.#listCandidates().length > 0) {
+      await this.#dialCandidates();
+      await sleep(addJitter(delayMs));
+      delayMs = Math.min(2 * delayMs, MAX_REDIAL_DELAY_MS);
+    }
+    this.#isDialing = false;
+  }
+}

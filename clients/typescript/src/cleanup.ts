@@ -1,0 +1,55 @@
+import type { Attachment } from "./attachment.js";
+import { createResponseError, type MeridianError } from "./errors.js";
+import { type RequestFields, Status } from "./wire.js";
+
+/**
+ * Sends a RELEASE, CANCEL or CLOSE_SESSION until it is answered or the attachment ends. The retries continue after a
+ * rejection with UNAVAILABLE or RESOURCE_EXHAUSTED.
+ *
+ * During an outage every failed acquisition adds a cleanup, so one of them retries for all.
+ */
+export function runCleanup(attachment: Attachment, request: RequestFields): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const deferred = attachment.deferredCleanups;
+    const dependent = { handleAttachmentEnd: finishCleanup };
+    let successorError: MeridianError | undefined;
+
+    function finishCleanup(error: MeridianError | undefined): void {
+      call.finish();
+      attachment.dependents.delete(dependent);
+      if (error) reject(error);
+      else resolve();
+    }
+
+    const call = attachment.createCall({
+      buildRequest: () => request,
+      handleResponse(response) {
+        if (deferred.delete(call)) {
+          for (const other of deferred) other.transmit();
+          deferred.clear();
+        }
+        if (response.status === Status.OK) {
+          finishCleanup(successorError);
+        } else if (request.successor) {
+          // The lock is still held, but its grant cannot become valid again.
+          successorError = createResponseError(response);
+          request = { ...request, successor: "" };
+          call.transmit();
+        } else {
+          finishCleanup(createResponseError(response));
+        }
+      },
+      handleUnavailable(error) {
+        reject(error);
+        const [probe] = deferred.add(call);
+        if (probe !== call) call.park();
+      },
+    });
+    if (attachment.endCause) {
+      reject(attachment.endCause);
+    } else {
+      attachment.dependents.add(dependent);
+      call.transmit();
+    }
+  });
+}

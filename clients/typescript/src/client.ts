@@ -1,0 +1,110 @@
+import { create } from "@bufbuild/protobuf";
+import type { CallOptions } from "./call.js";
+import { Channel } from "./channel.js";
+import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
+import { parseEndpoint, readConfigFromEnvironment } from "./config.js";
+import { MeridianError } from "./errors.js";
+import { Query, type Reply } from "./query.js";
+import { Renewer } from "./renewer.js";
+import { Session, type SessionOptions, waitForAll } from "./session.js";
+import { checkRange, parsePath } from "./validate.js";
+import { type LockState, LockStateSchema, Operation, type RequestFields } from "./wire.js";
+
+const CLOSE_TIMEOUT_MS = 2000;
+const MAX_TOKEN = 2n ** 63n - 1n;
+
+/** A connection to a cluster. It reconnects and fails over by itself, without losing locks or watches. */
+export class Client {
+  readonly #renewer: Renewer;
+  readonly #activeSessions = new Set<Session>();
+  readonly #activeQueries = new Set<Query>();
+  readonly #lifetime = new AbortController();
+
+  private constructor(private readonly channel: Channel) {
+    this.#renewer = new Renewer(channel);
+  }
+
+  /** Resolves once one endpoint has answered. If none does, it rejects with UNAVAILABLE and the cause for each. */
+  static async connect(config = readConfigFromEnvironment()): Promise<Client> {
+    if (config.endpoints.length === 0) throw new MeridianError("INVALID_ARGUMENT", "endpoints must not be empty");
+    config.endpoints.forEach(parseEndpoint);
+    const channel = new Channel(structuredClone(config));
+    await channel.connect();
+    return new Client(channel);
+  }
+
+  /** Returns a session, which sends nothing until its first acquisition. */
+  createSession(options: SessionOptions = {}): Session {
+    const closed = this.#lifetime.signal;
+    closed.throwIfAborted();
+    return new Session(
+      { channel: this.channel, renewer: this.#renewer, activeSessions: this.#activeSessions, closed },
+      options,
+    );
+  }
+
+  /** Returns the state of the lock or election at path. The read is linearizable. */
+  async get(path: string, options: CallOptions = {}): Promise<LockState> {
+    return getState(await this.#runRead({ operation: Operation.GET, ...parsePath(path) }, options));
+  }
+
+  /** Returns the milliseconds for which the grant of path under token cannot expire, or rejects with NOT_HELD. */
+  async validateToken(path: string, token: bigint, options: CallOptions = {}): Promise<number> {
+    checkRange("token", token, 1, MAX_TOKEN);
+    const request = { operation: Operation.VALIDATE_TOKEN, token, ...parsePath(path) };
+    const { response, sentAt } = await this.#runRead(request, options);
+    return Math.max(0, sentAt + response.validityMs - CLOCK_RESOLUTION_MS - readClock());
+  }
+
+  /** Yields the current state, then each change of holder or value. A slow consumer skips to the latest state. */
+  async *watch(path: string, options: CallOptions = {}): AsyncGenerator<LockState, never> {
+    const query = this.#startQuery({ operation: Operation.WATCH, ...parsePath(path) }, options);
+    try {
+      let previous: LockState | undefined;
+      for (;;) {
+        const state = getState(await query.takeReply());
+        if (previous?.token !== state.token || Buffer.compare(previous.value, state.value) !== 0) yield state;
+        previous = state;
+      }
+    } finally {
+      query.finish();
+    }
+  }
+
+  /** Closes every session, and then the connection, within 2 s. After a rejection, the remaining locks expire. */
+  async close(): Promise<void> {
+    const cause = new MeridianError("CLOSED", "the client is closed");
+    this.#lifetime.abort(cause);
+    for (const query of this.#activeQueries) query.fail(cause);
+    let timer: NodeJS.Timeout | undefined;
+    const timeout = new Promise((_, reject) => {
+      const error = new MeridianError("UNAVAILABLE", `the close was not acknowledged within ${CLOSE_TIMEOUT_MS} ms`);
+      timer = setTimeout(reject, CLOSE_TIMEOUT_MS, error);
+    });
+    try {
+      await Promise.race([timeout, waitForAll([...this.#activeSessions].map((session) => session.close()))]);
+    } finally {
+      clearTimeout(timer);
+      for (const attachment of this.#renewer.attachments.values()) attachment.end(cause);
+      this.channel.close();
+    }
+  }
+
+  #startQuery(request: RequestFields, options: CallOptions): Query {
+    this.#lifetime.signal.throwIfAborted();
+    return new Query(this.channel, this.#activeQueries, request, options);
+  }
+
+  async #runRead(request: RequestFields, options: CallOptions): Promise<Reply> {
+    const query = this.#startQuery(request, options);
+    try {
+      return await query.takeReply();
+    } finally {
+      query.finish();
+    }
+  }
+}
+
+function getState({ response }: Reply): LockState {
+  return response.state ?? create(LockStateSchema);
+}

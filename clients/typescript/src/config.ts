@@ -1,0 +1,51 @@
+import { MeridianError } from "./errors.js";
+import { checkRange } from "./validate.js";
+
+/** The paths of PEM files. Each new connection reads them again. */
+export interface TlsFiles {
+  caFile: string;
+  certFile: string;
+  keyFile: string;
+}
+
+/** How to reach a cluster. */
+export interface Config {
+  /** Gateways as host:port, normally those of the local region. */
+  endpoints: readonly string[];
+  /** Omitting it selects plaintext. */
+  tls?: TlsFiles;
+}
+
+/** Reads MERIDIAN_ENDPOINTS and, for TLS, all of MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE. */
+export function readConfigFromEnvironment(): Config {
+  const {
+    MERIDIAN_ENDPOINTS: list = "",
+    MERIDIAN_CA_FILE: caFile,
+    MERIDIAN_CERT_FILE: certFile,
+    MERIDIAN_KEY_FILE: keyFile,
+  } = process.env;
+  const endpoints = list
+    .split(",")
+    .map((endpoint) => endpoint.trim())
+    .filter(Boolean);
+  if (endpoints.length === 0) {
+    throw new MeridianError("INVALID_ARGUMENT", "MERIDIAN_ENDPOINTS must list at least one gateway as host:port");
+  }
+  if (caFile && certFile && keyFile) return { endpoints, tls: { caFile, certFile, keyFile } };
+  if (caFile || certFile || keyFile) {
+    throw new MeridianError(
+      "INVALID_ARGUMENT",
+      "MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE must be set together",
+    );
+  }
+  return { endpoints };
+}
+
+/** Splits host:port, where an IPv6 host is in brackets. */
+export function parseEndpoint(endpoint: string): { host: string; port: number } {
+  const [, bracketedHost, plainHost, port] = /^(?:\[(.+)\]|([^:]+)):(\d+)$/.exec(endpoint) ?? [];
+  const host = bracketedHost ?? plainHost;
+  if (!host) throw new MeridianError("INVALID_ARGUMENT", `endpoint ${JSON.stringify(endpoint)} must be host:port`);
+  checkRange(`the port of endpoint ${endpoint}`, Number(port), 1, 65535);
+  return { host, port: Number(port) };
+}

@@ -1,0 +1,35 @@
+import { type Response, Status } from "./wire.js";
+
+const STATUS_CODES = [
+  "LOCKED",
+  "NOT_HELD",
+  "UNAVAILABLE",
+  "RESOURCE_EXHAUSTED",
+  "INVALID_ARGUMENT",
+  "NOT_FOUND",
+  "PERMISSION_DENIED",
+  "FAILED_PRECONDITION",
+] as const;
+
+/** The class of an error. UNKNOWN is a status from a later protocol revision. */
+export type ErrorCode = (typeof STATUS_CODES)[number] | "LOCK_LOST" | "CLOSED" | "UNKNOWN";
+
+/** Every failure other than an abort, which rejects with the signal's reason. */
+export class MeridianError extends Error {
+  override readonly name = "MeridianError";
+
+  constructor(
+    readonly code: ErrorCode,
+    detail: string,
+    /** The delay that the server suggests before a retry, or 0. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(detail ? `${code}: ${detail}` : code);
+  }
+}
+
+/** Converts a response whose status is not OK. */
+export function createResponseError(response: Response): MeridianError {
+  const code = STATUS_CODES.find((name) => Status[name] === response.status) ?? "UNKNOWN";
+  return new MeridianError(code, response.message, response.retryAfterMs);
+}

@@ -1,0 +1,126 @@
+import type { Attachment, Dependent } from "./attachment.js";
+import type { Call } from "./call.js";
+import { runCleanup } from "./cleanup.js";
+import { createResponseError, MeridianError } from "./errors.js";
+import { checkLabel, encodeValue, type LockNames } from "./validate.js";
+import { Operation, Status } from "./wire.js";
+
+const MAX_QUEUED_PROCLAMATIONS = 1024;
+const RELEASED = new MeridianError("NOT_HELD", "the grant was released");
+
+/** A held lock, several that were acquired together, or a won election. Once it ends it is never valid again. */
+export class Grant {
+  readonly #controller = new AbortController();
+  readonly #dependent: Dependent = {
+    handleAttachmentEnd: (cause) => this.#end(cause),
+    handleSessionClose: (cause) => this.#end(cause),
+  };
+  /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
+  readonly #proclamations: { call: Call; resolve(): void; reject(error: MeridianError): void }[] = [];
+  #endCause: MeridianError | undefined;
+  #release: Promise<void> | undefined;
+
+  /** Use the methods of Session to obtain a grant. */
+  constructor(
+    private readonly attachment: Attachment,
+    private readonly names: LockNames,
+    /** The fencing token, or an election's term. Pass it with each write to a guarded resource. */
+    readonly token: bigint,
+  ) {
+    attachment.dependents.add(this.#dependent);
+  }
+
+  /** Aborts with LOCK_LOST just before the deadline, NOT_HELD before a release is sent, or CLOSED before a close is. */
+  get signal(): AbortSignal {
+    this.#checkValidity();
+    return this.#controller.signal;
+  }
+
+  /** Reads the clock, so the result is correct even if the event loop was blocked past the deadline. */
+  isValid(): boolean {
+    return this.#checkValidity() === undefined;
+  }
+
+  /** Returns how long the grant lasts if no further renewal succeeds, or 0 if it has ended. */
+  getRemainingMs(): number {
+    return this.#endCause ? 0 : this.attachment.checkDeadline();
+  }
+
+  /**
+   * Ends the grant at once, and resolves when the release is durable. A repeated call has the result of the first.
+   *
+   * successor is the label of the waiter that gets the lock. If there is none, the lock is released to the next waiter
+   * and the call rejects with FAILED_PRECONDITION.
+   */
+  async release({ successor = "" }: { successor?: string } = {}): Promise<void> {
+    if (this.#release) return this.#release;
+    const request = {
+      operation: Operation.RELEASE,
+      token: this.token,
+      successor: checkLabel(successor),
+      ...this.names,
+    };
+    this.#throwIfEnded();
+    // The promise exists before the abort listeners run, since they may call release. The request follows them.
+    let resolveRelease!: (result: Promise<void>) => void;
+    this.#release = new Promise((resolve) => (resolveRelease = resolve));
+    this.#end(RELEASED);
+    resolveRelease(runCleanup(this.attachment, request));
+    return this.#release;
+  }
+
+  /** Replaces the lock's value and keeps the token. Concurrent calls take effect in order. */
+  async proclaim(value: string | Uint8Array): Promise<void> {
+    const request = {
+      operation: Operation.PROCLAIM,
+      name: this.names.name,
+      token: this.token,
+      value: encodeValue(value),
+    };
+    this.#throwIfEnded();
+    if (this.#proclamations.length >= MAX_QUEUED_PROCLAMATIONS) {
+      throw new MeridianError(
+        "RESOURCE_EXHAUSTED",
+        `the grant has ${MAX_QUEUED_PROCLAMATIONS} unfinished proclamations`,
+      );
+    }
+    const call = this.attachment.createCall({
+      buildRequest: () => request,
+      handleUnavailable: (error) => this.#finishProclamation(error),
+      handleResponse: (response) => {
+        if (response.status === Status.NOT_HELD) this.#end(new MeridianError("LOCK_LOST", "the token was rejected"));
+        else this.#finishProclamation(response.status === Status.OK ? undefined : createResponseError(response));
+      },
+    });
+    return new Promise((resolve, reject) => {
+      if (this.#proclamations.push({ call, resolve, reject }) === 1) call.transmit();
+    });
+  }
+
+  #finishProclamation(error: MeridianError | undefined): void {
+    const first = this.#proclamations.shift();
+    first?.call.finish();
+    if (error) first?.reject(error);
+    else first?.resolve();
+    if (!this.#endCause) this.#proclamations[0]?.call.transmit();
+  }
+
+  /** Returns why the grant has ended, if it has. */
+  #checkValidity(): MeridianError | undefined {
+    this.attachment.checkDeadline();
+    return this.#endCause ?? this.attachment.endCause;
+  }
+
+  #throwIfEnded(): void {
+    const cause = this.#checkValidity();
+    if (cause) throw cause;
+  }
+
+  /** Abort listeners run synchronously and may call the client, so they run last. */
+  #end(cause: MeridianError): void {
+    this.#endCause = cause;
+    this.attachment.dependents.delete(this.#dependent);
+    while (this.#proclamations.length > 0) this.#finishProclamation(cause);
+    this.#controller.abort(cause);
+  }
+}

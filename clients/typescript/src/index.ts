@@ -1,0 +1,7 @@
+export type { CallOptions } from "./call.js";
+export { Client } from "./client.js";
+export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.js";
+export { type ErrorCode, MeridianError } from "./errors.js";
+export type { Grant } from "./grant.js";
+export type { Session, SessionOptions } from "./session.js";
+export type { LockState } from "./wire.js";

@@ -1,0 +1,80 @@
+// The gateway validates every request. These checks cover only what it could not answer: a value that cannot be
+// encoded, or that is large enough to cost the connection.
+
+import { MeridianError } from "./errors.js";
+
+const MAX_NAMESPACE_SIZE = 63;
+const MAX_NAME_SIZE = 512;
+const MAX_LABEL_SIZE = 128;
+const MAX_VALUE_SIZE = 4096;
+const MAX_LOCKS_PER_ACQUISITION = 32;
+
+/** The request fields that name one or more locks. */
+export interface LockNames {
+  namespace: string;
+  name: string;
+  additionalNames?: string[];
+}
+
+/** Throws INVALID_ARGUMENT unless value is an integer from minimum to maximum. */
+export function checkRange(parameter: string, value: number | bigint, minimum: number, maximum: number | bigint): void {
+  if (!Number.isInteger(Number(value)) || value < minimum || value > maximum) {
+    throw new MeridianError(
+      "INVALID_ARGUMENT",
+      `${parameter} (${value}) must be an integer from ${minimum} to ${maximum}`,
+    );
+  }
+}
+
+function checkText(parameter: string, text: string, maxSize: number): string {
+  checkRange(`${parameter} size in bytes`, Buffer.byteLength(text), 0, maxSize);
+  // UTF-8 encoding would replace it, and so give distinct strings the same encoding.
+  if (/\p{Surrogate}/u.test(text)) {
+    throw new MeridianError(
+      "INVALID_ARGUMENT",
+      `${parameter} ${JSON.stringify(text)} must not contain a lone surrogate`,
+    );
+  }
+  return text;
+}
+
+/** Returns label if it can be sent. */
+export function checkLabel(label: string): string {
+  return checkText("label", label, MAX_LABEL_SIZE);
+}
+
+/** Returns a copy of value, so that a retry sends the same bytes. A string is encoded as UTF-8. */
+export function encodeValue(value: string | Uint8Array): Uint8Array {
+  checkRange("value size in bytes", Buffer.byteLength(value), 0, MAX_VALUE_SIZE);
+  return Buffer.from(value);
+}
+
+/** Splits "namespace/name" at its first slash. */
+export function parsePath(path: string): LockNames {
+  const index = path.indexOf("/");
+  if (index < 0) {
+    throw new MeridianError(
+      "INVALID_ARGUMENT",
+      `path ${JSON.stringify(path.slice(0, 80))} must have the form NAMESPACE/NAME`,
+    );
+  }
+  return {
+    namespace: checkText("namespace", path.slice(0, index), MAX_NAMESPACE_SIZE),
+    name: checkText("name", path.slice(index + 1), MAX_NAME_SIZE),
+  };
+}
+
+/** Parses the paths of one acquisition, which must share a namespace. */
+export function parsePaths(paths: string | readonly string[]): LockNames {
+  if (typeof paths === "string") return parsePath(paths);
+  checkRange("path count", paths.length, 1, MAX_LOCKS_PER_ACQUISITION);
+  const [first, ...others] = paths.map(parsePath) as [LockNames, ...LockNames[]];
+  const mismatch = others.find((other) => other.namespace !== first.namespace);
+  if (mismatch) {
+    throw new MeridianError(
+      "INVALID_ARGUMENT",
+      `paths must be in one namespace, not ${JSON.stringify([first.namespace, mismatch.namespace])}`,
+    );
+  }
+  return { ...first, additionalNames: others.map((other) => other.name) };
+}

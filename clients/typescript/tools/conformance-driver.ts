@@ -1,0 +1,73 @@
+// Executes the commands of test/conformance/command, one JSON object per line of standard input.
+
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { Client, type Grant, type LockState, MeridianError, type Session } from "../src/index.js";
+
+interface Command {
+  id: number;
+  operation: keyof typeof operations;
+  target: number;
+  paths: [string, ...string[]];
+  text: string;
+  token: string;
+  durationMs: number;
+}
+
+const client = await Client.connect();
+const controllers = new Map<number, AbortController>();
+/** What each command created, by command ID. */
+const objects = new Map<number, unknown>();
+
+const getSession = ({ target }: Command) => objects.get(target) as Session;
+const getGrant = ({ target }: Command) => objects.get(target) as Grant;
+const getWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watch"]>;
+const describeState = ({ token, value }: LockState) => ({ token: String(token), text: Buffer.from(value).toString() });
+
+function storeGrant({ id }: Command, grant: Grant) {
+  objects.set(id, grant);
+  return { token: String(grant.token) };
+}
+
+const operations = {
+  createSession: ({ id, durationMs, text }: Command) =>
+    void objects.set(id, client.createSession({ ttlMs: durationMs, label: text })),
+  closeSession: (command: Command) => getSession(command).close(),
+  acquire: async (command: Command, signal: AbortSignal) =>
+    storeGrant(command, await getSession(command).acquire(command.paths, { signal })),
+  tryAcquire: async (command: Command, signal: AbortSignal) =>
+    storeGrant(command, await getSession(command).tryAcquire(command.paths, { signal })),
+  campaign: async (command: Command, signal: AbortSignal) =>
+    storeGrant(command, await getSession(command).campaign(command.paths[0], command.text, { signal })),
+  cancel: ({ target }: Command) => controllers.get(target)?.abort(),
+  release: (command: Command) => getGrant(command).release({ successor: command.text }),
+  proclaim: (command: Command) => getGrant(command).proclaim(command.text),
+  getRemaining: (command: Command) => ({ durationMs: Math.ceil(getGrant(command).getRemainingMs()) }),
+  waitForEnd: async (command: Command) => {
+    const { signal } = getGrant(command);
+    if (!signal.aborted) await once(signal, "abort");
+    signal.throwIfAborted();
+  },
+  get: async ({ paths }: Command, signal: AbortSignal) => describeState(await client.get(paths[0], { signal })),
+  validateToken: async ({ paths, token }: Command, signal: AbortSignal) => ({
+    durationMs: Math.ceil(await client.validateToken(paths[0], BigInt(token), { signal })),
+  }),
+  watch: ({ id, paths }: Command, signal: AbortSignal) => void objects.set(id, client.watch(paths[0], { signal })),
+  readWatch: async (command: Command) => describeState((await getWatch(command).next()).value),
+};
+
+async function executeCommand(command: Command): Promise<void> {
+  const controller = new AbortController();
+  controllers.set(command.id, controller);
+  const result = { id: command.id, error: "" };
+  try {
+    Object.assign(result, await operations[command.operation](command, controller.signal));
+  } catch (error) {
+    if (error instanceof MeridianError) result.error = error.code;
+    else result.error = (error as Error).name === "AbortError" ? "CANCELED" : String(error);
+  }
+  console.log(JSON.stringify(result));
+}
+
+for await (const line of createInterface({ input: process.stdin })) void executeCommand(JSON.parse(line) as Command);
+await client.close();

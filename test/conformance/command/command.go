@@ -1,0 +1,50 @@
+// Package command defines the messages between the conformance scenarios and a
+// driver, a process that wraps one language's client.
+//
+// A driver connects with the MERIDIAN_ environment variables, reads one JSON
+// Command per line, executes the commands concurrently, and prints one Result
+// per line. At the end of its input it closes the client and exits with 0.
+package command
+
+// Operation selects a call of the client.
+type Operation string
+
+// Each comment lists the fields of the Command, then those of the Result.
+const (
+	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label)
+	CloseSession  Operation = "closeSession"  // Target (session)
+	Acquire       Operation = "acquire"       // Target (session), Paths; Token
+	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths; Token
+	Campaign      Operation = "campaign"      // Target (session), Paths, Text (value); Token
+	Cancel        Operation = "cancel"        // Target (any command)
+	Release       Operation = "release"       // Target (grant), Text (successor)
+	Proclaim      Operation = "proclaim"      // Target (grant), Text (value)
+	GetRemaining  Operation = "getRemaining"  // Target (grant); DurationMs
+	WaitForEnd    Operation = "waitForEnd"    // Target (grant); Error (the cause)
+	Get           Operation = "get"           // Paths; Token, Text (value)
+	ValidateToken Operation = "validateToken" // Paths, Token; DurationMs
+	Watch         Operation = "watch"         // Paths
+	ReadWatch     Operation = "readWatch"     // Target (watch); Token, Text (value)
+)
+
+// Command is one call.
+type Command struct {
+	ID        int       `json:"id"`
+	Operation Operation `json:"operation"`
+	// Target is the ID of the command that created a session, grant or watch.
+	Target     int      `json:"target"`
+	Paths      []string `json:"paths"`
+	Text       string   `json:"text"`
+	Token      int64    `json:"token,string"`
+	DurationMs int64    `json:"durationMs"`
+}
+
+// Result is the outcome of the command with the same ID.
+type Result struct {
+	ID int `json:"id"`
+	// Error is empty, a status name such as LOCKED, LOCK_LOST, CLOSED or CANCELED.
+	Error      string `json:"error"`
+	Text       string `json:"text"`
+	Token      int64  `json:"token,string"`
+	DurationMs int64  `json:"durationMs"`
+}

@@ -1,0 +1,143 @@
+// Command godriver is the conformance driver of the Go client.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"log"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+var errorNames = map[error]string{
+	client.ErrLocked:             "LOCKED",
+	client.ErrLockLost:           "LOCK_LOST",
+	client.ErrNotHeld:            "NOT_HELD",
+	client.ErrUnavailable:        "UNAVAILABLE",
+	client.ErrInvalidArgument:    "INVALID_ARGUMENT",
+	client.ErrNotFound:           "NOT_FOUND",
+	client.ErrFailedPrecondition: "FAILED_PRECONDITION",
+	client.ErrClosed:             "CLOSED",
+	context.Canceled:             "CANCELED",
+}
+
+type watchReader = func() (*client.LockState, error, bool)
+
+type driver struct {
+	client *client.Client
+	// objects and cancelFunctions are keyed by command ID.
+	objects, cancelFunctions sync.Map
+}
+
+func main() {
+	if err := serveCommands(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func serveCommands() error {
+	config, err := client.ConfigFromEnvironment()
+	if err != nil {
+		return err
+	}
+	var d driver
+	if d.client, err = client.Connect(context.Background(), config); err != nil {
+		return err
+	}
+	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {
+		var input command.Command
+		if err := decoder.Decode(&input); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		d.cancelFunctions.Store(input.ID, cancel)
+		go func() {
+			result := command.Result{ID: input.ID}
+			if err := d.executeCommand(ctx, input, &result); err != nil {
+				result.Error = getErrorName(err)
+			}
+			// A file serializes writes, and an encoder makes one per value.
+			if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
+				log.Fatal(err)
+			}
+		}()
+	}
+	return d.client.Close()
+}
+
+func getErrorName(err error) string {
+	for sentinel, name := range errorNames {
+		if errors.Is(err, sentinel) {
+			return name
+		}
+	}
+	return err.Error()
+}
+
+func (d *driver) executeCommand(ctx context.Context, input command.Command, result *command.Result) (err error) {
+	target, _ := d.objects.Load(input.Target)
+	session, _ := target.(*client.Session)
+	grant, _ := target.(*client.Grant)
+	leadership := &client.Leadership{Grant: grant}
+
+	var output any
+	switch input.Operation {
+	case command.CreateSession:
+		output, err = d.client.NewSession(client.WithTTL(time.Duration(input.DurationMs)*time.Millisecond), client.WithLabel(input.Text))
+	case command.CloseSession:
+		return session.Close(ctx)
+	case command.Acquire:
+		output, err = session.AcquireAll(ctx, input.Paths)
+	case command.TryAcquire:
+		output, err = session.TryAcquireAll(ctx, input.Paths)
+	case command.Campaign:
+		if leadership, err = session.Campaign(ctx, input.Paths[0], []byte(input.Text)); err == nil {
+			output = leadership.Grant
+		}
+	case command.Cancel:
+		cancel, _ := d.cancelFunctions.Load(input.Target)
+		cancel.(context.CancelFunc)()
+	case command.Release:
+		if input.Text != "" {
+			return leadership.ResignTo(ctx, input.Text)
+		}
+		return grant.Release(ctx)
+	case command.Proclaim:
+		return leadership.Proclaim(ctx, []byte(input.Text))
+	case command.GetRemaining:
+		output = grant.Remaining()
+	case command.WaitForEnd:
+		<-grant.Context().Done()
+		return context.Cause(grant.Context())
+	case command.Get:
+		output, err = d.client.Get(ctx, input.Paths[0])
+	case command.ValidateToken:
+		output, err = d.client.ValidateToken(ctx, input.Paths[0], input.Token)
+	case command.Watch:
+		output, _ = iter.Pull2(d.client.Watch(ctx, input.Paths[0]))
+	case command.ReadWatch:
+		output, err, _ = target.(watchReader)()
+	default:
+		return fmt.Errorf("unknown operation %q", input.Operation)
+	}
+	if err != nil {
+		return err
+	}
+	d.objects.Store(input.ID, output)
+	switch output := output.(type) {
+	case *client.Grant:
+		result.Token = output.Token()
+	case *client.LockState:
+		result.Token, result.Text = output.Token, string(output.Value)
+	case time.Duration:
+		result.DurationMs = output.Milliseconds()
+	}
+	return nil
+}

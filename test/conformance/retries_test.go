@@ -1,0 +1,105 @@
+package conformance_test
+
+import (
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+func checkRetryReturnsSameToken(f *fixture) {
+	session := f.createSession(longTTL, "")
+	// The attachment is unconfirmed in the first iteration, and confirmed in the second.
+	for range 2 {
+		f.stallResponses()
+		grant := session.callMethod(command.TryAcquire, f.path)
+		expected := f.waitForTokenAbove(0)
+		f.dropConnections(f.t)
+		require.Equal(f.t, expected, grant.requireToken())
+		grant.callMethod(command.Release).requireSuccess()
+	}
+}
+
+func checkLostEventIsRecovered(f *fixture) {
+	holder, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
+	f.stallResponses()
+	f.releaseAsCompetitor(holder)
+	expected := f.waitForTokenAbove(holder.Token())
+	f.dropConnections(f.t)
+	require.Equal(f.t, expected, acquisition.requireToken())
+}
+
+func checkRetriedReleaseKeepsNextHolder(f *fixture) {
+	session := f.createSession(longTTL, "")
+	first := session.callMethod(command.Acquire, f.path).requireSuccess()
+	second := session.callMethod(command.Acquire, f.path)
+	f.waitForWaiterCount(1)
+	f.stallResponses()
+	release := first.callMethod(command.Release)
+	expected := f.waitForTokenAbove(first.requireToken())
+	require.Zero(f.t, first.getRemaining(), "a grant must end before its release is sent")
+
+	f.dropConnections(f.t)
+	release.requireSuccess()
+	require.Equal(f.t, expected, second.requireToken())
+	require.Equal(f.t, expected, f.readState().Token)
+}
+
+// The server grants the lock, the client cancels without knowing that, and the
+// first CANCEL is lost. The session lives on, so only a CANCEL can free the lock.
+func checkCancelRacesGrant(f *fixture) {
+	session := f.createSession(longTTL, "")
+	other := session.callMethod(command.Acquire, f.otherPath).requireSuccess()
+	holder, acquisition := f.queueBehindCompetitor(session)
+	f.stallResponses()
+	f.releaseAsCompetitor(holder)
+	token := f.waitForTokenAbove(holder.Token())
+	f.stallRequests()
+	acquisition.callMethod(command.Cancel)
+	acquisition.requireError("CANCELED")
+
+	f.dropConnections(f.t)
+	require.Greater(f.t, f.acquireAsCompetitor().Token(), token)
+	require.Positive(f.t, other.getRemaining())
+}
+
+func checkReconnectKeepsState(f *fixture) {
+	session := f.createSession(longTTL, "")
+	grant := session.callMethod(command.Acquire, f.path).requireSuccess()
+	waiter := session.callMethod(command.Acquire, f.path)
+	f.waitForWaiterCount(1)
+	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
+	require.Equal(f.t, grant.requireToken(), watch.callMethod(command.ReadWatch).requireToken())
+	change := watch.callMethod(command.ReadWatch)
+
+	f.dropConnections(f.t)
+	f.requireRenewals(grant, longTTL)
+	require.Equal(f.t, grant.requireToken(), f.readState().Token)
+	grant.callMethod(command.Release).requireSuccess()
+	require.Equal(f.t, waiter.requireToken(), change.requireToken(), "a resumed watch must not repeat a state")
+}
+
+// Each gateway in turn is the only one that answers. The others close nothing.
+func checkFailoverKeepsLocks(f *fixture) {
+	grant := f.createSession(longTTL, "").callMethod(command.Acquire, f.path).requireSuccess()
+	for index := range f.proxies {
+		others := slices.Concat(f.proxies[:index], f.proxies[index+1:])
+		others.stallRequests()
+		others.stallResponses()
+		f.proxies[index : index+1].restoreLinks()
+		require.Equal(f.t, grant.requireToken(), f.sendQuery(command.Get, f.path).requireToken())
+	}
+	f.requireRenewals(grant, longTTL)
+}
+
+func checkOutageIsReported(f *fixture) {
+	session := f.createSession(longTTL, "")
+	f.stallRequests()
+	f.stallResponses()
+	read := f.sendQuery(command.Get, f.path)
+	session.callMethod(command.TryAcquire, f.path).requireError("UNAVAILABLE")
+	read.requireError("UNAVAILABLE")
+	f.dropConnections(f.t)
+	session.callMethod(command.TryAcquire, f.path).requireSuccess()
+}
