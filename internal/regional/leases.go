@@ -26,7 +26,6 @@ type leaseTracker struct {
 }
 
 type leaseState struct {
-	// deadline outlives a change of epoch, as the voters' promises do.
 	deadline clock.Instant
 	// quorumAt is the latest send time that a renewal quorum has answered.
 	quorumAt clock.Instant
@@ -43,6 +42,20 @@ func (l *leaseTracker) startLeading(now clock.Instant) {
 	}
 }
 
+// getState returns the state of the adopted epoch of lease. A deadline carries
+// over only a change of terms, whose previous voters are still part of the proof
+// of expiry. A group that was removed and added again may have other voters.
+func (l *leaseTracker) getState(lease *meridianv1.Lease) *leaseState {
+	state := &l.byPolicy[lease.Policy]
+	if state.epoch != lease.Epoch {
+		if state.epoch+1 != lease.Epoch || lease.PreviousTerms == nil {
+			state.deadline = 0
+		}
+		state.epoch, state.promises, state.answers = lease.Epoch, map[string]clock.Instant{}, map[string]clock.Instant{}
+	}
+	return state
+}
+
 // getLeaseRemainder returns how long the group may serve namespaces of policy.
 func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant) time.Duration {
 	lease := directory.FindLease(r.state.Group(), policy)
@@ -52,7 +65,7 @@ func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant)
 	case policy == meridianv1.Policy_POLICY_PINNED:
 		return pinnedRemainder
 	default:
-		return max(r.leases.byPolicy[policy].deadline.Sub(now), 0)
+		return max(r.leases.getState(lease).deadline.Sub(now), 0)
 	}
 }
 
@@ -149,7 +162,7 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		if lease == nil {
 			continue
 		}
-		state, expiry := &r.leases.byPolicy[grant.Policy], sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
+		state, expiry := r.leases.getState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
 		switch {
 		case envelope.FromRole == meridianv1.Role_ROLE_REPLICA:
 			state.deadline = max(state.deadline, expiry)
@@ -161,9 +174,6 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 
 // recordAnswer counts a voter's answer. For a probe, expiry equals sentAt.
 func (s *leaseState) recordAnswer(lease *meridianv1.Lease, voter string, sentAt, expiry clock.Instant) {
-	if s.epoch != lease.Epoch {
-		s.epoch, s.promises, s.answers = lease.Epoch, map[string]clock.Instant{}, map[string]clock.Instant{}
-	}
 	s.promises[voter], s.answers[voter] = max(s.promises[voter], expiry), max(s.answers[voter], sentAt)
 	quorum := int(lease.Terms.RenewalQuorum)
 	s.deadline = max(s.deadline, getQuorumInstant(s.promises, quorum))

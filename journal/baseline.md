@@ -1,0 +1,20 @@
+# Baseline
+
+Commit `798cdef628812b0d0063608ed2721809b5721e0f` is the first on which the two-tier cluster and the load generator both
+ran. Later versions are measured against it.
+
+`meridian-bench compare --systems meridian`, three runs on an otherwise idle 32-vCPU AMD EPYC virtual machine: three replicas
+of 4 cores on loopback with one shared disk, mutual TLS and fsync on, 3 s intervals, answers checked.
+
+| Measurement | Runs |
+|---|---|
+| T1: acquire p99 at 60,000 operations/s on 8,000 connections, 8 s (ms) | 5.4, 6.1, 6.6 |
+| The same, p50 (ms) | 2.2, 2.2, 2.3 |
+| The same, server CPU per operation (µs) | 104, 105, 106 |
+| T2: pipelined (operations/s) | 1,067,000, 1,238,000, 1,224,000 |
+| T3: highest sparse rate with p99 <= 10 ms (operations/s) | 62,000, 84,000, 77,000 |
+| T5: handoffs/s with 1,000 waiters | 865, 930, 886 |
+| T12: RSS with 400,000 locks (MiB) | 111, 110, 114 |
+
+Batching from the start gave T2 with about one core per server. The telling figure is T5's CPU: 2.5 ms of server time for
+one handoff, which is about ten small messages and three syncs. The cost per batch, not per command, limits T1, T3 and T5.
