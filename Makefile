@@ -5,7 +5,7 @@ NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
 CHECK_TYPESCRIPT := $(or $(filter true,$(CI)),$(shell command -v npm))
 
 .PHONY: release typescript-build typescript-lint typescript-test
-.PHONY: check-faults build test lint generate bench-build bench-compare
+.PHONY: check-faults build test lint generate bench-build bench-compare bench-scenarios
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -29,6 +29,11 @@ bench-build:
 # BENCH_FLAGS takes the flags of `meridian-bench compare`.
 bench-compare: build bench-build
 	bin/meridian-bench compare $(BENCH_FLAGS)
+
+# SCENARIOS takes names from `meridian-bench scenario --help`, and BENCH_FLAGS its flags.
+SCENARIOS ?= all
+bench-scenarios: build bench-build
+	bin/meridian-bench scenario $(SCENARIOS) $(BENCH_FLAGS)
 
 # FAULT_FLAGS takes the flags of `go run ./test/faults run`, such as --seed 7.
 check-faults:

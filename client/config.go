@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -24,6 +25,9 @@ type Config struct {
 	// DialTimeout bounds one attempt to connect to one endpoint, handshakes
 	// included. The default is 5 s.
 	DialTimeout time.Duration
+	// DialContext opens the TCP connection to an endpoint, for example through a
+	// proxy. Nil selects a net.Dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // LoadTLS returns a configuration for mutual TLS from PEM files. It accepts only
@@ -75,6 +79,9 @@ func (c Config) normalize() (Config, error) {
 		return c, fmt.Errorf("%w: Config.DialTimeout (%s) must not be negative", ErrInvalidArgument, c.DialTimeout)
 	}
 	c.DialTimeout = cmp.Or(c.DialTimeout, defaultDialTimeout)
+	if c.DialContext == nil {
+		c.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext // PING does the work of TCP keep-alives.
+	}
 	c.Endpoints = slices.Clone(c.Endpoints)
 	return c, nil
 }

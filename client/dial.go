@@ -68,8 +68,7 @@ func dialAnyEndpoint(ctx context.Context, config Config, endpoints []string) (*c
 func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, config.DialTimeout)
 	defer cancel()
-	dialer := net.Dialer{KeepAlive: -1} // PING does the work of TCP keep-alives.
-	socket, err := dialer.DialContext(ctx, "tcp", endpoint)
+	socket, err := config.DialContext(ctx, "tcp", endpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,8 @@ type outbox struct {
 	// replies is indexed by gateway ID.
 	replies []*pendingReply
 	unsent  []*pendingReply
+
+	grantNotificationCount uint64
 }
 
 type pendingReply struct {
@@ -56,6 +58,9 @@ func (o *outbox) getReply(gateway lockstate.GatewayID) *pendingReply {
 }
 
 func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Response) {
+	if response.Event == meridianv1.Event_EVENT_GRANTED {
+		o.grantNotificationCount++
+	}
 	reply := o.getReply(route.Gateway)
 	if len(reply.segments) >= fullReplySize {
 		o.sendReply(reply, peerpb.Lane_LANE_DATA)

@@ -32,10 +32,11 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		DirectoryIndex: r.state.View().Index,
 		Consensus:      r.member.GetStatus(),
 		Counters: map[string]uint64{
-			"writes":           counters.Writes,
-			"reads":            counters.Reads,
-			"expired_sessions": counters.ExpiredSessions,
-			"refused_batches":  r.refusedBatchCount,
+			"writes":              counters.Writes,
+			"reads":               counters.Reads,
+			"expired_sessions":    counters.ExpiredSessions,
+			"grant_notifications": r.outbox.grantNotificationCount,
+			"refused_batches":     r.refusedBatchCount,
 		},
 	}
 	r.member.AddCounters(status.Counters)

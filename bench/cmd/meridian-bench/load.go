@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/client"
@@ -24,6 +25,8 @@ type loadFlags struct {
 	outputPath                string
 	getWorkload               func(regions []string) load.Workload
 	report                    reportFlags
+	readsStartTime            bool
+	cohorts                   cohort.Options
 }
 
 func newLoadCommand() *cobra.Command {
@@ -44,21 +47,24 @@ func newLoadCommand() *cobra.Command {
 	flags.IntVar(&f.options.WorkerIndex, "worker-index", 0, "this worker's index, from 0, among those with the same regions in --endpoints")
 	flags.IntVar(&f.options.WorkerCount, "worker-count", 1, "number of workers with the same regions in --endpoints")
 	flags.Int64Var(&f.startAt, "start-at", 0, "the fleet's shared start time, in Unix `SECONDS` (default: after the setup and warm-up)")
+	flags.BoolVar(&f.readsStartTime, "read-start-at", false, "after the setup, print a line \"ready\" and read the value of --start-at from standard input")
 	flags.DurationVar(&f.setupTimeout, "setup-timeout", 5*time.Minute, "limit on opening the connections, sessions and standing locks")
 	flags.StringVar(&f.outputPath, "output", "", "write the result to `FILE`, for the report command")
 	f.report.addFlags(flags)
 	f.getWorkload = addWorkloadFlags(flags)
+	addCohortFlags(flags, &f.cohorts)
 	addProfileFlag(command)
 	return command
 }
 
-// configureDriver sets options.Driver and options.LocalRegions.
+// configureDriver sets options.Driver, options.LocalRegions and the cohorts' cluster.
 func (f *loadFlags) configureDriver() (err error) {
 	if len(f.endpoints) == 0 {
 		return errors.New("--endpoints REGION=HOST:PORT is required")
 	}
+	f.cohorts.PopulationSockets = new(cohort.Sockets)
 	// Thousands of concurrent handshakes can exceed the default timeout.
-	config := client.Config{DialTimeout: 30 * time.Second}
+	config := client.Config{DialTimeout: 30 * time.Second, DialContext: f.cohorts.PopulationSockets.DialContext}
 	if f.caFile+f.certFile+f.keyFile != "" {
 		if config.TLS, err = client.LoadTLS(f.caFile, f.certFile, f.keyFile); err != nil {
 			return err
@@ -73,6 +79,7 @@ func (f *loadFlags) configureDriver() (err error) {
 		config.Endpoints = strings.Split(addresses, ",")
 		configs[region], f.options.LocalRegions = config, append(f.options.LocalRegions, region)
 	}
+	f.cohorts.Namespace, f.cohorts.Config = f.options.LocalRegions[0], configs[f.options.LocalRegions[0]]
 	f.options.Driver = driver.Meridian{Regions: configs}
 	return nil
 }
@@ -85,11 +92,12 @@ func (f *loadFlags) runWorker(command *cobra.Command) error {
 		f.regions = f.options.LocalRegions
 	}
 	workload := f.getWorkload(f.regions)
-	if err := workload.Traffic.Validate(); err != nil {
+	f.cohorts.SessionTTL, f.cohorts.RunDuration = workload.Population.SessionTTL, workload.Traffic.Duration
+	if err := errors.Join(workload.Traffic.Validate(), f.cohorts.Validate()); err != nil {
 		return err
 	}
 	f.report.AllowPartial = f.options.WorkerCount > 1 || len(f.regions) > len(f.options.LocalRegions)
-	if f.report.AllowPartial && (f.startAt == 0 || f.outputPath == "") {
+	if f.report.AllowPartial && (f.startAt == 0 && !f.readsStartTime || f.outputPath == "") {
 		return errors.New("--start-at and --output are required when the fleet has more than one worker")
 	}
 
@@ -102,15 +110,28 @@ func (f *loadFlags) runWorker(command *cobra.Command) error {
 		return err
 	}
 	defer worker.Close(context.WithoutCancel(ctx))
+	cohorts, err := cohort.Prepare(setupContext, f.cohorts)
+	if err != nil {
+		return err
+	}
+	defer cohorts.Close()
+	if f.readsStartTime {
+		fmt.Fprintln(command.OutOrStdout(), "ready")
+		if _, err := fmt.Fscanln(command.InOrStdin(), &f.startAt); err != nil {
+			return fmt.Errorf("read the start time, in Unix seconds, from standard input: %w", err)
+		}
+	}
 	startTime := time.Now().Add(workload.Traffic.Warmup + load.StartMargin)
 	if f.startAt != 0 {
 		startTime = time.Unix(f.startAt, 0)
 	}
 	command.PrintErrf("setup took %.1f s; the measurement starts in %.1f s\n", time.Since(setupStart).Seconds(), time.Until(startTime).Seconds())
+	cohorts.Start(ctx, startTime)
 	measured, err := worker.Run(ctx, workload.Traffic, startTime)
 	if err != nil {
 		return err
 	}
+	cohorts.Finish(measured)
 	if f.outputPath != "" {
 		err = measured.WriteFile(f.outputPath)
 	}

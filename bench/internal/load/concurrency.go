@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// runConcurrently calls task for each index below count on at most limit
+// RunConcurrently calls task for each index below count on at most limit
 // goroutines, until one call fails.
-func runConcurrently(ctx context.Context, count, limit int, task func(ctx context.Context, index int) error) error {
+func RunConcurrently(ctx context.Context, count, limit int, task func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var startedCount atomic.Int64
 	for range min(count, limit) {

@@ -33,7 +33,7 @@ func prepareWorker(t testing.TB, service *fakeService, index, count int) *Worker
 // runFleet runs the workers together, and merges their results through files.
 func runFleet(t *testing.T, traffic Traffic, workers ...*Worker) *result.Report {
 	startTime, directory, paths := time.Now().Add(2*time.Second), t.TempDir(), make([]string, len(workers))
-	require.NoError(t, runConcurrently(t.Context(), len(workers), len(workers), func(ctx context.Context, index int) error {
+	require.NoError(t, RunConcurrently(t.Context(), len(workers), len(workers), func(ctx context.Context, index int) error {
 		measured, err := workers[index].Run(ctx, traffic, startTime)
 		if err != nil {
 			return err

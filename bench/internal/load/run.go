@@ -81,6 +81,7 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 		r.recorder.recordErrors(uint16(w.regions[0].index), traffic.Duration, errUnanswered, count)
 	}
 	outcome := r.recorder.takeResult()
+	outcome.IsIdle = traffic.Rate == 0 && traffic.Concurrency == 0 && traffic.ElectionCount == 0
 	outcome.Workers = []result.Worker{{
 		Regions: w.options.LocalRegions, Index: w.options.WorkerIndex, Count: w.options.WorkerCount,
 		UsedCores: usedCores, AvailableCores: runtime.GOMAXPROCS(0),
@@ -120,6 +121,9 @@ func (r *run) recordLoss(session *session, loss result.Counters) {
 	regions, allowed := r.worker.options.Population.Regions, r.traffic.AllowedLossRegions
 	if !slices.Contains(allowed, regions[session.clientRegion]) && !slices.Contains(allowed, regions[session.homeRegion]) {
 		loss.UnexpectedLosses = loss.LostGrants
+	}
+	if session.clientRegion == session.homeRegion {
+		loss.LostLocalGrants = loss.LostGrants
 	}
 	r.recorder.recordCounters(session.clientRegion, r.readClock(), loss)
 }

@@ -87,7 +87,7 @@ func Prepare(ctx context.Context, options Options) (*Worker, error) {
 	if len(options.LocalRegions) == 0 {
 		options.LocalRegions = population.Regions
 	}
-	if err := errors.Join(population.Validate(), checkRange("worker index", options.WorkerIndex, 0, options.WorkerCount-1)); err != nil {
+	if err := errors.Join(population.Validate(), CheckRange("worker index", options.WorkerIndex, 0, options.WorkerCount-1)); err != nil {
 		return nil, err
 	}
 	worker := &Worker{options: options, keyPrefix: strconv.FormatUint(rand.Uint64N(1<<41), 36)}
@@ -103,7 +103,7 @@ func Prepare(ctx context.Context, options Options) (*Worker, error) {
 		}
 		worker.regions = append(worker.regions, &region{index: index})
 	}
-	err := runConcurrently(ctx, len(worker.regions), len(worker.regions), func(ctx context.Context, index int) error {
+	err := RunConcurrently(ctx, len(worker.regions), len(worker.regions), func(ctx context.Context, index int) error {
 		if err := worker.prepareRegion(ctx, worker.regions[index]); err != nil {
 			return fmt.Errorf("region %s: %w", options.LocalRegions[index], err)
 		}
@@ -131,14 +131,14 @@ func (w *Worker) getFleetIndex(index int) int {
 func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
 	population := w.options.Population
 	region.connections = make([]driver.Connection, max(w.getShare(population.ConnectionCount, region), 1))
-	err := runConcurrently(ctx, len(region.connections), maxConcurrentDials, func(ctx context.Context, index int) (err error) {
+	err := RunConcurrently(ctx, len(region.connections), maxConcurrentDials, func(ctx context.Context, index int) (err error) {
 		region.connections[index], err = w.options.Driver.Connect(ctx, population.Regions[region.index], index+w.options.WorkerIndex)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("open %d connections: %w", len(region.connections), err)
 	}
-	err = runConcurrently(ctx, len(w.namespaces), maxConcurrentDials, func(ctx context.Context, index int) error {
+	err = RunConcurrently(ctx, len(w.namespaces), maxConcurrentDials, func(ctx context.Context, index int) error {
 		return region.connections[0].EnsureNamespace(ctx, w.namespaces[index], population.Regions[index/population.NamespacesPerRegion])
 	})
 	if err != nil {
@@ -152,7 +152,7 @@ func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
 		session.heldLocks = make([]driver.Grant, divideEvenly(heldLockCount, sessionCount, index))
 		region.sessions = append(region.sessions, session)
 	}
-	err = runConcurrently(ctx, sessionCount, maxConcurrentDials, func(ctx context.Context, index int) (err error) {
+	err = RunConcurrently(ctx, sessionCount, maxConcurrentDials, func(ctx context.Context, index int) (err error) {
 		session := region.sessions[index]
 		session.Session, err = session.connection.OpenSession(ctx, population.SessionTTL)
 		return err
@@ -160,7 +160,7 @@ func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
 	if err != nil {
 		return fmt.Errorf("open %d sessions: %w", sessionCount, err)
 	}
-	return runConcurrently(ctx, heldLockCount, maxConcurrentRequests, func(ctx context.Context, index int) error {
+	return RunConcurrently(ctx, heldLockCount, maxConcurrentRequests, func(ctx context.Context, index int) error {
 		return w.acquireStandingLock(ctx, region.sessions[index%sessionCount], index/sessionCount)
 	})
 }

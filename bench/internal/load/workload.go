@@ -108,7 +108,8 @@ func (w Workload) Scale(factor float64) Workload {
 	return w
 }
 
-func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+// CheckRange returns an error that names the parameter if value is out of range.
+func CheckRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 	if value >= minimum && value <= maximum {
 		return nil
 	}
@@ -118,37 +119,37 @@ func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 // Validate reports the fields that are out of range.
 func (p Population) Validate() error {
 	return errors.Join(
-		checkRange("region count", len(p.Regions), 1, 100),
-		checkRange("namespaces per region", p.NamespacesPerRegion, 1, 1000),
-		checkRange("connection count", p.ConnectionCount, 0, math.MaxInt32),
-		checkRange("session count", p.SessionCount, 0, math.MaxInt32),
-		checkRange("held lock count", p.HeldLockCount, 0, math.MaxInt32),
-		checkRange("session TTL", p.SessionTTL, time.Second, time.Hour),
-		checkRange("remote share", p.RemoteShare, 0, 1))
+		CheckRange("region count", len(p.Regions), 1, 100),
+		CheckRange("namespaces per region", p.NamespacesPerRegion, 1, 1000),
+		CheckRange("connection count", p.ConnectionCount, 0, math.MaxInt32),
+		CheckRange("session count", p.SessionCount, 0, math.MaxInt32),
+		CheckRange("held lock count", p.HeldLockCount, 0, math.MaxInt32),
+		CheckRange("session TTL", p.SessionTTL, time.Second, time.Hour),
+		CheckRange("remote share", p.RemoteShare, 0, 1))
 }
 
 // Validate reports the fields that are out of range.
 func (t Traffic) Validate() error {
 	errs := []error{
-		checkRange("warm-up", t.Warmup, 0, time.Hour),
-		checkRange("duration", t.Duration, time.Second, 24*time.Hour),
-		checkRange("fractional second of the duration", t.Duration%time.Second, 0, 0),
-		checkRange("rate", t.Rate, 0, 1e9),
-		checkRange("concurrency", t.Concurrency, 0, 1<<24),
-		checkRange("hold time", t.HoldTime, 0, drainTimeout/2),
-		checkRange("hot region share", t.HotRegionShare, 0, 1),
-		checkRange("key count", t.KeyCount, 1, 1<<26),
-		checkRange("key skew", t.KeySkew, 1, 100),
-		checkRange("shared key share", t.SharedKeyShare, 0, 1),
-		checkRange("election count", t.ElectionCount, 0, 1<<24),
-		checkRange("candidates per election", t.CandidatesPerElection, 0, 1<<20),
-		checkRange("observers per election", t.ObserversPerElection, 0, 1<<20),
-		checkRange("leader tenure", t.LeaderTenure, 0, 24*time.Hour),
+		CheckRange("warm-up", t.Warmup, 0, time.Hour),
+		CheckRange("duration", t.Duration, time.Second, 24*time.Hour),
+		CheckRange("fractional second of the duration", t.Duration%time.Second, 0, 0),
+		CheckRange("rate", t.Rate, 0, 1e9),
+		CheckRange("concurrency", t.Concurrency, 0, 1<<24),
+		CheckRange("hold time", t.HoldTime, 0, drainTimeout/2),
+		CheckRange("hot region share", t.HotRegionShare, 0, 1),
+		CheckRange("key count", t.KeyCount, 1, 1<<26),
+		CheckRange("key skew", t.KeySkew, 1, 100),
+		CheckRange("shared key share", t.SharedKeyShare, 0, 1),
+		CheckRange("election count", t.ElectionCount, 0, 1<<24),
+		CheckRange("candidates per election", t.CandidatesPerElection, 0, 1<<20),
+		CheckRange("observers per election", t.ObserversPerElection, 0, 1<<20),
+		CheckRange("leader tenure", t.LeaderTenure, 0, 24*time.Hour),
 	}
 	if t.BurstDuration != 0 {
 		errs = append(errs,
-			checkRange("burst duration", t.BurstDuration, 0, t.BurstPeriod/2),
-			checkRange("burst factor", t.BurstFactor, 1, float64(t.BurstPeriod)/float64(t.BurstDuration)))
+			CheckRange("burst duration", t.BurstDuration, 0, t.BurstPeriod/2),
+			CheckRange("burst factor", t.BurstFactor, 1, float64(t.BurstPeriod)/float64(t.BurstDuration)))
 	}
 	return errors.Join(errs...)
 }

@@ -88,6 +88,9 @@ type Report struct {
 	Regions       map[string]Summary `json:"regions"`
 	Workers       []Worker           `json:"workers"`
 	SchedulingLag Percentiles        `json:"scheduling_lag"`
+	// CohortLatencies and CohortCounts summarize Result.Cohorts.
+	CohortLatencies map[string]Percentiles `json:"cohort_latencies,omitempty"`
+	CohortCounts    map[string]int64       `json:"cohort_counts,omitempty"`
 	// Timelines has one summary per second for each region, if requested.
 	Timelines map[string][]Summary `json:"timelines,omitempty"`
 	// SharedGrantCount is the number of grants that were compared across workers.
@@ -112,6 +115,7 @@ func (r *Result) BuildReport(options ReportOptions) *Report {
 	report := &Report{
 		Total: r.SummarizeRun(), Regions: map[string]Summary{}, Timelines: map[string][]Summary{},
 		Workers: r.Workers, SchedulingLag: r.SchedulingLag.ComputePercentiles(), ClockTolerance: options.ClockTolerance,
+		CohortLatencies: r.Cohorts.computePercentiles(), CohortCounts: r.Cohorts.Counts,
 	}
 	for _, region := range r.Regions {
 		report.Regions[region.Name] = r.SummarizeRun(region.Name)
@@ -133,7 +137,7 @@ func (r *Result) BuildReport(options ReportOptions) *Report {
 	if count := report.Total.UnexpectedLosses; count > 0 {
 		report.Failures = append(report.Failures, fmt.Sprintf("live sessions lost %d grants", count))
 	}
-	if len(report.Total.Latencies) == 0 {
+	if len(report.Total.Latencies) == 0 && !r.IsIdle {
 		report.Failures = append(report.Failures, "no request succeeded")
 	}
 	return report

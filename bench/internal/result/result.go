@@ -36,6 +36,8 @@ type Counters struct {
 	// LostGrants counts the grants that ended before their release.
 	LostGrants   int64 `json:"lost_grants"`
 	LostSessions int64 `json:"lost_sessions"`
+	// LostLocalGrants counts the lost grants in namespaces of the client's region.
+	LostLocalGrants int64 `json:"lost_local_grants"`
 	// UnexpectedLosses counts the lost grants that the workload does not allow.
 	UnexpectedLosses int64 `json:"unexpected_losses"`
 	// Observations counts the leaders that election observers were told of.
@@ -51,6 +53,7 @@ func (c *Counters) Merge(other Counters) {
 		c.Errors[kind] += count
 	}
 	c.LostGrants += other.LostGrants
+	c.LostLocalGrants += other.LostLocalGrants
 	c.LostSessions += other.LostSessions
 	c.UnexpectedLosses += other.UnexpectedLosses
 	c.Observations += other.Observations
@@ -115,6 +118,9 @@ type Result struct {
 	// Violations are those that the workers found on their own.
 	Violations checker.Violations
 	History    checker.History
+	// IsIdle is set if the workers only renewed their sessions.
+	IsIdle  bool
+	Cohorts CohortMeasurements
 }
 
 // Sample is one completed request.
@@ -179,6 +185,8 @@ func (r *Result) Merge(other *Result) error {
 	r.Workers = append(r.Workers, other.Workers...)
 	r.SchedulingLag.Merge(other.SchedulingLag)
 	r.Violations.Merge(other.Violations)
+	r.Cohorts.Merge(other.Cohorts)
+	r.IsIdle = r.IsIdle && other.IsIdle
 	for path, intervals := range other.History {
 		r.History[path] = append(r.History[path], intervals...)
 	}

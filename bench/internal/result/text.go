@@ -22,6 +22,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if len(regions) > 1 {
 		writeLatencies(table, "(all)", r.Total)
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.CohortLatencies)) {
+		writeLatency(table, "(cohort)", name, r.CohortLatencies[name])
+	}
 	fmt.Fprintln(table, "\nREGION\tOPS/S\tERRORS\tLOST SESSIONS\tLOST GRANTS\tLONGEST LOCAL GAP\tLONGEST REMOTE GAP")
 	for _, region := range regions {
 		summary, remoteGap := r.Regions[region], "-"
@@ -34,6 +37,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "\ntotal: %.0f operations/s, %d election observations\n", r.Total.OperationsPerSecond, r.Total.Observations)
 	for _, kind := range slices.Sorted(maps.Keys(r.Total.Errors)) {
 		fmt.Fprintf(table, "errors: %d of %q\n", r.Total.Errors[kind], kind)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.CohortCounts)) {
+		fmt.Fprintf(table, "cohort: %d %s\n", r.CohortCounts[name], name)
 	}
 	var usedCores, maxUtilization float64
 	for _, worker := range r.Workers {
@@ -57,9 +63,13 @@ func formatGap(gap Gap) string {
 func writeLatencies(table io.Writer, region string, summary Summary) {
 	for class := range classCount {
 		if latency := summary.GetLatency(class); latency.Count > 0 {
-			fmt.Fprintf(table, "%s\t%v\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", region, class, latency.Count, latency.P50, latency.P99, latency.P999, latency.Max)
+			writeLatency(table, region, class.String(), latency)
 		}
 	}
+}
+
+func writeLatency(table io.Writer, region, class string, latency Percentiles) {
+	fmt.Fprintf(table, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", region, class, latency.Count, latency.P50, latency.P99, latency.P999, latency.Max)
 }
 
 func writeTimeline(table io.Writer, region string, timeline []Summary) {

@@ -1,0 +1,98 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/load"
+	"github.com/cinderholt/meridian/bench/internal/result"
+)
+
+func runPeak(ctx context.Context, t *trial) error {
+	_, usage, err := t.runMeasuredLoad(ctx, 30*time.Second, nil, nil)
+	if err != nil {
+		return err
+	}
+	o, total := t.outcome, t.outcome.Load.Total
+	local := total.GetLatency(result.LocalAcquire)
+	o.expectAtLeast("completed share of the offered rate", total.OperationsPerSecond/load.NewPeakWorkload(nil).Scale(t.Scale).Traffic.Rate, 0.98)
+	o.recordValue("local acquire p50, ms", local.P50)
+	o.expectAtMost("local acquire p99, ms", local.P99, 5)
+	o.recordValue("local acquire p99.9, ms", local.P999)
+	o.recordValue("local acquire maximum, ms", local.Max)
+	o.recordValue("remote acquire p99, ms", total.GetLatency(result.RemoteAcquire).P99)
+	o.recordValue("generator scheduling lag p99, ms", o.Load.SchedulingLag.P99)
+	o.recordValue("server cores, all regions", usage.sumCores(t.cluster.ListRegions()...))
+	t.recordHealthyUsage(usage)
+	return nil
+}
+
+// recordHealthyUsage describes servers that had no fault.
+func (t *trial) recordHealthyUsage(usage serverUsage) {
+	t.outcome.recordValue("server cores, hot region", usage.sumCores(hotRegion))
+	t.outcome.recordValue("greatest replica RSS, MiB", usage.after.getPeakRSS())
+	t.outcome.expectZero("Raft elections", usage.countElections())
+}
+
+// listSaturationFlags selects a closed loop on 12 pipelined connections per region.
+// Capacity does not depend on the scale, so only the standing locks are scaled.
+func (t *trial) listSaturationFlags() []string {
+	return []string{
+		"--scale=1", "--connections=60", "--sessions=60", fmt.Sprint("--held-locks=", t.scaleCount(2_000_000)), "--elections=0",
+		"--concurrency=16384", "--hot-region-share=1", "--remote-share=0", "--keys=1000000", "--key-skew=1", "--shared-key-share=0.01",
+	}
+}
+
+func runSaturation(ctx context.Context, t *trial) error {
+	measured, usage, err := t.runMeasuredLoad(ctx, 30*time.Second, t.listSaturationFlags(), nil)
+	if err != nil {
+		return err
+	}
+	summary := measured.SummarizeRun(hotRegion)
+	t.outcome.recordValue("local acquire p99, ms", summary.GetLatency(result.LocalAcquire).P99)
+	t.outcome.recordValue("longest gap, ms", float64(summary.LocalGap.Length))
+	t.recordHealthyUsage(usage)
+	return nil
+}
+
+// runOverload measures the capacity, and then offers a multiple of it beside the
+// peak population, which sends a tenth of its usual traffic.
+func runOverload(ctx context.Context, t *trial) error {
+	const (
+		overloadFactor   = 4
+		overloadDuration = 10 * time.Second
+		overloadEnd      = baseline + overloadDuration
+	)
+	saturated, saturatedUsage, err := t.runMeasuredLoad(ctx, 4*time.Second, t.listSaturationFlags(), nil)
+	if err != nil {
+		return err
+	}
+	capacity := max(saturated.SummarizeRun().OperationsPerSecond, 1)
+	measured, usage, err := t.runMeasuredLoad(ctx, overloadEnd+5*time.Second, []string{
+		"--rate=30000", fmt.Sprintf("--overload-rate=%.0f", overloadFactor*capacity),
+		fmt.Sprint("--pollers=", t.scaleCount(1000)), fmt.Sprint("--stalled-watchers=", t.scaleCount(100)),
+		fmt.Sprint("--cohort-start=", baseline), fmt.Sprint("--cohort-duration=", overloadDuration),
+	}, nil)
+	if err != nil {
+		return err
+	}
+	o, report := t.outcome, t.outcome.Load
+	backgroundRate := measured.SummarizePhase(baseline, overloadEnd, hotRegion).OperationsPerSecond
+	getCapacityShare := func(counter string) float64 {
+		return (float64(report.CohortCounts[counter])/overloadDuration.Seconds() + backgroundRate) / capacity
+	}
+	o.recordValue("capacity, operations/s", capacity)
+	o.expectAtLeast("offered load without retries and polls / capacity", getCapacityShare(cohort.OverloadOfferedOperations), 2)
+	o.expectAtLeast("goodput / capacity", getCapacityShare(cohort.OverloadCompletedOperations), 0.8)
+	o.recordValue("refusals", float64(report.CohortLatencies[cohort.OverloadRefusalLatency].Count))
+	o.recordValue("refusal p50, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P50)
+	o.expectAtMost("refusal p99, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P99, 100)
+	o.recordValue("other traffic's p99 during the overload, ms", getLocalP99(measured, baseline, overloadEnd, hotRegion))
+	o.expectAtMost("its p99 from 1 to 2 s afterwards, ms",
+		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))
+	o.recordValue("greatest replica RSS at capacity, MiB", saturatedUsage.after.getPeakRSS())
+	t.recordHealthyUsage(usage)
+	return nil
+}

@@ -1,0 +1,67 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/client"
+)
+
+// maxRegrantDelay is the target for the time from TTL plus drift to the next grant.
+const maxRegrantDelay = 250 * time.Millisecond
+
+type expiryVariant struct{ isSilent, killsLeader, hasOneHolder bool }
+
+func (v expiryVariant) run(ctx context.Context, t *trial) error {
+	sessionCount, lockCount, spread := t.scaleCount(30_000), t.scaleCount(300_000), 10*time.Second
+	if v.hasOneHolder {
+		sessionCount, lockCount, spread = 1, t.scaleCount(100_000), 0
+	}
+	// A session dies up to one renewal interval after its last renewal.
+	expiryWait := t.cluster.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
+	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
+	delayLimit := maxRegrantDelay
+	var script func() error
+	if v.killsLeader {
+		// A new leader gives every session a full TTL.
+		killOffset := (firstExpiry + lastExpiry) / 2
+		lastExpiry, delayLimit = killOffset+maxFailoverGap+expiryWait, delayLimit+maxFailoverGap+expiryWait
+		script = func() error {
+			t.sleepUntil(ctx, killOffset)
+			leader, err := t.cluster.FindLeader(ctx, hotRegion)
+			if err != nil {
+				return err
+			}
+			return t.cluster.Kill(leader)
+		}
+	}
+	// The load has no elections of its own, so that every notification is a regrant.
+	measured, usage, err := t.runMeasuredLoad(ctx, lastExpiry.Truncate(time.Second)+3*time.Second, []string{
+		"--elections=0", fmt.Sprint("--dying-sessions=", sessionCount), fmt.Sprint("--dying-locks=", lockCount),
+		fmt.Sprint("--die-silently=", v.isSilent), fmt.Sprint("--cohort-start=", baseline), fmt.Sprint("--cohort-duration=", spread),
+	}, script)
+	if err != nil {
+		return err
+	}
+	o, report := t.outcome, t.outcome.Load
+	locks, elections := report.CohortLatencies[cohort.LockRegrantDelay], report.CohortLatencies[cohort.ElectionRegrantDelay]
+	o.recordValue("lock regrant after TTL + drift, p50, ms", locks.P50)
+	o.recordValue("lock regrant after TTL + drift, p99, ms", locks.P99)
+	o.expectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(delayLimit))
+	o.recordValue("election regrant, p50, ms", elections.P50)
+	o.expectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(delayLimit))
+	o.expectZero("locks not regranted", report.CohortCounts[cohort.MissingRegrants])
+	o.expectZero("grants to dead waiters", report.CohortCounts[cohort.DeadWaiterGrants])
+	otherP99 := getLocalP99(measured, firstExpiry, lastExpiry+maxRegrantDelay, hotRegion)
+	if v.killsLeader {
+		o.recordValue("other traffic's p99, ms", otherP99)
+		o.expectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(maxFailoverGap))
+		return nil
+	}
+	o.expectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(lockCount))
+	o.expectAtMost("other traffic's p99, ms", otherP99, 2*getLocalP99(measured, 0, baseline, hotRegion))
+	t.recordHealthyUsage(usage)
+	return nil
+}

@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+func runRenewals(ctx context.Context, t *trial) error {
+	const (
+		phaseDuration = 8 * time.Second
+		// settleDuration lets the last synchronized renewals complete.
+		settleDuration = 2 * time.Second
+		duration       = 3*phaseDuration + settleDuration
+	)
+	// A leader logs one entry when it has led for the longest session wait.
+	timing := t.cluster.Config().Timing
+	t.earliestStart = time.Now().Add(timing.MaxClockDrift.Stretch(timing.DelegationDuration))
+	measurePhase := func(name string, end time.Duration, action func() error) error {
+		t.sleepUntil(ctx, end-phaseDuration)
+		usage, err := t.measureServers(ctx, end, action)
+		if err != nil {
+			return err
+		}
+		t.outcome.expectZero(name+": log entries", usage.sumCounter("log_entries"))
+		t.outcome.expectZero(name+": log bytes", usage.sumCounter("log_bytes"))
+		if regions := t.cluster.ListRegions(); action == nil {
+			t.outcome.expectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.5)
+		} else {
+			t.outcome.recordValue(name+": server cores of its region", usage.sumCores(hotRegion))
+		}
+		return nil
+	}
+	_, err := t.runLoad(ctx, duration, []string{
+		"--rate=0", "--elections=0", "--synchronize-renewals", fmt.Sprint("--cohort-start=", phaseDuration), fmt.Sprint("--cohort-duration=", phaseDuration),
+	}, func() error {
+		if err := measurePhase("steady", phaseDuration, nil); err != nil {
+			return err
+		}
+		if err := measurePhase("synchronized", 2*phaseDuration, nil); err != nil {
+			return err
+		}
+		return measurePhase("gateway killed", duration, func() error { return t.killGateway(ctx) })
+	})
+	return err
+}
+
+// killGateway kills a follower of the hot region, with its embedded gateway, and
+// waits until the other gateways have its clients.
+func (t *trial) killGateway(ctx context.Context) error {
+	leader, err := t.cluster.FindLeader(ctx, hotRegion)
+	if err != nil {
+		return err
+	}
+	replicas := t.listRunningReplicas(hotRegion)
+	follower := replicas[slices.IndexFunc(replicas, func(node devcluster.NodeInfo) bool { return node.Name != leader })]
+	expectedCount, err := t.countConnections(ctx, replicas...)
+	if err != nil {
+		return err
+	}
+	movedCount, err := t.countConnections(ctx, follower)
+	if err != nil {
+		return err
+	}
+	killedAt := time.Now()
+	if err := t.cluster.Kill(follower.Name); err != nil {
+		return err
+	}
+	err = waitUntil(ctx, fmt.Sprintf("%d clients have reconnected", movedCount), func(ctx context.Context) (bool, error) {
+		count, err := t.countConnections(ctx, t.listRunningReplicas(hotRegion)...)
+		return count >= expectedCount, err
+	})
+	t.outcome.recordValue("gateway killed: clients that reconnect", float64(movedCount))
+	t.outcome.recordValue("gateway killed: time until all have, ms", toMilliseconds(time.Since(killedAt)))
+	return err
+}
+
+// countConnections excludes the connections through which it asks.
+func (t *trial) countConnections(ctx context.Context, gateways ...devcluster.NodeInfo) (count int64, err error) {
+	for _, gateway := range gateways {
+		status, err := t.cluster.GetNodeStatus(ctx, gateway.Name, meridianv1.Role_ROLE_GATEWAY)
+		if err != nil {
+			return 0, err
+		}
+		count += int64(status.Counters["gateway_connections_opened"]-status.Counters["gateway_connections_closed"]) - 1
+	}
+	return count, nil
+}

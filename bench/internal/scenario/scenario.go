@@ -1,0 +1,111 @@
+// Package scenario runs named experiments on a five-region cluster on this machine,
+// and compares their measurements with the product's targets.
+//
+// The load comes from `meridian-bench load` processes, one per region, so every
+// client-side part of a scenario is available as flags for an external cluster.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cinderholt/meridian/bench/internal/load"
+	"github.com/cinderholt/meridian/internal/config"
+)
+
+// Options configures a run of a scenario.
+type Options struct {
+	// BenchBinary is the meridian-bench executable, which runs the workers.
+	MeridianBinary, BenchBinary string
+	// DataDirectory gets one temporary directory for each run.
+	DataDirectory string
+	// Scale multiplies the counts and rates.
+	Scale float64
+	// ServerCores is the GOMAXPROCS of each server.
+	ServerCores  int
+	ReplicaCount int
+	// LoadsAllRegions adds the other regions' clients to a scenario of one region.
+	LoadsAllRegions  bool
+	SlowLinkDuration time.Duration
+	// KeepsData keeps the logs, disks and result files. ProfilesServers implies it.
+	KeepsData, ProfilesServers bool
+	Progress                   io.Writer
+}
+
+// Scenario is one named experiment.
+type Scenario struct {
+	Name, Description string
+	// loadsAllRegions is false if only the hot region has clients.
+	loadsAllRegions bool
+	timing          config.Timing
+	run             func(context.Context, *trial) error
+}
+
+// ListScenarios returns every scenario.
+func ListScenarios() []Scenario {
+	return []Scenario{
+		{Name: "peak", Description: "T1: the whole peak load", loadsAllRegions: true, run: runPeak},
+		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
+		{Name: "mass-expiry", Description: "T7: 30,000 sessions die, and their connections close", run: expiryVariant{}.run},
+		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isSilent: true}.run},
+		{Name: "mass-expiry-leader-kill", Description: "T7: the leader is killed while they expire", run: expiryVariant{killsLeader: true}.run},
+		{Name: "mass-expiry-large-holder", Description: "T7: one session with 100,000 locks dies", run: expiryVariant{hasOneHolder: true}.run},
+		{Name: "slow-link", Description: "T8: 2 s spikes and 3% loss on one link, then on all of a region's", loadsAllRegions: true, run: runSlowLink},
+		{Name: "leader-kill", Description: "T9: SIGKILL of the regional leader", run: runLeaderKill},
+		{Name: "leader-freeze", Description: "T9: SIGSTOP of the regional leader", run: runLeaderFreeze},
+		{Name: "slow-disk", Description: "T9: each fdatasync of the regional leader takes 2 s; needs strace", run: runSlowDisk},
+		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
+		{Name: "region-loss", Description: "T10: the hot region is cut off", loadsAllRegions: true, run: runRegionLoss},
+		{
+			Name: "move", Description: "T11: move, policy change, drain and failback of 100,000 locks with waiters",
+			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runMove,
+		},
+		{Name: "handoff", Description: "leaders resign to the next or a named candidate; a client closes cleanly", run: runHandoff},
+		{Name: "saturation", Description: "a closed loop at capacity causes no election", run: runSaturation},
+		{Name: "overload", Description: "several times capacity, with retries, pollers and stalled watchers", run: runOverload},
+	}
+}
+
+// SelectScenarios returns the named scenarios. The name "all" stands for every one.
+func SelectScenarios(names []string) (selected []Scenario, err error) {
+	all := ListScenarios()
+	var knownNames []string
+	for _, scenario := range all {
+		knownNames = append(knownNames, scenario.Name)
+	}
+	for _, name := range names {
+		switch index := slices.Index(knownNames, name); {
+		case index >= 0:
+			selected = append(selected, all[index])
+		case name == "all":
+			selected = append(selected, all...)
+		default:
+			return nil, fmt.Errorf("unknown scenario %q: expected all or one of %s", name, strings.Join(knownNames, ", "))
+		}
+	}
+	return selected, nil
+}
+
+// Validate reports the fields that are out of range.
+func (o Options) Validate() error {
+	return errors.Join(
+		load.CheckRange("scale", o.Scale, 0.001, 100),
+		load.CheckRange("server cores", o.ServerCores, 1, 1024),
+		load.CheckRange("slow link duration", o.SlowLinkDuration, 2*time.Second, 12*time.Hour))
+}
+
+// Run starts a new cluster, runs the scenario and stops the cluster. An error is
+// one of the outcome's failures.
+func (s Scenario) Run(ctx context.Context, options Options) *Outcome {
+	options.LoadsAllRegions = options.LoadsAllRegions || s.loadsAllRegions
+	t := &trial{Options: options, outcome: &Outcome{Scenario: s.Name, Scale: options.Scale}}
+	if err := t.runOnCluster(ctx, s); err != nil {
+		t.outcome.Failures = append(t.outcome.Failures, err.Error())
+	}
+	return t.outcome
+}

@@ -1,0 +1,139 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+// replicaSample is the state of one replica's process, its gateway included.
+type replicaSample struct {
+	*meridianv1.NodeStatus
+	sampledAt        time.Time
+	cpuSeconds       float64
+	peakRSSMebibytes float64
+}
+
+// clusterSample holds a sample of each running replica, by node name.
+type clusterSample map[string]replicaSample
+
+// serverUsage describes the replicas that ran from one sample to another.
+type serverUsage struct{ before, after clusterSample }
+
+func (t *trial) listRunningReplicas(regions ...string) []devcluster.NodeInfo {
+	return slices.DeleteFunc(t.cluster.ListNodes(), func(node devcluster.NodeInfo) bool {
+		return node.Group == "" || node.State != devcluster.StateRunning || !slices.Contains(regions, node.Region)
+	})
+}
+
+func (t *trial) sampleReplicas(ctx context.Context) (clusterSample, error) {
+	samples := clusterSample{}
+	for _, node := range t.listRunningReplicas(t.cluster.ListRegions()...) {
+		process, err := procfs.NewProc(node.PID)
+		if err != nil {
+			return nil, fmt.Errorf("node %s has exited: %w", node.Name, err)
+		}
+		status, statusErr := t.cluster.GetNodeStatus(ctx, node.Name, meridianv1.Role_ROLE_REPLICA)
+		times, timesErr := process.Stat()
+		memory, memoryErr := process.NewStatus()
+		if err := errors.Join(statusErr, timesErr, memoryErr); err != nil {
+			return nil, err
+		}
+		samples[node.Name] = replicaSample{status, time.Now(), times.CPUTime(), float64(memory.VmHWM) / (1 << 20)}
+	}
+	return samples, nil
+}
+
+// measureServers calls action, if it is not nil, and describes the replicas from
+// before that call until the offset end of the current load run.
+func (t *trial) measureServers(ctx context.Context, end time.Duration, action func() error) (usage serverUsage, err error) {
+	if usage.before, err = t.sampleReplicas(ctx); err == nil && action != nil {
+		err = action()
+	}
+	if err == nil {
+		t.sleepUntil(ctx, end)
+		usage.after, err = t.sampleReplicas(ctx)
+	}
+	return usage, err
+}
+
+// runMeasuredLoad combines runLoad and measureServers. script may be nil.
+func (t *trial) runMeasuredLoad(ctx context.Context, duration time.Duration, flags []string, script func() error) (measured *result.Result, usage serverUsage, err error) {
+	measured, err = t.runLoad(ctx, duration, flags, func() (err error) {
+		usage, err = t.measureServers(ctx, duration, script)
+		return err
+	})
+	return measured, usage, err
+}
+
+// sumCounter returns the increase of a NodeStatus counter over all replicas.
+func (u serverUsage) sumCounter(name string) (sum int64) {
+	for node, sample := range u.after {
+		sum += int64(sample.Counters[name] - u.before[node].Counters[name])
+	}
+	return sum
+}
+
+// countElections returns the increase of the Raft terms of all regional groups.
+func (u serverUsage) countElections() (count int64) {
+	increases := map[string]int64{}
+	for node, sample := range u.after {
+		increases[sample.Group] = max(increases[sample.Group], int64(sample.Consensus.Term-u.before[node].Consensus.Term))
+	}
+	for _, increase := range increases {
+		count += increase
+	}
+	return count
+}
+
+// sumCores returns the cores that the replicas of regions used.
+func (u serverUsage) sumCores(regions ...string) (cores float64) {
+	for node, sample := range u.after {
+		if before := u.before[node]; slices.Contains(regions, sample.Region) {
+			cores += (sample.cpuSeconds - before.cpuSeconds) / sample.sampledAt.Sub(before.sampledAt).Seconds()
+		}
+	}
+	return cores
+}
+
+// getPeakRSS returns the greatest RSS that a replica has had, in MiB.
+func (s clusterSample) getPeakRSS() (peak float64) {
+	for _, sample := range s {
+		peak = max(peak, sample.peakRSSMebibytes)
+	}
+	return peak
+}
+
+// toggleProfiles starts the CPU profiles of the hot region, or ends and writes them.
+func (t *trial) toggleProfiles() (err error) {
+	if t.ProfilesServers {
+		for _, node := range t.listRunningReplicas(hotRegion) {
+			err = errors.Join(err, syscall.Kill(node.PID, syscall.SIGUSR1))
+		}
+	}
+	return err
+}
+
+// countNewEpochs counts the namespaces that a replica has at an epoch that it did not have before.
+func (u serverUsage) countNewEpochs() int64 {
+	changed := map[string]bool{}
+	for node, sample := range u.after {
+		for _, namespace := range sample.Namespaces {
+			if !slices.ContainsFunc(u.before[node].Namespaces, func(earlier *meridianv1.NamespaceStatus) bool {
+				return earlier.Name == namespace.Name && earlier.Epoch == namespace.Epoch
+			}) {
+				changed[namespace.Name] = true
+			}
+		}
+	}
+	return int64(len(changed))
+}

@@ -1,0 +1,147 @@
+package scenario
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cinderholt/meridian/bench/internal/result"
+)
+
+// warmup precedes the measurement of each load run.
+const warmup = 3 * time.Second
+
+// worker is a `meridian-bench load` process. A process for each region keeps the
+// peak's 40,000 connections within a limit of 20,000 file descriptors.
+type worker struct {
+	command     *exec.Cmd
+	input       io.Writer
+	output      *bufio.Reader
+	diagnostics bytes.Buffer
+	resultPath  string
+}
+
+// runLoad sends the peak load, as modified by flags, for duration. It calls script
+// at the start of the measurement, and records the outcome of the history check.
+func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []string, script func() error) (*result.Result, error) {
+	regions := t.cluster.ListRegions()
+	flags = append([]string{
+		"--regions=" + strings.Join(regions, ","), fmt.Sprint("--scale=", t.Scale), fmt.Sprint("--warmup=", warmup), fmt.Sprint("--duration=", duration),
+	}, flags...)
+	if !t.LoadsAllRegions {
+		regions = []string{hotRegion}
+	}
+	t.logProgress("in %s: meridian-bench load %s", strings.Join(regions, ", "), strings.Join(flags, " "))
+
+	var workers []*worker
+	workerContext, killWorkers := context.WithCancel(ctx)
+	defer func() {
+		killWorkers()
+		for _, started := range workers {
+			_ = started.command.Wait() // Reaps a worker that was killed.
+		}
+	}()
+	for _, region := range regions {
+		started, err := t.startWorker(workerContext, region, flags)
+		if err != nil {
+			return nil, err
+		}
+		workers = append(workers, started)
+	}
+	if err := t.startMeasurement(workers); err != nil {
+		return nil, err
+	}
+	t.sleepUntil(ctx, 0)
+	if err := errors.Join(t.toggleProfiles(), script()); err != nil {
+		return nil, err
+	}
+	t.sleepUntil(ctx, duration)
+	if err := t.toggleProfiles(); err != nil {
+		return nil, err
+	}
+	return t.collectResults(workers)
+}
+
+func (t *trial) startWorker(ctx context.Context, region string, flags []string) (*worker, error) {
+	settings, err := t.cluster.GetClientSettings(region)
+	if err != nil {
+		return nil, err
+	}
+	w := &worker{resultPath: filepath.Join(t.directory, region+".result")}
+	w.command = exec.CommandContext(ctx, t.BenchBinary, slices.Concat([]string{
+		"load", "--read-start-at", "--output=" + w.resultPath, "--endpoints=" + region + "=" + strings.Join(settings.Endpoints, ","),
+	}, flags)...)
+	w.command.Env, w.command.Stderr = append(os.Environ(), settings.FormatEnvironment()...), &w.diagnostics
+	input, inputErr := w.command.StdinPipe()
+	output, outputErr := w.command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, os.RemoveAll(w.resultPath)); err != nil {
+		return nil, err
+	}
+	w.input, w.output = input, bufio.NewReader(output)
+	return w, w.command.Start()
+}
+
+// startMeasurement waits until all workers are ready, and gives them a start time.
+func (t *trial) startMeasurement(workers []*worker) error {
+	setupStart := time.Now()
+	for _, w := range workers {
+		if _, err := w.output.ReadString('\n'); err != nil {
+			return errors.Join(w.waitForResult(), err)
+		}
+	}
+	t.logProgress("the setup took %.1f s", time.Since(setupStart).Seconds())
+	t.startTime = time.Unix(max(time.Now().Add(warmup).Unix(), t.earliestStart.Unix())+1, 0)
+	for _, w := range workers {
+		if _, err := fmt.Fprintln(w.input, t.startTime.Unix()); err != nil {
+			return errors.Join(w.waitForResult(), err)
+		}
+	}
+	return nil
+}
+
+// waitForResult ignores the exit status of a worker that wrote its result, because
+// the merged report repeats its checks.
+func (w *worker) waitForResult() error {
+	_, copyErr := io.Copy(io.Discard, w.output)
+	exitErr := w.command.Wait()
+	if _, err := os.Stat(w.resultPath); err != nil {
+		return fmt.Errorf("a worker wrote no result: %w\n%s", errors.Join(exitErr, copyErr, err), &w.diagnostics)
+	}
+	return nil
+}
+
+func (t *trial) collectResults(workers []*worker) (*result.Result, error) {
+	var paths []string
+	for _, w := range workers {
+		if err := w.waitForResult(); err != nil {
+			return nil, err
+		}
+		paths = append(paths, w.resultPath)
+	}
+	measured, err := result.MergeFiles(paths)
+	if err != nil {
+		return nil, err
+	}
+	// The workers share a clock, but each converts it to offsets on its own.
+	t.outcome.Load = measured.BuildReport(result.ReportOptions{ClockTolerance: 100 * time.Microsecond, IncludeTimelines: true, AllowPartial: !t.LoadsAllRegions})
+	t.outcome.Failures = append(t.outcome.Failures, t.outcome.Load.Failures...)
+	return measured, nil
+}
+
+// recordChecks adds the measurements that every scenario has, for its last load run.
+func (t *trial) recordChecks() {
+	report := t.outcome.Load
+	t.outcome.recordValue("load, operations/s", report.Total.OperationsPerSecond)
+	t.outcome.recordValue("failed requests", float64(report.Total.CountErrors()))
+	t.outcome.expectZero("grants lost unexpectedly", report.Total.UnexpectedLosses)
+	t.outcome.expectZero("safety violations", report.Violations.Count)
+}
