@@ -20,6 +20,8 @@ A replacement is adopted only if the old connection was silent during the whole 
 until it has had no acknowledgement for 20 s, so a false detection reorders messages and loses none.
 
 - Dials overlap, because a dial that began during the cut is in backoff too. One has 15 s, and up to four have 1.5 s.
+  At first their TLS handshakes overlapped as well, which caused a congestion collapse (`history-checker.md`). The
+  figures below predate that fix.
 - Probes travel end to end on the lane that needs the relay, and return through the same relay. That tests both
   directions and opens the connections that the traffic will use.
 - Pings accompany messages at most every 200 ms, and go every 4 s on an idle connection. A silent lane makes the other

@@ -97,6 +97,15 @@ func (n *testNode) loadCredentials(t testing.TB, name string) {
 	require.NoError(t, err)
 }
 
+func (n *testNode) dialPeer(name string, lane peerpb.Lane) (*stream, error) {
+	destination := n.findPeer(name)
+	socket, err := net.Dial("tcp", destination.address)
+	if err != nil {
+		return nil, err
+	}
+	return n.openStream(socket, destination, lane)
+}
+
 func newEnvelope(from, to string, lane peerpb.Lane, data []byte) *peerpb.Envelope {
 	return &peerpb.Envelope{From: from, To: to, Lane: lane, Body: &peerpb.Envelope_Batch{Batch: &peerpb.Batch{Id: lastBatchID.Add(1), Segments: data}}}
 }

@@ -1,12 +1,15 @@
 package transport
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 const (
 	minDialBackoff = 50 * time.Millisecond
 	maxDialBackoff = 400 * time.Millisecond
-	// An attempt that began during a partition is in TCP's exponential backoff, so
-	// a silent link overlaps attempts. One has handshakeTimeout, to succeed on a
+	// A connect that began during a partition is in TCP's exponential backoff, so
+	// a silent link overlaps them. One has handshakeTimeout, to succeed on a
 	// very slow link. The others have overlappingDialTimeout, to notice a heal.
 	overlappingDialTimeout = 1500 * time.Millisecond
 	maxOverlappingDials    = 4
@@ -19,6 +22,10 @@ type dialState struct {
 	nextAttemptAt     time.Time
 	backoff           time.Duration
 	lastError         error
+	// isHandshaking stops further attempts. A peer that accepts a connection and
+	// answers late is overloaded, and more TLS handshakes would keep it so
+	// (journal/history-checker.md).
+	isHandshaking bool
 }
 
 // startDialLocked starts an attempt, unless the backoff or a running attempt forbids it.
@@ -26,7 +33,7 @@ func (l *link) startDialLocked(now time.Time) {
 	d := &l.dialer
 	isPrimary := !d.hasPrimaryAttempt
 	switch {
-	case now.Before(d.nextAttemptAt):
+	case d.isHandshaking || now.Before(d.nextAttemptAt):
 		return
 	case isPrimary:
 		d.hasPrimaryAttempt = true
@@ -47,8 +54,15 @@ func (l *link) runAttempt(isPrimary bool, startedAt time.Time) {
 	if isPrimary {
 		timeout = handshakeTimeout
 	}
-	stream, err := l.transport.dialPeer(l.peer, l.lane, timeout)
-	connection := l.finishAttempt(isPrimary, startedAt, stream, err)
+	socket, err := (&net.Dialer{Timeout: timeout}).DialContext(l.peer.ctx, "tcp", l.peer.address)
+	if !l.finishConnect(isPrimary, err) {
+		if err == nil {
+			socket.Close()
+		}
+		return
+	}
+	stream, err := l.transport.openStream(socket, l.peer, l.lane)
+	connection := l.finishHandshake(startedAt, stream, err)
 	if connection != nil {
 		connection.run()
 	} else if err == nil {
@@ -56,8 +70,8 @@ func (l *link) runAttempt(isPrimary bool, startedAt time.Time) {
 	}
 }
 
-// finishAttempt returns the link's new connection, or nil if it does not adopt stream.
-func (l *link) finishAttempt(isPrimary bool, startedAt time.Time, stream *stream, err error) *outgoingConnection {
+// finishConnect reports whether the attempt continues with a handshake.
+func (l *link) finishConnect(isPrimary bool, err error) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isPrimary {
@@ -66,8 +80,28 @@ func (l *link) finishAttempt(isPrimary bool, startedAt time.Time, stream *stream
 		l.dialer.overlappingCount--
 	}
 	if err != nil {
-		l.transport.counters.dialFailures.Add(1)
-		l.dialer.lastError = err
+		l.recordDialFailureLocked(err)
+		return false
+	}
+	if l.dialer.isHandshaking || !l.needsConnectionLocked(time.Now()) {
+		return false
+	}
+	l.dialer.isHandshaking = true
+	return true
+}
+
+func (l *link) recordDialFailureLocked(err error) {
+	l.transport.counters.dialFailures.Add(1)
+	l.dialer.lastError = err
+}
+
+// finishHandshake returns the link's new connection, or nil if it does not adopt stream.
+func (l *link) finishHandshake(startedAt time.Time, stream *stream, err error) *outgoingConnection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.dialer.isHandshaking = false
+	if err != nil {
+		l.recordDialFailureLocked(err)
 		return nil
 	}
 	// A connection that answered during the attempt is slow, not broken.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// handshakeTimeout covers three round trips: TCP, TLS and hello.
+	// handshakeTimeout covers two round trips: TLS and hello.
 	handshakeTimeout      = 15 * time.Second
 	maxHandshakeFrameSize = 4096
 )
@@ -28,23 +28,19 @@ type hello struct {
 	Lane       peerpb.Lane `json:"lane"`
 }
 
-func (t *Transport) dialPeer(p *peer, lane peerpb.Lane, timeout time.Duration) (*stream, error) {
-	dialer := net.Dialer{Deadline: time.Now().Add(timeout)}
-	socket, err := dialer.DialContext(p.ctx, "tcp", p.address)
-	if err != nil {
-		return nil, err
-	}
+// openStream makes the dialler's handshake on socket, and closes socket if it fails.
+func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*stream, error) {
 	stream := newStream(p.ctx, socket)
 	request := hello{Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane}
-	if err := t.sendHello(stream, request, dialer.Deadline); err != nil {
+	if err := t.sendHello(stream, request); err != nil {
 		stream.close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return stream, nil
 }
 
-func (t *Transport) sendHello(stream *stream, request hello, deadline time.Time) error {
-	if err := stream.socket.SetDeadline(deadline); err != nil {
+func (t *Transport) sendHello(stream *stream, request hello) error {
+	if err := stream.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
 	if t.credentials != nil {

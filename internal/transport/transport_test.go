@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -79,7 +81,7 @@ func TestHandshakeRejectsMismatches(t *testing.T) {
 		nodes := newCluster(t, "a1", "b1", "c1")
 		misconfigure(nodes[0], nodes[1])
 		startNodes(t, nodes[:2]...)
-		_, err := nodes[0].dialPeer(nodes[0].findPeer("b1"), controlLane, testTimeout)
+		_, err := nodes[0].dialPeer("b1", controlLane)
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -92,7 +94,7 @@ func TestInvalidEnvelopesAreDropped(t *testing.T) {
 	sender.Send(newEnvelope("a1", "b1", laneCount, nil))
 	require.EqualValues(t, 2, sender.counters.droppedInvalid.Load())
 
-	stream, err := sender.dialPeer(sender.findPeer("b1"), controlLane, testTimeout)
+	stream, err := sender.dialPeer("b1", controlLane)
 	require.NoError(t, err)
 	routes := [][2]string{{"a2", "b1"}, {"b2", "b1"}, {"b1", "b1"}, {"unknown", "b1"}, {"a1", "b2"}, {"a1", "unknown"}, {"a2", "c1"}}
 	var frames []byte
@@ -180,7 +182,7 @@ func TestLatencySpikeLosesNothing(t *testing.T) {
 func TestLongFrameIsAcknowledgedBeforeItEnds(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, "a1", "b1")
-	stream, err := nodes[0].dialPeer(nodes[0].findPeer("b1"), bulkLane, testTimeout)
+	stream, err := nodes[0].dialPeer("b1", bulkLane)
 	require.NoError(t, err)
 	nodes[0].pathTo["b1"].chunkInterval.Store(int64(progressInterval / 4))
 	m := newMessage(kindEnvelope, newEnvelope("a1", "b1", bulkLane, bytes.Repeat([]byte{1}, 200*proxyChunkSize)))
@@ -244,4 +246,22 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+// A peer may be silent because it is overloaded, and each handshake adds to its load.
+func TestSilentPeerGetsOneHandshakeAtATime(t *testing.T) {
+	t.Parallel()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	nodes := newCluster(t, "a1", "a2")
+	nodes[0].options.Config.Nodes[1].PeerAddress = listener.Addr().String()
+	startNodes(t, nodes[0])
+	nodes[0].sendData(nodes[1], dataLane, nil)
+	first, err := listener.Accept()
+	require.NoError(t, err)
+	defer first.Close()
+	require.NoError(t, listener.SetDeadline(time.Now().Add(3*silenceTimeout)))
+	_, err = listener.Accept()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
