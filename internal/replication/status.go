@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/storage"
 )
 
 // IsLeader reports the last value given to StateMachine.SetLeadership. Another
@@ -25,6 +26,9 @@ func (m *Member) Leader() string {
 
 // Term returns the current Raft term.
 func (m *Member) Term() uint64 { return m.hardState.Term }
+
+// Applied returns the position of the last entry that the state machine reflects.
+func (m *Member) Applied() storage.Position { return m.applied }
 
 // Membership returns the applied membership, which must not be modified.
 func (m *Member) Membership() *peerpb.Membership { return m.membership }

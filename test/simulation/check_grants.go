@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// grant is what a client was told about one successful acquisition.
+type grant struct {
+	*clientcore.Acquisition
+	client *client
+	names  []string
+	ttl    time.Duration
+	// deadline is the last that the core reported. It stays in force after a loss
+	// or the client's death, since an application may rely on it while it stops.
+	deadline clock.Instant
+	// validations holds the deadlines that ValidateToken gave out for the token.
+	validations []validation
+	// isSurrendered is set once the client starts a release or a close.
+	isSurrendered         bool
+	releaseAcknowledgedAt time.Duration
+	values                []acknowledgedValue
+}
+
+type validation struct {
+	clock    *driftingClock
+	deadline clock.Instant
+}
+
+type acknowledgedValue struct {
+	value          []byte
+	acknowledgedAt time.Duration
+}
+
+// namespaceHistory is what all clients have learned about one namespace.
+type namespaceHistory struct {
+	// grants is in order of arrival. activeGrants includes all that are protected.
+	grants, activeGrants []*grant
+	grantsByToken        map[int64]*grant
+	// maxTokens has the highest token, from a grant or a read, of each lock.
+	maxTokens   map[string]int64
+	maxRevision int64
+	// tokenFloor is below the tokens of the current table and above those of
+	// every table that was dropped.
+	tokenFloor       int64
+	hasForcedRelease bool
+}
+
+func (s *simulation) getHistory(namespace string) *namespaceHistory {
+	if s.namespaces[namespace] == nil {
+		s.namespaces[namespace] = &namespaceHistory{grantsByToken: map[int64]*grant{}, maxTokens: map[string]int64{}}
+	}
+	return s.namespaces[namespace]
+}
+
+func (g *grant) String() string {
+	return fmt.Sprintf("the grant of %s/%v to %s with token %#x", g.Namespace, g.names, g.client.name, g.Token())
+}
+
+// isProtected reports whether any client may now rely on the grant.
+func (g *grant) isProtected() bool {
+	return !g.isSurrendered && (g.client.clock.read() < g.deadline ||
+		slices.ContainsFunc(g.validations, func(v validation) bool { return v.clock.read() < v.deadline }))
+}
+
+func (h *namespaceHistory) listProtectedGrants() []*grant {
+	h.activeGrants = slices.DeleteFunc(h.activeGrants, func(g *grant) bool { return !g.isProtected() })
+	return h.activeGrants
+}
+
+// findHolder returns the protected grant of the lock name, or nil.
+func (h *namespaceHistory) findHolder(name string) *grant {
+	for _, g := range h.listProtectedGrants() {
+		if slices.Contains(g.names, name) {
+			return g
+		}
+	}
+	return nil
+}
+
+// recordGrant checks a grant as its client receives it. An overlap of two grants
+// includes the start of one, because recordDeadlines shows that loss is final.
+func (s *simulation) recordGrant(g *grant) {
+	history, token := s.getHistory(g.Namespace), g.Token()
+	g.deadline = g.Deadline()
+	s.tracef("%s starts, valid for %s", g, g.deadline.Sub(g.client.clock.read()))
+	s.countEvent("grants")
+	for _, name := range g.names {
+		if holder := history.findHolder(name); holder != nil {
+			s.failCheck(checkOneHolder, "%s overlaps %s", g, holder)
+		}
+		if token < history.maxTokens[name] || history.grantsByToken[token] != nil {
+			s.failCheck(checkTokenOrder, "%s follows token %#x of %s", g, history.maxTokens[name], name)
+		}
+		history.maxTokens[name] = token
+	}
+	if token < history.tokenFloor {
+		s.failCheck(checkHandover, "%s started after its table was dropped", g)
+	}
+	history.maxRevision, history.grantsByToken[token] = max(history.maxRevision, token), g
+	history.grants, history.activeGrants = append(history.grants, g), append(history.activeGrants, g)
+	g.client.grants = append(g.client.grants, g)
+	g.SetEndHook(g.recordEnd)
+}
+
+func (g *grant) recordEnd(cause error) {
+	// The core gives up a grant up to this long before its deadline.
+	const earlyLossMargin = 20 * time.Millisecond
+	c, s := g.client, g.client.simulation
+	s.tracef("%s ends: %v", g, cause)
+	c.grants = slices.DeleteFunc(c.grants, func(other *grant) bool { return other == g })
+	if g.isSurrendered = !errors.Is(cause, clientcore.ErrLockLost); g.isSurrendered {
+		return
+	}
+	s.countEvent("lost grants")
+	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !s.getHistory(g.Namespace).hasForcedRelease {
+		s.failCheck(checkDurability, "%s was lost %s before its deadline: %v", g, remainder, cause)
+	}
+}
+
+// recordDeadlines runs after each step of the client.
+func (c *client) recordDeadlines() {
+	now := c.clock.read()
+	for _, g := range c.grants {
+		if now >= g.deadline {
+			c.simulation.failCheck(checkLossNotice, "%s continues %s after its deadline", g, now.Sub(g.deadline))
+		}
+		if g.deadline = g.Deadline(); g.deadline.Sub(now) > g.ttl {
+			c.simulation.failCheck(checkLossNotice, "%s is valid for %s, which exceeds its TTL (%s)", g, g.deadline.Sub(now), g.ttl)
+		}
+	}
+}
+
+// checkLossNotices verifies that an idle client has no grant past its deadline.
+func (c *client) checkLossNotices() {
+	if !c.isStopped && len(c.mailbox) == 0 {
+		c.recordDeadlines()
+	}
+}

@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// recordDirectory runs in the instant in which the first voter applies next.
+func (s *simulation) recordDirectory(next *meridianv1.Directory) {
+	previous := s.directory
+	s.directory = next
+	s.tracef("directory %d has namespaces %v", next.Index, next.Namespaces)
+	for _, before := range previous.GetNamespaces() {
+		switch after := directory.FindNamespace(next, before.Name); {
+		case before.Group == "":
+		case after.GetGroup() == "" || after.TableId != before.TableId && !after.Imported:
+			s.checkDroppedTable(before)
+		case after.Group != before.Group:
+			s.countEvent("completed moves")
+		case before.Move != nil && after.Move == nil && after.Epoch == before.Epoch:
+			s.countEvent("aborted moves")
+		}
+	}
+	for _, g := range s.groups {
+		for _, before := range directory.FindGroup(previous, g.name).GetLeases() {
+			if after := directory.FindLease(directory.FindGroup(next, g.name), before.Policy); before.Revoked && after.GetEpoch() != before.Epoch {
+				s.checkExpiredLease(g, before)
+			}
+		}
+	}
+}
+
+// checkDroppedTable requires that a takeover or deletion leaves no holder.
+func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
+	s.countEvent("dropped tables")
+	history := s.getHistory(namespace.Name)
+	history.tokenFloor = protocol.GetTokenFloor(namespace.Epoch + 1)
+	for _, g := range history.listProtectedGrants() {
+		s.failCheck(checkHandover, "the table of %s in group %s was dropped during %s", namespace.Name, namespace.Group, g)
+	}
+}
+
+// checkExpiredLease requires that no replica still counts on an expired lease.
+func (s *simulation) checkExpiredLease(g *group, expired *meridianv1.Lease) {
+	s.countEvent("expired leases")
+	for r := range g.iterateRoles {
+		for _, lease := range r.replica.GetStatus().Leases {
+			if lease.Policy == expired.Policy && lease.Epoch <= expired.Epoch && lease.RemainingMs > 0 {
+				s.failCheck(checkHandover, "epoch %d of a lease expired while %s has {%v}", expired.Epoch, r, lease)
+			}
+		}
+	}
+}

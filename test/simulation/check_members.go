@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"bytes"
+	"hash/crc32"
+
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// States are compared at the multiples of stateComparisonInterval, after a
+	// jump of at least that many entries, and at the end of a run.
+	stateComparisonInterval = 32
+	// durabilityCheckProbability is the share of commits after which the disks are read.
+	durabilityCheckProbability = 0.01
+)
+
+// groupHistory is what the members of a group have done, across restarts.
+type groupHistory struct {
+	leadersByTerm  map[uint64]*role
+	termsByIndex   map[uint64]uint64
+	digestsByIndex map[uint64]uint64
+	// membership is the newest that any member has applied.
+	membership *peerpb.Membership
+}
+
+func newGroupHistory() groupHistory {
+	return groupHistory{leadersByTerm: map[uint64]*role{}, termsByIndex: map[uint64]uint64{}, digestsByIndex: map[uint64]uint64{}}
+}
+
+// checkMember runs after each step of a replica or voter.
+func (s *simulation) checkMember(r *role) {
+	g, term, applied := r.group, r.member.Term(), r.member.Applied()
+	if r.member.IsLeader() && r.checkedTerm != term {
+		if other := g.leadersByTerm[term]; other != nil {
+			s.failCheck(checkOneLeader, "%s and %s both led term %d", other, r, term)
+		}
+		s.countEvent("elections")
+		g.leadersByTerm[term], r.checkedTerm = r, term
+	}
+	if applied.Index == r.checkedIndex {
+		return
+	}
+	knownTerm, isKnown := g.termsByIndex[applied.Index]
+	if isKnown && knownTerm != applied.Term {
+		s.failCheck(checkAgreement, "%s applied term %d at index %d, expected term %d", r, applied.Term, applied.Index, knownTerm)
+	}
+	g.termsByIndex[applied.Index] = applied.Term
+	if r.voter != nil || applied.Index%stateComparisonInterval == 0 || applied.Index-r.checkedIndex >= stateComparisonInterval {
+		s.compareState(r)
+	}
+	membership := r.member.Membership()
+	if !isKnown && r.member.IsLeader() && membership == r.checkedMembership && s.random.drawBool(durabilityCheckProbability) {
+		s.checkMajorityIsDurable(r)
+	}
+	if membership.Index > g.membership.GetIndex() {
+		s.tracef("group %s has membership %v", g.name, membership)
+		g.membership = membership
+	}
+	r.checkedIndex, r.checkedMembership = applied.Index, membership
+	if r.voter != nil && r.voter.Directory().GetIndex() > s.directory.GetIndex() {
+		s.recordDirectory(r.voter.Directory())
+	}
+}
+
+func (s *simulation) compareState(r *role) {
+	index, digest := r.member.Applied().Index, s.computeStateDigest(r)
+	if expected, isKnown := r.group.digestsByIndex[index]; isKnown && digest != expected {
+		s.failCheck(checkAgreement, "the state of %s at index %d differs from that of another member", r, index)
+	}
+	r.group.digestsByIndex[index] = digest
+}
+
+// computeStateDigest ignores the order of sessions and locks, which is local to
+// a replica, but not the order of a lock's waiters.
+func (s *simulation) computeStateDigest(r *role) (digest uint64) {
+	if r.voter != nil {
+		return uint64(crc32.ChecksumIEEE(protocol.Marshal(r.voter.Directory())))
+	}
+	var snapshot bytes.Buffer
+	s.requireNoError(r.replica.CaptureSnapshot()(&snapshot))
+	var tableChecksum, checksum uint32
+	for data := snapshot.Bytes(); len(data) > 0; {
+		item, rest, err := protocol.CutItem(data)
+		s.requireNoError(err)
+		var record statepb.Record
+		s.requireNoError(record.UnmarshalVTUnsafe(item))
+		if record.Waiter == nil {
+			checksum = tableChecksum
+		}
+		checksum = crc32.Update(checksum, crc32.IEEETable, item)
+		if record.TableStart != nil {
+			tableChecksum = checksum
+		}
+		digest, data = digest+uint64(checksum), rest
+	}
+	return digest
+}

@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/global"
+	"github.com/cinderholt/meridian/internal/regional"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+const (
+	roleGateway = meridianv1.Role_ROLE_GATEWAY
+	roleReplica = meridianv1.Role_ROLE_REPLICA
+	roleVoter   = meridianv1.Role_ROLE_VOTER
+)
+
+// group is a consensus group of either tier.
+type group struct {
+	name           string
+	role           meridianv1.Role
+	storeDirectory string
+	// nodes has founderCount founding members, and then the spare, if any.
+	nodes        []*node
+	founderCount int
+	// replacedNode is the founding member that the operator removes, or nil.
+	replacedNode *node
+	groupHistory
+}
+
+// startCluster formats and starts the nodes that s.parameters describes.
+func (s *simulation) startCluster() {
+	s.tracef("parameters: %+v", s.parameters)
+	founders := s.buildConfig()
+	s.config = s.buildConfig()
+	if s.hasSpares {
+		addSpareNodes(s.config)
+	}
+	s.requireNoError(s.config.Validate())
+	for i := range s.config.Nodes {
+		n := &node{Node: &s.config.Nodes[i], simulation: s, index: i, disk: vfs.NewMemory()}
+		n.clock = s.newClock(true, n.Voter)
+		s.nodes, s.nodesByName[n.Name] = append(s.nodes, n), n
+		if i < len(founders.Nodes) && n.Voter {
+			s.requireNoError(global.Initialize(n.disk, founders, n.Node, nil))
+		}
+		if i < len(founders.Nodes) && n.Group != "" {
+			s.requireNoError(regional.Initialize(n.disk, founders, n.Node))
+		}
+	}
+	for i, size := range s.groupSizes {
+		s.addGroup(formatRegion(i), roleReplica, "regional", s.config.ListReplicas(formatRegion(i)), size)
+	}
+	s.global = s.addGroup(config.GlobalGroup, roleVoter, "global", s.config.ListVoters(), len(founders.ListVoters()))
+	s.connectNodes()
+	for _, n := range s.nodes {
+		n.saveDiskImage()
+		n.start()
+	}
+	s.operator = s.newClient("operator", s.selectNodes((*node).IsGateway))
+}
+
+func (s *simulation) addGroup(name string, kind meridianv1.Role, subdirectory string, nodeNames []string, founderCount int) *group {
+	g := &group{name: name, role: kind, storeDirectory: dataDirectory + "/" + subdirectory, founderCount: founderCount, groupHistory: newGroupHistory()}
+	for _, nodeName := range nodeNames {
+		n := s.nodesByName[nodeName]
+		g.nodes, n.groups = append(g.nodes, n), append(n.groups, g)
+	}
+	s.groups = append(s.groups, g)
+	return g
+}
+
+func (s *simulation) selectNodes(matches func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !matches(n) })
+}
+
+func (s *simulation) listRegionNodes(region string) []*node {
+	return s.selectNodes(func(n *node) bool { return n.Region == region })
+}
+
+func (s *simulation) listGateways(region string) []*node {
+	return s.selectNodes(func(n *node) bool { return n.Region == region && n.IsGateway() })
+}
+
+// iterateRoles yields the members of g that are running.
+func (g *group) iterateRoles(yield func(*role) bool) {
+	for _, n := range g.nodes {
+		if r := n.roles[g.role]; r != nil && r.member != nil && !yield(r) {
+			return
+		}
+	}
+}
+
+// findLeader returns the running leader with the highest term, or nil.
+func (g *group) findLeader() (leader *role) {
+	for r := range g.iterateRoles {
+		if r.member.IsLeader() && (leader == nil || r.member.Term() > leader.member.Term()) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+func (g *group) isDestroyed() bool {
+	return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isDestroyed })
+}
+
+// isMember reports whether the newest applied membership lists n.
+func (g *group) isMember(n *node) bool { return slices.Contains(g.membership.GetNodes(), n.Name) }
+
+// isVoting reports whether both n and the leader regard n as a voting member.
+func (g *group) isVoting(n *node) bool {
+	leader, r := g.findLeader(), n.roles[g.role]
+	if leader == nil || r == nil {
+		return false
+	}
+	status := r.member.GetStatus()
+	return (r == leader || status.State == "follower") && status.Leader == leader.node.Name &&
+		slices.Contains(leader.member.GetStatus().Voters, n.Name)
+}

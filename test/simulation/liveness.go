@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// livenessTimeout is below the time for which a client renews an unused
+// attachment, whose expiry would otherwise hide an orphan lock.
+const livenessTimeout = 30 * time.Second
+
+// waitUntil runs the simulation until check returns nil.
+func (s *simulation) waitUntil(check func() error) {
+	for startedAt := s.now; ; s.runFor(min(time.Millisecond+(s.now-startedAt)/8, 100*time.Millisecond)) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if s.now-startedAt > livenessTimeout {
+			s.failCheck(checkLiveness, "after %s, %v", livenessTimeout, err)
+		}
+	}
+}
+
+// waitForCondition is waitUntil for a condition that description states.
+func (s *simulation) waitForCondition(description string, isMet func() bool) {
+	errUnmet := errors.New("expected that " + description)
+	s.waitUntil(func() error {
+		if isMet() {
+			return nil
+		}
+		return errUnmet
+	})
+}
+
+// checkRecovery requires a complete recovery once faults have ended and holders
+// have started to release.
+func (s *simulation) checkRecovery() {
+	s.tracef("faults have ended")
+	for _, c := range s.clients {
+		c.isStopped = c.isStopped || !slices.ContainsFunc(c.gateways, func(n *node) bool { return !n.isDestroyed })
+	}
+	s.waitUntil(s.checkMembersVote)
+	s.waitUntil(s.checkCallsFinished)
+	s.waitUntil(s.checkLocksFree)
+	s.probeNamespaces()
+	s.waitUntil(s.checkWatchesCurrent)
+	s.checkSessionExpiry()
+	s.waitUntil(s.checkMembersVote)
+	s.waitUntil(s.checkMembersConverged)
+}
+
+func (s *simulation) checkMembersVote() error {
+	for _, g := range s.groups {
+		if g.findLeader() == nil && !g.isDestroyed() {
+			return fmt.Errorf("group %s has no leader", g.name)
+		}
+		for _, n := range g.nodes {
+			if !n.isDestroyed && g.isMember(n) && !g.isVoting(n) {
+				return fmt.Errorf("%s does not vote in group %s", n, g.name)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkMembersConverged() error {
+	for _, g := range s.groups {
+		leader := g.findLeader()
+		for r := range g.iterateRoles {
+			if !g.isMember(r.node) {
+				continue
+			}
+			if leader == nil || r.member.Applied() != leader.member.Applied() {
+				return fmt.Errorf("%s has not applied the log of a leader", r)
+			}
+			s.compareState(r)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkCallsFinished() error {
+	for _, c := range s.listLiveClients() {
+		if c.unfinishedCallCount+len(c.grants) > 0 {
+			return fmt.Errorf("%s has %d unfinished calls and %d grants", c.name, c.unfinishedCallCount, len(c.grants))
+		}
+	}
+	return nil
+}
+
+// checkTables requires that each namespace is served from a table that isExpected.
+func (s *simulation) checkTables(isExpected func(*meridianv1.NamespaceStatus) bool) error {
+	for _, namespace := range s.directory.GetNamespaces() {
+		if status := s.findTableStatus(namespace); namespace.Move != nil || !status.GetServing() || !isExpected(status) {
+			return fmt.Errorf("namespace {%v} has the table {%v}", namespace, status)
+		}
+	}
+	return nil
+}
+
+// findTableStatus returns the table of namespace at its owner's leader, or nil.
+func (s *simulation) findTableStatus(namespace *meridianv1.Namespace) *meridianv1.NamespaceStatus {
+	for _, g := range s.groups {
+		if leader := g.findLeader(); g.name == namespace.Group && leader != nil {
+			for _, status := range leader.replica.GetStatus().Namespaces {
+				if status.Name == namespace.Name && status.Epoch == namespace.Epoch {
+					return status
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkLocksFree() error {
+	return s.checkTables(func(status *meridianv1.NamespaceStatus) bool { return status.LockCount+status.WaiterCount == 0 })
+}
+
+// probeNamespaces acquires and releases a lock of each namespace through each gateway.
+func (s *simulation) probeNamespaces() {
+	remainingCount := 0
+	for _, gateway := range s.selectNodes(func(n *node) bool { return n.IsGateway() && !n.isDestroyed }) {
+		c := s.addClient([]*node{gateway}, protocol.MinSessionTTL)
+		for _, namespace := range s.directory.Namespaces {
+			remainingCount++
+			c.runStep(func() {
+				c.acquire(&clientcore.Acquisition{Namespace: namespace.Name, Name: c.name, Wait: true, WaitForAvailability: true}, func(g *grant) {
+					remainingCount--
+					g.release("")
+				})
+			})
+		}
+	}
+	s.waitForCondition("each gateway serves each namespace", func() bool { return remainingCount == 0 })
+}
+
+// checkWatchesCurrent presumes that every watched lock is free.
+func (s *simulation) checkWatchesCurrent() error {
+	for _, c := range s.listLiveClients() {
+		for _, w := range c.watches {
+			if w.lastState == nil || w.lastState.Held {
+				return fmt.Errorf("the watch of %s on the free lock %s/%s shows {%v}", c.name, w.Namespace, w.Name, w.lastState)
+			}
+		}
+	}
+	return nil
+}
+
+// checkSessionExpiry kills every client. In some runs, no regional leader then
+// stays for as long as a TTL.
+func (s *simulation) checkSessionExpiry() {
+	for _, c := range s.clients {
+		c.isStopped = true
+	}
+	changesLeaders := s.random.drawBool(0.1)
+	s.pollUntil(protocol.MinSessionTTL/3, func() bool {
+		for _, g := range s.groups {
+			if leader := g.findLeader(); changesLeaders && leader != nil && g != s.global {
+				leader.post(func() { leader.member.TransferLeadership(nil) })
+			}
+		}
+		return !changesLeaders
+	})
+	s.waitUntil(func() error {
+		return s.checkTables(func(status *meridianv1.NamespaceStatus) bool { return status.SessionCount == 0 })
+	})
+	changesLeaders = false
+}

@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// kindSet is a set of kinds of message, which a fault can be limited to or aimed at.
+type kindSet uint32
+
+const (
+	kindAppend kindSet = 1 << iota
+	kindAppendReply
+	kindHeartbeat
+	kindPreVote
+	kindVote
+	kindVoteReply
+	kindSnapshot
+	kindHandover
+	kindReadIndex
+	kindRecovery
+	kindJoin
+	kindWriteBatch
+	kindReadBatch
+	kindBatchReply
+	kindLeaderInfo
+	kindDirectory
+	kindLeaseRequest
+	kindLeaseReply
+	kindVoterReport
+	kindNamespaceReport
+	kindImportChunk
+	kindImportReply
+	kindOther
+
+	allKinds  = kindOther<<1 - 1
+	raftKinds = kindRecovery - 1
+)
+
+func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
+	switch body := envelope.Body.(type) {
+	case *peerpb.Envelope_Replication:
+		return classifyReplicationMessage(body.Replication)
+	case *peerpb.Envelope_Batch:
+		if body.Batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE {
+			return kindWriteBatch
+		}
+		return kindReadBatch
+	case *peerpb.Envelope_BatchReply:
+		return kindBatchReply
+	case *peerpb.Envelope_LeaderInfo:
+		return kindLeaderInfo
+	case *peerpb.Envelope_Directory:
+		return kindDirectory
+	case *peerpb.Envelope_LeaseRequest:
+		return kindLeaseRequest
+	case *peerpb.Envelope_LeaseReply:
+		return kindLeaseReply
+	case *peerpb.Envelope_VoterReport:
+		return kindVoterReport
+	case *peerpb.Envelope_NamespaceReport:
+		return kindNamespaceReport
+	case *peerpb.Envelope_ImportChunk:
+		return kindImportChunk
+	case *peerpb.Envelope_ImportReply:
+		return kindImportReply
+	default:
+		return kindOther
+	}
+}
+
+func classifyReplicationMessage(message *peerpb.ReplicationMessage) kindSet {
+	if message.GetJoinRequest() != nil {
+		return kindJoin
+	}
+	if message.GetRaft() == nil {
+		return kindRecovery
+	}
+	switch raftpb.MessageType(message.GetRaft().Type) {
+	case raftpb.MsgApp:
+		return kindAppend
+	case raftpb.MsgAppResp:
+		return kindAppendReply
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		return kindPreVote
+	case raftpb.MsgVote:
+		return kindVote
+	case raftpb.MsgVoteResp:
+		return kindVoteReply
+	case raftpb.MsgSnap:
+		return kindSnapshot
+	case raftpb.MsgTimeoutNow:
+		return kindHandover
+	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		return kindReadIndex
+	default:
+		return kindHeartbeat
+	}
+}

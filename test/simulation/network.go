@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// nodeSet has one bit for each node index.
+type nodeSet uint64
+
+const allNodes = ^nodeSet(0)
+
+func newNodeSet(nodes ...*node) (set nodeSet) {
+	for _, n := range nodes {
+		set |= 1 << n.index
+	}
+	return set
+}
+
+func (set nodeSet) contains(n *node) bool { return set&(1<<n.index) != 0 }
+
+type effect string
+
+const (
+	effectDrop effect = "drop"
+	// effectHold delivers a message when its rule ends, as TCP does after a short cut.
+	effectHold effect = "hold"
+	// effectDelay lets later messages overtake a message.
+	effectDelay effect = "delay"
+	// effectDuplicate also delivers a delayed copy.
+	effectDuplicate effect = "duplicate"
+)
+
+// rule is a network fault.
+type rule struct {
+	from, to nodeSet
+	kinds    kindSet
+	effect   effect
+	// passProbability is the share of matching messages that the rule ignores.
+	passProbability float64
+	maxDelay        time.Duration
+	heldMessages    []func()
+}
+
+// link is one direction between two nodes. Without a fault, each lane is in order.
+type link struct {
+	delay         time.Duration
+	lastArrivalAt [peerpb.Lane_LANE_BULK + 1]time.Duration
+}
+
+type network struct {
+	links [][]link
+	rules []*rule
+	// observeMessage, if set, sees each message as it is sent.
+	observeMessage func(from, to *node, kind kindSet)
+}
+
+func (s *simulation) connectNodes() {
+	for _, from := range s.nodes {
+		links := make([]link, len(s.nodes))
+		for i, to := range s.nodes {
+			if from.Region != to.Region {
+				links[i].delay = s.random.drawDuration(s.wanDelay/3, s.wanDelay)
+			}
+		}
+		s.network.links = append(s.network.links, links)
+	}
+}
+
+// addRule applies added until the returned function is called.
+func (s *simulation) addRule(added rule) (remove func()) {
+	s.tracef("network: %s kinds %#x from %v to %v, except %.2f", added.effect, added.kinds,
+		s.selectNodes(added.from.contains), s.selectNodes(added.to.contains), added.passProbability)
+	addedAt := s.now
+	s.network.rules = append(s.network.rules, &added)
+	return func() {
+		s.tracef("network: the rule of %.6f ends", addedAt.Seconds())
+		s.network.rules = slices.DeleteFunc(s.network.rules, func(r *rule) bool { return r == &added })
+		for _, send := range added.heldMessages {
+			send()
+		}
+	}
+}
+
+// isolateNodes affects both directions between side and all other nodes.
+func (s *simulation) isolateNodes(side nodeSet, kinds kindSet, effect effect) (heal func()) {
+	removeOutgoing := s.addRule(rule{from: side, to: ^side, kinds: kinds, effect: effect})
+	removeIncoming := s.addRule(rule{from: ^side, to: side, kinds: kinds, effect: effect})
+	return func() {
+		removeOutgoing()
+		removeIncoming()
+	}
+}
+
+func (s *simulation) drawLANDelay() time.Duration {
+	return s.random.drawDuration(s.lanDelay/4, s.lanDelay)
+}
+
+func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
+	to, kind := s.nodesByName[envelope.To], classifyEnvelope(envelope)
+	if to == nil {
+		s.failCheck(checkNoFailure, "%s sent a message to the unknown node %q", from, envelope.To)
+	}
+	s.addToFingerprint(uint64(s.now) ^ uint64(kind)<<40 ^ uint64(from.index)<<8 ^ uint64(to.index))
+	if s.encodesMessages {
+		decoded := &peerpb.Envelope{}
+		s.requireNoError(decoded.UnmarshalVT(protocol.Marshal(envelope)))
+		envelope = decoded
+	}
+	if s.network.observeMessage != nil {
+		s.network.observeMessage(from, to, kind)
+	}
+	s.routeEnvelope(from, to, kind, envelope)
+}
+
+func (s *simulation) routeEnvelope(from, to *node, kind kindSet, envelope *peerpb.Envelope) {
+	route := &s.network.links[from.index][to.index]
+	arrivalAt := s.now + route.delay + s.drawLANDelay()
+	deliver := func() { to.receiveEnvelope(envelope) }
+	for _, r := range s.network.rules {
+		if from == to || !r.from.contains(from) || !r.to.contains(to) || r.kinds&kind == 0 || s.random.drawBool(r.passProbability) {
+			continue
+		}
+		switch r.effect {
+		case effectHold:
+			r.heldMessages = append(r.heldMessages, func() { s.routeEnvelope(from, to, kind, envelope) })
+		case effectDelay, effectDuplicate:
+			s.scheduleAt(max(arrivalAt, min(s.now+s.random.drawLogDuration(r.maxDelay/64, r.maxDelay), s.faultsEndAt)), deliver)
+		case effectDrop:
+		}
+		if r.effect != effectDuplicate {
+			return
+		}
+	}
+	route.lastArrivalAt[envelope.Lane] = max(route.lastArrivalAt[envelope.Lane], arrivalAt)
+	s.scheduleAt(route.lastArrivalAt[envelope.Lane], deliver)
+}
+
+func (n *node) receiveEnvelope(envelope *peerpb.Envelope) {
+	if r := n.roles[envelope.ToRole]; r != nil {
+		r.post(func() {
+			if r.simulation.options.TracesMessages {
+				r.simulation.tracef("message %s > %s %v", envelope.From, r, &peerpb.Envelope{Body: envelope.Body})
+			}
+			r.actor.Receive(envelope)
+		})
+	}
+}

@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// node is a machine, and the server process that runs on it.
+type node struct {
+	*config.Node
+	simulation *simulation
+	index      int
+	groups     []*group
+	clock      *driftingClock
+	// disk is replaced by a copy when the process stops, so the rest of an
+	// interrupted disk operation has no effect.
+	disk *vfs.Memory
+	diskState
+
+	isRunning   bool
+	isDestroyed bool
+	// roles is indexed by meridianv1.Role, and empty while the process is stopped.
+	roles [roleVoter + 1]*role
+}
+
+func (n *node) String() string { return n.Name }
+
+func (n *node) start() {
+	if n.isRunning || n.isDestroyed {
+		return
+	}
+	n.simulation.tracef("%s starts", n)
+	n.isRunning = true
+	n.disk.SetFaultInjector(n.interceptDiskOperation)
+	for _, g := range n.groups {
+		if n.isRunning {
+			n.startRole(g.role, g)
+		}
+	}
+	if n.isRunning && n.IsGateway() {
+		n.startRole(roleGateway, nil)
+	}
+}
+
+// kill stops the process until restartAt. Unsynced writes stay in the page cache.
+func (n *node) kill(restartAt time.Duration) {
+	if !n.isRunning {
+		return
+	}
+	n.simulation.tracef("%s stops until %s", n, restartAt)
+	for _, r := range n.roles {
+		if r != nil {
+			r.isStopped = true
+		}
+	}
+	clear(n.roles[:])
+	n.disk.SetFaultInjector(nil)
+	n.isRunning, n.pendingJobs, n.disk = false, nil, n.disk.Clone()
+	n.simulation.scheduleAt(restartAt, n.start)
+}
+
+// cutPower also drops or tears unsynced writes, and resets the clock.
+func (n *node) cutPower(restartAt time.Duration) {
+	n.kill(restartAt)
+	n.disk.Crash(n.simulation.random.Rand)
+	n.clock = n.simulation.newClock(true, n.Voter)
+}
+
+// destroy stops the node forever.
+func (n *node) destroy() {
+	n.isDestroyed = true
+	n.kill(0)
+}
+
+func (n *node) pauseUntil(end time.Duration) {
+	n.simulation.tracef("%s pauses until %s", n, end)
+	for _, r := range n.roles {
+		if r != nil {
+			r.pauseUntil(end)
+		}
+	}
+}
+
+// handleFailure restarts a process that stopped itself because of an injected
+// disk error. Any other cause is a violation.
+func (n *node) handleFailure(err error) {
+	s := n.simulation
+	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+		s.failCheck(checkNoFailure, "%s: %v", n, err)
+	}
+	s.tracef("%s fails: %v", n, err)
+	n.kill(s.now + s.random.drawLogDuration(20*time.Millisecond, time.Second))
+}

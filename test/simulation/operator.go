@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+const (
+	adminTimeout   = 2 * time.Second
+	repairInterval = 700 * time.Millisecond
+)
+
+// sendAdminRequest ignores the outcome. The checks observe its effects.
+func (s *simulation) sendAdminRequest(request *meridianv1.AdminRequest) {
+	s.operator.runStepAt(s.now, func() {
+		s.tracef("operator requests {%v}", request)
+		query := s.operator.sendQuery(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: request},
+			func(_ *clientcore.Query, err error) { s.tracef("operator's request {%v} returns %v", request, err) })
+		s.operator.runStepAt(s.now+adminTimeout, func() { query.Cancel(context.DeadlineExceeded) })
+	})
+}
+
+func (s *simulation) sendToLeader(g *group, request *meridianv1.AdminRequest) {
+	if g != s.global {
+		request.Group = g.name
+	}
+	s.sendAdminRequest(request)
+}
+
+func (s *simulation) drawPolicy() meridianv1.Policy {
+	return drawItem(s.random, meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_PINNED)
+}
+
+func (s *simulation) moveNamespace(move *meridianv1.MoveNamespace) {
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}})
+}
+
+func (s *simulation) moveRandomNamespace(*node) {
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: s.drawNamespace(), Region: s.drawRegion()})
+}
+
+func (s *simulation) changePolicy(*node) {
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: s.drawNamespace(), Region: drawItem(s.random, "", s.drawRegion()), Policy: s.drawPolicy()})
+}
+
+func (s *simulation) deleteNamespace(name string) {
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name}}})
+}
+
+func (s *simulation) createNamespace(name string) {
+	creation := &meridianv1.CreateNamespace{Name: name, Region: s.drawRegion(), Policy: s.drawPolicy()}
+	if s.random.drawBool(0.5) {
+		// Of two regions, at least one is never destroyed.
+		for _, index := range s.random.Perm(len(s.groupSizes))[:2] {
+			creation.FailoverRegions = append(creation.FailoverRegions, formatRegion(index))
+		}
+	}
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: creation}})
+}
+
+func (s *simulation) setDraining(region string, isDraining bool) {
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DrainRegion{
+		DrainRegion: &meridianv1.DrainRegion{Region: region, Draining: isDraining},
+	}})
+}
+
+func (s *simulation) toggleDrain(*node) {
+	region := s.drawRegion()
+	s.setDraining(region, !directory.FindGroup(s.directory, region).GetDraining())
+}
+
+func (s *simulation) setDuration(duration time.Duration) {
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_SetDuration{
+		SetDuration: &meridianv1.SetDuration{DurationMs: clock.ToMilliseconds(duration)},
+	}})
+}
+
+func (s *simulation) transferLeadership(g *group, successor *node) {
+	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_TransferLeadership{
+		TransferLeadership: &meridianv1.TransferLeadership{Node: successor.Name},
+	}})
+}
+
+func (s *simulation) transferRandomLeadership(*node) {
+	g := drawItem(s.random, s.groups...)
+	s.transferLeadership(g, drawItem(s.random, g.nodes...))
+}
+
+// advanceReplacement adds the spare of a group or, once that votes, removes one
+// founding member. The removed node keeps running.
+func (s *simulation) advanceReplacement(*node) {
+	if !s.hasSpares {
+		return
+	}
+	g := drawItem(s.random, s.groups[0], s.global)
+	if spare := g.nodes[g.founderCount]; !g.isVoting(spare) {
+		s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: spare.Name}}})
+		return
+	}
+	if g.replacedNode == nil {
+		s.countEvent("replaced members")
+		g.replacedNode = drawItem(s.random, g.nodes[:g.founderCount]...)
+	}
+	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: g.replacedNode.Name}}})
+}
+
+// startRepairs makes the operator do, for the rest of the run, what the cluster
+// cannot do by itself. Every attestation is true.
+func (s *simulation) startRepairs() {
+	s.pollUntil(repairInterval, func() bool {
+		for _, namespace := range s.directory.GetNamespaces() {
+			if namespace.Deleted {
+				s.createNamespace(namespace.Name)
+			}
+		}
+		for i, entry := range s.directory.GetGroups() {
+			if entry.Draining && s.now >= s.faultsEndAt {
+				s.setDraining(entry.Region, false)
+			}
+			if !entry.Destroyed && s.groups[i].isDestroyed() {
+				s.attestDestroyed(&meridianv1.AttestDestroyed{Region: entry.Region})
+			}
+		}
+		for _, n := range s.global.nodes {
+			if n.isDestroyed && !directory.FindVoter(s.directory, n.Name).GetDestroyed() {
+				s.attestDestroyed(&meridianv1.AttestDestroyed{Voter: n.Name})
+			}
+		}
+		// Only now, because a delayed request could otherwise meet a damaged disk.
+		if s.now >= s.faultsEndAt {
+			s.attestCurrentDisks()
+		}
+		return false
+	})
+}
+
+func (s *simulation) attestDestroyed(attestation *meridianv1.AttestDestroyed) {
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: attestation}})
+}
+
+// attestCurrentDisks resumes the undamaged members that wait for a destroyed one.
+func (s *simulation) attestCurrentDisks() {
+	isDestroyed := func(name string) bool { return s.nodesByName[name].isDestroyed }
+	for _, g := range s.groups {
+		for r := range g.iterateRoles {
+			if g.findLeader() == nil && r.node.unrepairedCounts[r.kind] == 0 && slices.ContainsFunc(r.member.GetStatus().AwaitedNodes, isDestroyed) {
+				s.countEvent("attested disks")
+				s.sendAdminRequest(&meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Action: &meridianv1.AdminRequest_AttestDiskCurrent{
+					AttestDiskCurrent: &meridianv1.AttestDiskCurrent{},
+				}})
+			}
+		}
+	}
+}

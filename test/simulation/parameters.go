@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/replication"
+)
+
+// parameters describes the cluster of one run.
+type parameters struct {
+	// groupSizes has the replica count of each region's group.
+	groupSizes   []int
+	witnessCount int
+	// Unless these are set, the role runs in the processes of the replicas.
+	hasSeparateVoters, hasSeparateGateways bool
+	// hasSpares adds a replica and a voter that are not founding members.
+	hasSpares bool
+	// policies has the policy of each initial namespace.
+	policies []string
+
+	timing    config.Timing
+	tuning    replication.Tuning
+	clockMode clockMode
+	// Each delay is the greatest without a fault. Network delays are one-way.
+	wanDelay, lanDelay, diskDelay, stepCost time.Duration
+	// encodesMessages gives each receiver a decoded copy, as a socket would.
+	encodesMessages bool
+}
+
+func drawParameters(random generator) parameters {
+	p := parameters{
+		witnessCount:        drawItem(random, 0, 1, 1, 2),
+		hasSeparateVoters:   random.drawBool(0.5),
+		hasSeparateGateways: random.drawBool(0.6),
+		hasSpares:           random.drawBool(0.25),
+		clockMode:           clockMode(random.IntN(int(clockModeCount))),
+		lanDelay:            random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),
+		diskDelay:           random.drawLogDuration(100*time.Microsecond, 12*time.Millisecond),
+		stepCost:            random.drawLogDuration(time.Microsecond, 500*time.Microsecond),
+		encodesMessages:     random.drawBool(0.1),
+		tuning: replication.Tuning{
+			SnapshotInterval: drawItem(random, 1, 8<<10, 1<<20),
+			RetainedLogSize:  drawItem(random, 256, 2<<10, 1<<20),
+			SegmentSize:      drawItem[int64](random, 1<<10, 4<<10, 32<<10),
+		},
+	}
+	regionCount := drawItem(random, 2, 2, 3)
+	if random.drawBool(0.03) {
+		regionCount, p.witnessCount = 5, 2
+	}
+	for range regionCount {
+		p.groupSizes = append(p.groupSizes, drawItem(random, 1, 1, 3, 3, 3, 5))
+	}
+	for range 1 + random.IntN(regionCount) {
+		p.policies = append(p.policies, drawItem(random, "any-peer", "any-peer", "majority", "majority", "pinned"))
+	}
+	drift := drawItem[clock.Drift](random, 0.001, 0.1, 0.1, 0.3)
+	// The shortest lease must outlast the round trips that pass it on to a client.
+	p.wanDelay = min(random.drawLogDuration(4*time.Millisecond, 125*time.Millisecond), drift.Shrink(protocol.MinSessionTTL)/12)
+	p.timing = config.Timing{
+		MaxClockDrift:           drift,
+		DelegationDuration:      drawDelegationDuration(random),
+		RegionalElectionTimeout: random.drawDuration(150*time.Millisecond, 400*time.Millisecond),
+		GlobalElectionTimeout:   random.drawDuration(250*time.Millisecond, 600*time.Millisecond) + 6*p.wanDelay,
+		UnreachableTimeout:      random.drawDuration(time.Second, 3*time.Second),
+		FailbackHoldDown:        random.drawLogDuration(100*time.Millisecond, 5*time.Second),
+	}
+	return p
+}
+
+func drawDelegationDuration(random generator) time.Duration {
+	return drawItem[time.Duration](random, 1000, 1000, 1500, 2000, 3000) * time.Millisecond
+}
+
+// formatRegion names a region, and also its group.
+func formatRegion(index int) string { return string(rune('a' + index)) }
+
+func formatNamespace(index int) string { return fmt.Sprint("ns", index) }
+
+// buildConfig returns the configuration of the founding members.
+func (p *parameters) buildConfig() *config.Config {
+	cfg := &config.Config{Cluster: "simulation", Timing: p.timing}
+	for regionIndex, size := range p.groupSizes {
+		region := formatRegion(regionIndex)
+		for i := range size {
+			replica := config.Node{Name: fmt.Sprint(region, i), Region: region, Group: region, Voter: i == 0 && !p.hasSeparateVoters}
+			addConfigNode(cfg, replica, !p.hasSeparateGateways && i >= size-2)
+		}
+		if p.hasSeparateVoters {
+			addConfigNode(cfg, config.Node{Name: region + "-voter", Region: region, Voter: true}, false)
+		}
+		if p.hasSeparateGateways {
+			addConfigNode(cfg, config.Node{Name: region + "-gateway", Region: region}, true)
+		}
+	}
+	for i := range p.witnessCount {
+		addConfigNode(cfg, config.Node{Name: fmt.Sprint("witness", i), Region: "witness", Voter: true, Witness: true}, false)
+	}
+	for i, policy := range p.policies {
+		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: formatNamespace(i), Group: formatRegion(i), Policy: policy})
+	}
+	return cfg
+}
+
+func addSpareNodes(cfg *config.Config) {
+	addConfigNode(cfg, config.Node{Name: "spare-replica", Region: formatRegion(0), Group: formatRegion(0)}, false)
+	addConfigNode(cfg, config.Node{Name: "spare-voter", Region: formatRegion(1), Voter: true}, false)
+}
+
+// addConfigNode sets the addresses that validation requires. Nothing uses them.
+func addConfigNode(cfg *config.Config, node config.Node, isGateway bool) {
+	node.PeerAddress, node.DataDirectory = node.Name+".invalid:1", dataDirectory
+	if isGateway {
+		node.ClientAddress = node.Name + ".invalid:2"
+	}
+	cfg.Nodes = append(cfg.Nodes, node)
+}

@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/global"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/regional"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/routing"
+)
+
+// role runs one production actor for the life of one process. It implements
+// actor.Environment.
+type role struct {
+	thread
+	simulation *simulation
+	node       *node
+	kind       meridianv1.Role
+	logger     *slog.Logger
+	random     *rand.Rand
+
+	// actor is the one of router, replica and voter that is set.
+	actor   actor.Actor
+	router  *routing.Router
+	replica *regional.Replica
+	voter   *global.Voter
+
+	// The other fields are unset for a gateway.
+	group             *group
+	member            *replication.Member
+	checkedIndex      uint64
+	checkedTerm       uint64
+	checkedMembership *peerpb.Membership
+}
+
+func (n *node) startRole(kind meridianv1.Role, g *group) {
+	s := n.simulation
+	r := &role{simulation: s, node: n, kind: kind, group: g, random: s.random.deriveRandom()}
+	r.thread = thread{scheduler: &s.scheduler, stepCost: s.stepCost, flush: r.flushActor}
+	r.logger, n.roles[kind] = s.newLogger(r), r
+	if err := r.openActor(); err != nil {
+		r.Fail(err)
+		return
+	}
+	var tick func()
+	postTick := func() { r.post(tick) }
+	tick = func() {
+		s.scheduleAfter(time.Duration(float64(actor.TickInterval)/n.clock.rate), postTick)
+		r.actor.Tick()
+	}
+	s.scheduleAfter(s.random.drawDuration(0, actor.TickInterval), postTick)
+}
+
+func (r *role) openActor() (err error) {
+	tuning := r.simulation.tuning
+	switch r.kind {
+	case roleReplica:
+		tuning.DefersCommitNotices = regional.GetDefaultTuning().DefersCommitNotices
+		if r.replica, err = regional.Open(r, r.node.disk, tuning); err == nil {
+			r.actor, r.member = r.replica, r.replica.Member()
+		}
+	case roleVoter:
+		if r.voter, err = global.Open(r, r.node.disk, tuning); err == nil {
+			r.actor, r.member = r.voter, r.voter.Member()
+		}
+	default:
+		r.router = routing.NewRouter(r)
+		r.actor = r.router
+	}
+	return err
+}
+
+func (r *role) flushActor() {
+	r.actor.Flush()
+	if r.member != nil && !r.isStopped {
+		r.simulation.checkMember(r)
+	}
+}
+
+func (r *role) String() string {
+	return r.node.Name + "/" + strings.ToLower(strings.TrimPrefix(r.kind.String(), "ROLE_"))
+}
+
+func (r *role) Node() *config.Node     { return r.node.Node }
+func (r *role) Config() *config.Config { return r.simulation.config }
+func (r *role) Logger() *slog.Logger   { return r.logger }
+func (r *role) Random() *rand.Rand     { return r.random }
+func (r *role) Now() clock.Instant     { return r.node.clock.read() }
+
+func (r *role) Send(envelope *peerpb.Envelope) {
+	if !r.isStopped {
+		envelope.From, envelope.FromRole = r.node.Name, r.kind
+		r.simulation.sendEnvelope(r.node, envelope)
+	}
+}
+
+func (r *role) RunInBackground(work func() error, done func(error)) {
+	if !r.isStopped {
+		r.node.startJob(&job{role: r, work: work, done: done})
+	}
+}
+
+func (r *role) Fail(err error) {
+	if !r.isStopped {
+		r.node.handleFailure(err)
+	}
+}

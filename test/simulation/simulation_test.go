@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func runSeeds(t *testing.T, scenario Scenario, seedCount uint64) map[string]int {
+	t.Helper()
+	totals := map[string]int{}
+	for seed := range seedCount {
+		result := scenario.Run(seed, Options{})
+		if result.Violation != nil {
+			t.Fatalf("go run ./test/simulation/cmd/simulate -trace %s", result.Violation)
+		}
+		for name, count := range result.Counters {
+			totals[name] += count
+		}
+	}
+	return totals
+}
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	totals := runSeeds(t, Random, 200)
+	for _, kind := range faults {
+		require.Positive(t, totals["fault: "+kind.name], kind.name)
+	}
+	for _, name := range []string{
+		"grants", "lost grants", "reads", "validated tokens", "proclamations", "forced releases", "completed moves", "aborted moves",
+		"expired leases", "dropped tables", "damaged disks", "durability checks", "replaced members", "destroyed regions",
+	} {
+		require.Positive(t, totals[name], name)
+	}
+}
+
+func TestDirectedScenarios(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range Directed {
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, scenario, 10)
+		})
+	}
+}
+
+func TestSeedReplaysIdentically(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		var firstTrace, secondTrace strings.Builder
+		expected := Random.Run(seed, Options{})
+		require.Equal(t, expected, Random.Run(seed, Options{Trace: &firstTrace, TracesMessages: seed == 0}))
+		require.Equal(t, expected, Random.Run(seed, Options{Trace: &secondTrace, TracesMessages: seed == 0}))
+		require.True(t, firstTrace.String() == secondTrace.String(), "the traces of seed %d differ", seed)
+	}
+}
