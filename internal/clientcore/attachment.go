@@ -25,6 +25,8 @@ type attachment struct {
 	// attach is sent until a response confirms the attachment with an incarnation.
 	attach      *meridianv1.Attach
 	incarnation uint64
+	// lastUnconfirmedID is the last request ID before the confirmation.
+	lastUnconfirmedID uint64
 	// deadline is the latest send time plus validity over all responses. Before
 	// confirmation it is one TTL after the first send, and covers no grant.
 	deadline          clock.Instant
@@ -80,11 +82,16 @@ func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
 }
 
 // updateAttachment applies the response to a session command to its attachment.
-// It returns false if that ended the attachment, which also disposes of call.
+// It returns false if it has disposed of call, by a retry or by ending the attachment.
 func (c *Core) updateAttachment(call *call, response *meridianv1.Response) bool {
 	a := call.attachment
+	isExpired := response.Status == meridianv1.Status_STATUS_SESSION_EXPIRED
 	switch {
-	case response.Status == meridianv1.Status_STATUS_SESSION_EXPIRED:
+	case call.id <= a.lastUnconfirmedID && (isExpired || response.Incarnation != 0 && response.Incarnation < a.incarnation):
+		// The request named no incarnation, so the response may be about an earlier one.
+		c.transmit(call)
+		return false
+	case isExpired:
 		c.endAttachment(a, errSessionExpired)
 	case a.isConfirmed() && response.Incarnation != 0 && response.Incarnation != a.incarnation:
 		c.endAttachment(a, errIncarnationChanged)
@@ -95,7 +102,7 @@ func (c *Core) updateAttachment(call *call, response *meridianv1.Response) bool 
 		c.endAttachment(a, errIncarnationChanged)
 	default:
 		// The provisional deadline ignored the delegation lease, so it is dropped.
-		a.incarnation, a.attach, a.deadline = response.Incarnation, nil, 0
+		a.incarnation, a.attach, a.deadline, a.lastUnconfirmedID = response.Incarnation, nil, 0, c.lastRequestID
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
 		c.scheduleRenewal(a, c.getNextRenewalTime(a))
 	}

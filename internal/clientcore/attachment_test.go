@@ -205,3 +205,22 @@ func TestIdleAttachmentIsDropped(t *testing.T) {
 	h.Equal(clock.Never, h.core.NextDeadline())
 	h.NotNil(h.requestLock().request.Attach)
 }
+
+func TestDelayedAnswersFromAnEarlierIncarnationEndNoGrant(t *testing.T) {
+	h := newHarness(t)
+	granted, expired := h.requestLock(), h.requestLock()
+	end := h.acquireGrant().observeEnd()
+
+	event := newGrantEvent(granted.request, 1)
+	event.Incarnation--
+	h.deliverResponse(event)
+	response := newResponse(granted.request, statusOK)
+	response.Incarnation--
+	h.deliverResponse(response)
+	h.EqualValues(testIncarnation, h.expectRequest(operationAcquire).Incarnation)
+	h.deliverResponse(&meridianv1.Response{Id: expired.request.Id, Status: meridianv1.Status_STATUS_SESSION_EXPIRED})
+	h.EqualValues(testIncarnation, h.expectRequest(operationAcquire).Incarnation)
+
+	h.ErrorIs(granted.err, errPending)
+	h.ErrorIs(end.err, errPending)
+}

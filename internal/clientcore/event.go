@@ -29,7 +29,9 @@ func (c *Core) handleGrantEvent(event *meridianv1.Response) {
 		if isWaiting {
 			c.transmit(&acquisition.call)
 		}
-	case event.Incarnation != a.incarnation:
+	case event.Incarnation < a.incarnation:
+		// A delayed event for an incarnation that has ended.
+	case event.Incarnation > a.incarnation:
 		c.endAttachment(a, errIncarnationChanged)
 	default:
 		if isWaiting {

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/storage"
 )
 
 // HandleAdminCall forwards a call that is for the leader, and answers the
@@ -114,10 +115,14 @@ func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
 		return fmt.Errorf("the disk of %s is empty or belongs to a replaced member of group %s; the node can only rejoin through a leader",
 			m.environment.Node().Name, m.options.Group)
 	}
-	if !m.recovery.isActive {
+	if m.isRecovering() {
 		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", m.listAwaitedNodes())
+	}
+	if !m.recovery.isActive {
 		m.resumeWithOwnID(m.summarizeReplies())
 	}
+	// A current disk has forgotten nothing, and the log that set the floor may be gone.
+	m.recovery.voteFloor = storage.Position{}
 	m.ReplyToAdminCall(call, &meridianv1.Response{})
 	return nil
 }

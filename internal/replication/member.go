@@ -141,10 +141,13 @@ func (m *Member) startRaft() {
 	m.updateSoftState(raft.SoftState{})
 }
 
-// Propose appends data to the log. It reports false if the member does not lead
-// or is handing over. The entry commits unless the member loses its leadership.
+// Propose appends data to the log. It reports false if the member does not lead,
+// is handing over, or is committing a membership change. The entry commits unless
+// the member loses its leadership.
 func (m *Member) Propose(data []byte) bool {
-	return m.isLeader && m.raft.Propose(data) == nil
+	// A member that receives the entry after a membership change thus learns that
+	// the change is committed. getReportedPosition relies on that.
+	return m.isLeader && !m.changes.isPending && m.raft.Propose(data) == nil
 }
 
 // Tick checks the member's timeouts.
@@ -155,8 +158,11 @@ func (m *Member) Tick() {
 		m.tickElection(now)
 	}
 	m.expireReads(now)
-	if m.isLeader {
+	if m.softState.RaftState == raft.StateLeader {
+		// Not only once isLeader is set: the term's first commit may need a snapshot.
 		m.expireSnapshotTransfers(now)
+	}
+	if m.isLeader {
 		m.reconcileMembership(now)
 	}
 }

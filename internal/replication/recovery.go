@@ -98,8 +98,8 @@ func (m *Member) tickRecovery(now clock.Instant) {
 }
 
 func (m *Member) answerRecoveryQuery(from string, query *peerpb.RecoveryQuery) {
-	// The term and the log cover every message that this member has sent.
-	last := m.log.getLastPosition()
+	// The term covers every message that this member has sent.
+	last := m.getReportedPosition()
 	m.sendMessage(from, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{
 		Body: &peerpb.ReplicationMessage_RecoveryReply{RecoveryReply: &peerpb.RecoveryReply{
 			Nonce:      query.Nonce,
@@ -110,6 +110,16 @@ func (m *Member) answerRecoveryQuery(from string, query *peerpb.RecoveryQuery) {
 			IsLeader:   m.isLeader,
 		}},
 	})
+}
+
+// getReportedPosition covers every entry that this node has helped to commit. A
+// member without a vote omits its uncommitted entries: it cannot campaign, so a
+// vote floor that only its log reaches would block every election.
+func (m *Member) getReportedPosition() storage.Position {
+	if self := findMember(m.membership, m.hardState.MemberID); (self == nil || self.Learner) && m.applied.Index >= m.hardState.Commit {
+		return m.applied
+	}
+	return m.log.getLastPosition()
 }
 
 func (m *Member) receiveRecoveryReply(from string, reply *peerpb.RecoveryReply) {
@@ -226,6 +236,9 @@ func (m *Member) activate(floor storage.Position) {
 func (m *Member) cancelRejoin() {
 	m.recovery.requestedID, m.recovery.rejectedAppends = 0, 0
 }
+
+// isRecovering reports whether a possible loss of data still restricts the member.
+func (m *Member) isRecovering() bool { return !m.recovery.isActive || !m.mayCampaign() }
 
 func (m *Member) mayCampaign() bool {
 	return !isBehind(m.log.getLastPosition(), m.recovery.voteFloor)

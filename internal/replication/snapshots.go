@@ -147,7 +147,7 @@ func (m *Member) compactMemoryLog() {
 	if m.snapshots.outgoingIndex != 0 {
 		unneededIndex = min(unneededIndex, m.snapshots.outgoingIndex)
 	}
-	if m.isLeader {
+	if m.softState.RaftState == raft.StateLeader {
 		now := m.environment.Now()
 		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			// A member is silent while it restores a large snapshot.

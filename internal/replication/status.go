@@ -61,7 +61,7 @@ func (m *Member) describeState() string {
 	switch {
 	case self == nil || m.hasAbandonedTerm():
 		return "joining"
-	case !m.recovery.isActive:
+	case m.isRecovering():
 		return "recovering"
 	case self.Learner:
 		return "learner"
