@@ -39,6 +39,14 @@ bench-scenarios: build bench-build
 check-faults:
 	go run ./test/faults run --wall-clock-jumps $(FAULT_FLAGS)
 
+# SIMULATE_FLAGS takes the flags of `go run ./test/simulation/cmd/simulate`, such as -count 100000.
+simulate:
+	go run ./test/simulation/cmd/simulate -count 2000 $(SIMULATE_FLAGS)
+
+# MUTATION_FLAGS takes the flags of `go run ./test/mutation`, such as -run fsync.
+mutation:
+	go run ./test/mutation $(MUTATION_FLAGS)
+
 # VERSION and PLATFORMS override the defaults of the script.
 release:
 	scripts/release.sh dist

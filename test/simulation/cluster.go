@@ -102,6 +102,8 @@ func (g *group) findLeader() (leader *role) {
 	return leader
 }
 
+func (g *group) getSpare() *node { return g.nodes[g.founderCount] }
+
 func (g *group) isDestroyed() bool {
 	return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isDestroyed })
 }

@@ -7,7 +7,7 @@ func (s *simulation) cutNodes(side, otherSide nodeSet, kinds kindSet) {
 	end, cutEffect := s.drawFaultEnd(), drawItem(s.random, effectDrop, effectDrop, effectHold)
 	directions := [][2]nodeSet{{side, otherSide}, {otherSide, side}}
 	for _, direction := range drawItem(s.random, directions, directions, directions[:1], directions[1:]) {
-		s.scheduleAt(end, s.addRule(rule{from: direction[0], to: direction[1], kinds: kinds, effect: cutEffect}))
+		s.addRuleUntil(end, &rule{from: direction[0], to: direction[1], kinds: kinds, effect: cutEffect})
 	}
 }
 
@@ -20,8 +20,8 @@ func (s *simulation) cutLink(target *node) {
 }
 
 func (s *simulation) cutRegion(target *node) {
-	side := newNodeSet(s.listRegionNodes(target.Region)...)
-	s.cutNodes(side, drawItem(s.random, allNodes, allNodes, newNodeSet(s.listRegionNodes(s.drawRegion())...))&^side, allKinds)
+	side := s.selectRegion(target.Region)
+	s.cutNodes(side, drawItem(s.random, allNodes, allNodes, s.selectRegion(s.drawRegion()))&^side, allKinds)
 }
 
 func (s *simulation) cutRandomNodes(*node) {
@@ -37,16 +37,16 @@ func (s *simulation) cutGlobalQuorum(*node) {
 
 // cutMessageKinds makes one part of the protocol lag behind the others.
 func (s *simulation) cutMessageKinds(target *node) {
-	side := drawItem(s.random, newNodeSet(target), newNodeSet(s.listRegionNodes(target.Region)...), nodeSet(s.random.Uint64()))
+	side := drawItem(s.random, newNodeSet(target), s.selectRegion(target.Region), nodeSet(s.random.Uint64()))
 	randomKinds := kindSet(s.random.Uint32()) & allKinds
 	s.cutNodes(side, allNodes, drawItem(s.random, randomKinds, randomKinds&kindSet(s.random.Uint32()),
 		raftKinds, raftKinds|kindLeaderInfo, kindAppend|kindSnapshot, kindLeaseRequest, kindDirectory))
 }
 
 func (s *simulation) degradeNetwork(effect effect) {
-	s.scheduleAt(drawItem(s.random, s.drawFaultEnd(), s.drawFaultEnd(), s.faultsEndAt), s.addRule(rule{
+	s.addRuleUntil(drawItem(s.random, s.drawFaultEnd(), s.drawFaultEnd(), s.faultsEndAt), &rule{
 		from: allNodes, to: allNodes, kinds: drawItem(s.random, allKinds, kindSet(s.random.Uint32())), effect: effect,
 		passProbability: drawItem(s.random, 0.7, 0.9, 0.98),
 		maxDelay:        s.random.drawLogDuration(20*time.Millisecond, 20*time.Second),
-	}))
+	})
 }

@@ -47,9 +47,10 @@ func (s *simulation) checkRecovery() {
 		c.isStopped = c.isStopped || !slices.ContainsFunc(c.gateways, func(n *node) bool { return !n.isDestroyed })
 	}
 	if slices.ContainsFunc(s.groups, s.hasLostQuorumDuringRejoin) {
-		s.countEvent("runs without a liveness check")
-		s.runFor(livenessTimeout)
-		return
+		if s.runFor(livenessTimeout); slices.ContainsFunc(s.groups, s.hasLostQuorumDuringRejoin) {
+			s.countEvent("runs without a liveness check")
+			return
+		}
 	}
 	s.waitUntil(s.checkMembersVote)
 	s.waitUntil(s.checkCallsFinished)

@@ -14,6 +14,7 @@ const (
 	kindAppendReply
 	kindHeartbeat
 	kindPreVote
+	kindPreVoteReply
 	kindVote
 	kindVoteReply
 	kindSnapshot
@@ -82,8 +83,10 @@ func classifyReplicationMessage(message *peerpb.ReplicationMessage) kindSet {
 		return kindAppend
 	case raftpb.MsgAppResp:
 		return kindAppendReply
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	case raftpb.MsgPreVote:
 		return kindPreVote
+	case raftpb.MsgPreVoteResp:
+		return kindPreVoteReply
 	case raftpb.MsgVote:
 		return kindVote
 	case raftpb.MsgVoteResp:

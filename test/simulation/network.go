@@ -42,6 +42,7 @@ type rule struct {
 	// passProbability is the share of matching messages that the rule ignores.
 	passProbability float64
 	maxDelay        time.Duration
+	addedAt         time.Duration
 	heldMessages    []func()
 }
 
@@ -70,28 +71,26 @@ func (s *simulation) connectNodes() {
 	}
 }
 
-// addRule applies added until the returned function is called.
-func (s *simulation) addRule(added rule) (remove func()) {
+func (s *simulation) addRule(added *rule) *rule {
 	s.tracef("network: %s kinds %#x from %v to %v, except %.2f", added.effect, added.kinds,
 		s.selectNodes(added.from.contains), s.selectNodes(added.to.contains), added.passProbability)
-	addedAt := s.now
-	s.network.rules = append(s.network.rules, &added)
-	return func() {
-		s.tracef("network: the rule of %.6f ends", addedAt.Seconds())
-		s.network.rules = slices.DeleteFunc(s.network.rules, func(r *rule) bool { return r == &added })
-		for _, send := range added.heldMessages {
-			send()
-		}
-	}
+	added.addedAt = s.now
+	s.network.rules = append(s.network.rules, added)
+	return added
 }
 
-// isolateNodes affects both directions between side and all other nodes.
-func (s *simulation) isolateNodes(side nodeSet, kinds kindSet, effect effect) (heal func()) {
-	removeOutgoing := s.addRule(rule{from: side, to: ^side, kinds: kinds, effect: effect})
-	removeIncoming := s.addRule(rule{from: ^side, to: side, kinds: kinds, effect: effect})
-	return func() {
-		removeOutgoing()
-		removeIncoming()
+func (s *simulation) addRuleUntil(end time.Duration, added *rule) {
+	s.addRule(added)
+	s.scheduleAt(end, func() { s.removeRules(added) })
+}
+
+func (s *simulation) removeRules(removed ...*rule) {
+	for _, ended := range slices.Clone(removed) {
+		s.tracef("network: the rule of %.6f ends", ended.addedAt.Seconds())
+		s.network.rules = slices.DeleteFunc(s.network.rules, func(r *rule) bool { return r == ended })
+		for _, send := range ended.heldMessages {
+			send()
+		}
 	}
 }
 

@@ -92,6 +92,10 @@ func (s *simulation) transferRandomLeadership(*node) {
 	s.transferLeadership(g, drawItem(s.random, g.nodes...))
 }
 
+func (s *simulation) addSpare(g *group) {
+	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: g.getSpare().Name}}})
+}
+
 // advanceReplacement adds the spare of a group or, once that votes, removes one
 // founding member. The removed node keeps running.
 func (s *simulation) advanceReplacement(*node) {
@@ -99,8 +103,8 @@ func (s *simulation) advanceReplacement(*node) {
 		return
 	}
 	g := drawItem(s.random, s.groups[0], s.global)
-	if spare := g.nodes[g.founderCount]; !g.isVoting(spare) {
-		s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: spare.Name}}})
+	if !g.isVoting(g.getSpare()) {
+		s.addSpare(g)
 		return
 	}
 	if g.replacedNode == nil {

@@ -1,0 +1,74 @@
+package main
+
+// mutation removes one safety guard by replacing text that occurs once in a file.
+type mutation struct {
+	name string
+	// file is relative to internal/.
+	file, original, replacement string
+}
+
+// A name in upper case is that of the same guard in the Spin model.
+var mutations = []mutation{
+	// Durability and recovery.
+	{"fsync", "storage/append.go", "return s.active.file.Sync()", "return nil"},
+	{"reply-after-write", "replication/writer.go", "m.counters.logSyncs++", "m.deliverResponses(write.responses)"},
+	{"vote-floor", "replication/recovery.go", "m.activate(floor)", "m.activate(storage.Position{})"},
+	{"term-adoption", "replication/recovery.go", "if term > m.hardState.Term || m.hardState.Vote == 0 {", "if false {"},
+	{
+		"all-recovery-replies", "replication/recovery.go",
+		"len(m.listAwaitedNodes()) > 0", "len(m.listAwaitedNodes()) > max(len(m.recovery.newestMembership.Members)-3, 0)/2",
+	},
+	{"heartbeat-commit", "replication/recovery.go", "case raftpb.MsgHeartbeat:", "case raftpb.MsgBeat:"},
+	{"snapshot-retry", "replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
+	{"learner-position", "replication/recovery.go", "last := m.getReportedPosition()", "last := m.log.getLastPosition()"},
+	{"attestation-clears-floor", "replication/admin.go", "m.recovery.voteFloor =", "_ ="},
+
+	// Sessions and reads.
+	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
+	{"session-expiry-wait", "lockstate/presence.go", "case now >= expiryTime:", "case now >= silenceTime:"},
+	{"session-drift-stretch", "lockstate/presence.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
+	{"validation-drift-shrink", "lockstate/reads.go", "c.Drift.Shrink(", "("},
+	{"new-leader-full-ttl", "lockstate/state.go", "if !s.LogsRenewals() {", "if false {"},
+	{"logged-renewals", "regional/batches.go", "r.state.LogsRenewals()", "false"},
+	{"logged-renewals-full-ttl", "lockstate/state.go", "s.unstableTermCount == maxUnstableTerms+1", "false"},
+	{"no-renewal-while-expiring", "lockstate/presence.go", "return !known.isExpiring", "return true"},
+	{"request-id-order", "lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
+	{"forced-release-wait", "lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
+	{"token-floor", "lockstate/ownership.go", "protocol.GetTokenFloor(namespace.Epoch)", "protocol.GetTokenFloor(1)"},
+	{"deadline-from-send-time", "clientcore/attachment.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
+
+	// Delegation.
+	{"REPLY_DEADLINE", "lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
+	{"CLIENT_DEADLINE_CAP", "lockstate/commands.go", "min(owner.ttlMilliseconds, c.leaseMilliseconds)", "owner.ttlMilliseconds"},
+	{"renewal-deadline-cap", "lockstate/presence.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
+	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
+	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
+	{"renewal-quorum", "regional/leases.go", "int(lease.Terms.RenewalQuorum)", "max(int(lease.Terms.RenewalQuorum)-1, 1)"},
+	{"promise-drift-stretch", "delegation/promises.go", "drift.Stretch(duration)", "duration"},
+	{"ACK_UNREVOKED", "delegation/promises.go", "lease.Revoked { // Guard", "false { // Guard"},
+	{"ACK_EPOCH", "delegation/promises.go", "lease := directory.FindLease(group, requested.GetPolicy())",
+		"lease := directory.FindLease(group, requested.GetPolicy()).CloneVT(); lease.Epoch = requested.Epoch"},
+	{"CONFIRM_APPLIED", "delegation/reports.go", "reported.GetRevoked() &&", "true &&"},
+	{"CONFIRM_LAPSED", "delegation/reports.go", "reported.GetLapsed() // Guard", "true // Guard"},
+	{"CONFIRM_QUORUM", "delegation/terms.go", "int(terms.RenewalQuorum)+1", "int(terms.RenewalQuorum)"},
+	{"CONFIRM_EPOCH", "delegation/reports.go", "reported.GetEpoch() != epoch", "false"},
+	{"RESTART_CATCH_UP", "global/leases.go", "func (v *Voter) requestCatchUp() {",
+		"func (v *Voter) requestCatchUp() { if !v.promises.IsCaughtUp() && v.Directory() != nil { v.promises.MarkCaughtUp(v.environment.Now(), v.getDrift()) }"},
+	{"RESTART_PROMISE", "delegation/promises.go", "p.floor = max(p.floor, now.Add(p.state.getLongestWait(drift)))", ""},
+	{"PROMISE_SPANS_EPOCHS", "delegation/promises.go", "entry.previousDeadline = entry.deadline", "entry = promise{}"},
+	{"BOTH_TERMS", "delegation/terms.go", " && intersectsEveryQuorum(lease.PreviousTerms, matches)", ""},
+	{"RETIRE_LAPSED", "delegation/plan_takeover.go", " && p.havePreviousTermsLapsed(id, lease)", ""},
+	{"ATOMIC_VIEW", "lockstate/ownership.go", "s.tables, s.tablesByName = nil, map[string]*Table{}", "s.tables = nil"},
+	{"log-registration", "regional/registration.go", "GetLogId() == r.state.LogID()", "GetLogId() != 0"},
+
+	// Moves and deletion.
+	{"deletion-wait", "regional/moves.go", "table.LockCount() > 0 &&", "false &&"},
+	{"RENEWAL_SCOPE", "lockstate/state.go", "nil || table.IsFrozen()", "nil || table.IsFrozen() && c.request.Operation != meridianv1.Operation_OPERATION_RENEW"},
+	{"SURRENDER_FROZEN", "lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
+	{"IMPORT_FULL_TTL", "lockstate/ownership.go", "arriving.table.renewAllPresences(now)", ""},
+	{"TRANSFER_MOVE_ID", "delegation/moves.go", "move == nil || move.Id != moveID", "move == nil"},
+	{"TRANSFER_PROMISE", "delegation/moves.go", "t.transferredTo = &destination", ""},
+	{"TRANSFER_UNREVOKED", "delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},
+	{"SNAPSHOT_PROMISE", "delegation/promises.go", "p.promiseEveryLease(now, drift) // Guard SNAPSHOT_PROMISE", "//"},
+	{"TABLE_ID", "lockstate/ownership.go", "current.namespace.TableId == namespace.TableId", "(!namespace.Imported || current.namespace.TableId == namespace.TableId)"},
+}

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"go/parser"
+	"go/token"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryMutationMatchesTheSource(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			source, err := m.mutateSource("../..")
+			require.NoError(t, err)
+			_, err = parser.ParseFile(token.NewFileSet(), m.file, source, 0)
+			require.NoError(t, err)
+		})
+	}
+}

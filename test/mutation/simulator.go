@@ -1,0 +1,84 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// stage is one invocation of the simulator.
+type stage struct {
+	scenario  string
+	seedCount int
+}
+
+// findViolation returns the first violation that the simulator reports with m
+// applied, or "". A nil m leaves the source unchanged.
+func findViolation(m *mutation, stages []stage) (string, error) {
+	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(buildDirectory)
+	executable, err := buildSimulator(m, buildDirectory)
+	if err != nil {
+		return "", err
+	}
+	for _, next := range stages {
+		output, err := exec.Command(executable, "-scenario", next.scenario, "-count", strconv.Itoa(next.seedCount), "-max-violations", "1").CombinedOutput()
+		for line := range strings.Lines(string(output)) {
+			if violation, found := strings.CutPrefix(line, "VIOLATION "); found {
+				return strings.TrimSpace(violation), nil
+			}
+		}
+		if err != nil {
+			return "", fmt.Errorf("run the simulator: %w\n%s", err, output)
+		}
+	}
+	return "", nil
+}
+
+func buildSimulator(m *mutation, buildDirectory string) (executable string, err error) {
+	executable = filepath.Join(buildDirectory, "simulate")
+	var overlayPath string
+	if m != nil {
+		if overlayPath, err = m.writeOverlay(buildDirectory); err != nil {
+			return "", err
+		}
+	}
+	if output, err := exec.Command("go", "build", "-overlay="+overlayPath, "-o", executable, "./test/simulation/cmd/simulate").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the simulator: %w\n%s", err, output)
+	}
+	return executable, nil
+}
+
+func (m *mutation) writeOverlay(buildDirectory string) (overlayPath string, err error) {
+	source, err := m.mutateSource(".")
+	if err != nil {
+		return "", err
+	}
+	sourcePath, overlayPath := filepath.Join(buildDirectory, "mutated.go"), filepath.Join(buildDirectory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getPath("."): sourcePath}})
+	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+func (m *mutation) getPath(repositoryRoot string) string {
+	return filepath.Join(repositoryRoot, "internal", m.file)
+}
+
+// mutateSource returns the text of m.file without the guard.
+func (m *mutation) mutateSource(repositoryRoot string) (string, error) {
+	source, err := os.ReadFile(m.getPath(repositoryRoot))
+	if err != nil {
+		return "", err
+	}
+	if count := strings.Count(string(source), m.original); count != 1 {
+		return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
+	}
+	return strings.Replace(string(source), m.original, m.replacement, 1), nil
+}

@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// moveUntilSurrender moves the namespace toward region b, and returns the rule
+// that holds the source's surrender.
+func (s *simulation) moveUntilSurrender() *rule {
+	surrender := s.holdMessages(allNodes, allNodes, kindNamespaceReport)
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.waitForCondition("the source surrenders", func() bool { return len(surrender.heldMessages) > 0 })
+	return surrender
+}
+
+// runStaleSource completes a move without the knowledge of the source's region.
+func (s *simulation) runStaleSource() {
+	s.configureScript(3, 3)
+	s.startScript()
+	s.holdLock("a", scriptDuration)
+	surrender := s.moveUntilSurrender()
+	s.dropMessages(allNodes, s.selectRegion("a"), kindDirectory)
+	s.removeRules(surrender)
+	s.holdLock("b", scriptDuration)
+	s.finishScript()
+}
+
+// runDelayedSurrender delivers the surrender of an aborted move during a deletion.
+func (s *simulation) runDelayedSurrender() {
+	s.configureScript(1, 1)
+	s.startScript()
+	surrender := s.moveUntilSurrender()
+	s.holdLock("a", scriptDuration) // Only the abort ends the freeze.
+	s.deleteNamespace(scriptNamespace)
+	s.runFor(exchangeTime)
+	s.removeRules(surrender)
+	s.waitForOwner("")
+	s.finishScript()
+}
+
+// runLapsingDestination transfers a holder to a lease that ends before the
+// holder's deadline. One voter learns of the transfer from a snapshot.
+func (s *simulation) runLapsingDestination() {
+	s.configureScript(1, 1)
+	s.timing.MaxClockDrift, s.tuning.RetainedLogSize = 0.001, 1
+	s.startScript()
+	_, followers := s.splitMembers(s.global)
+	s.holdLock("a", scriptDuration)
+	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
+	s.runFor(scriptDuration / 4)
+	appends := s.dropMessages(allNodes, newNodeSet(followers[0]), kindAppend)
+	s.removeRules(s.moveUntilSurrender())
+	s.waitForOwner("b")
+	s.removeRules(appends)
+	s.waitForOwner("a")
+	s.finishScript()
+}
+
+// runRevokedDestination delivers a surrender after the voters have confirmed the
+// revocation of the destination's lease. The global leader is new, so it has not
+// yet aborted the move.
+func (s *simulation) runRevokedDestination() {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	voters := newNodeSet(s.global.nodes...)
+	s.holdLock("a", scriptDuration)
+	chunks := s.holdMessages(allNodes, allNodes, kindImportChunk)
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.runFor(exchangeTime)
+	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
+	quorumCut, reports := s.dropMessages(voters, voters, allKinds), s.holdMessages(voters, voters, kindVoterReport)
+	s.outlastPromises()
+
+	s.removeRules(quorumCut)
+	s.waitUntil(s.checkMembersVote)
+	s.removeRules(reports)
+	confirmations := s.holdMessages(voters, voters, kindVoterReport)
+	s.runFor(exchangeTime)
+	confirmations.stopMatching()
+	laterReports := s.dropMessages(voters, voters, kindVoterReport)
+	s.removeRules(chunks)
+	s.runFor(2 * exchangeTime)
+	s.removeRules(laterReports, confirmations)
+	s.runFor(time.Second)
+	s.finishScript()
+}

@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// runCutOffOwner cuts off another region, which must cost no lock, and then the
+// owner, whose last lease replies arrive late. The namespace fails back with its holder.
+func (s *simulation) runCutOffOwner() {
+	s.configureScript(3, 1, 1)
+	s.clockMode, s.timing.FailbackHoldDown = drawItem(s.random, clocksFastVoters, clocksFastServers), time.Second
+	s.startScript()
+	held, owner, bystander := s.holdLock("a", scriptDuration), s.selectRegion("a"), s.selectRegion("c")
+	s.separateNodes(bystander, ^bystander, allKinds)
+	s.outlastPromises()
+	s.requireHeld(held)
+	s.removeRules(s.network.rules...)
+	s.waitUntil(s.checkMembersVote)
+
+	replies := s.holdMessages(allNodes, owner, kindLeaseReply)
+	s.runFor(time.Second / 2)
+	s.dropMessages(owner, newNodeSet(s.global.nodes...), kindLeaseRequest)
+	s.runFor(time.Second / 2)
+	s.removeRules(replies)
+	s.separateNodes(owner, ^owner, allKinds)
+	held.client.runStep(func() { held.release("") })
+	s.holdLock("a", scriptDuration)
+
+	held = s.holdLock("b", scriptDuration)
+	s.removeRules(s.network.rules...)
+	s.waitForOwner("a")
+	s.runFor(scriptDuration)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runRenewalRacesRevocation lets an owner that sees no directory renew just after
+// one revocation, and just before the next.
+func (s *simulation) runRenewalRacesRevocation() {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	owner := s.selectRegion("a")
+	_, followers := s.splitMembers(s.global)
+	s.dropMessages(^owner, allNodes, kindLeaseRequest) // No other group can take over.
+	lapseLease := func() (renewals, directories, appends, reports *rule) {
+		renewals, directories = s.dropMessages(owner, allNodes, kindLeaseRequest), s.dropMessages(allNodes, owner, kindDirectory)
+		appends = s.waitForRevocationProposal()
+		s.runFor(time.Second) // The slowest voter reports the lapse too.
+		return renewals, directories, appends, s.holdMessages(allNodes, allNodes, kindVoterReport)
+	}
+
+	renewals, directories, appends, firstConfirmations := lapseLease()
+	s.removeRules(appends)
+	s.runFor(exchangeTime)
+	firstConfirmations.stopMatching()
+	confirmations := s.holdMessages(allNodes, allNodes, kindVoterReport)
+	s.runFor(time.Second / 2)
+	confirmations.stopMatching()
+	laterReports := s.dropMessages(allNodes, allNodes, kindVoterReport)
+	s.removeRules(renewals)
+	s.runFor(time.Second)
+	s.removeRules(laterReports, confirmations)
+	s.runFor(exchangeTime)
+	s.removeRules(directories)
+	s.waitUntil(s.checkLocksFree)
+
+	renewals, _, appends, reports := lapseLease()
+	s.removeRules(renewals)
+	s.holdLock("a", scriptDuration)
+	for _, delayed := range []*rule{appends, reports, firstConfirmations} {
+		s.removeRules(delayed)
+		s.runFor(exchangeTime)
+	}
+	for _, n := range followers {
+		n.kill(s.now)
+		s.runFor(3 * exchangeTime)
+	}
+	s.runFor(time.Second)
+	s.finishScript()
+}
+
+// runRenewalAfterTakeover offers the old owner one voter that has missed the
+// takeover and one that has forgotten it. Its gateway keeps the old route.
+func (s *simulation) runRenewalAfterTakeover() {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	_, followers := s.splitMembers(s.global)
+	lagging, restored, replicas := followers[0], followers[1], newNodeSet(s.groups[0].nodes...)
+	restored.saveDiskImage()
+	s.separateNodes(newNodeSet(lagging), allNodes, raftKinds)
+	s.dropMessages(allNodes, newNodeSet(s.listGateways("a")...), kindDirectory)
+	renewals, directories := s.dropMessages(replicas, allNodes, kindLeaseRequest), s.dropMessages(allNodes, replicas, kindDirectory)
+	s.waitForOwner("b", "c")
+	s.holdLock("b", scriptDuration)
+	reader := s.addClient(s.listGateways("a"))
+	reader.runStep(func() { reader.readLock(scriptNamespace, scriptLock) })
+
+	if s.random.drawBool(0.5) {
+		s.separateNodes(newNodeSet(restored), allNodes, raftKinds)
+		s.restoreLastImage(restored)
+	} else {
+		s.removeRules(directories)
+	}
+	s.removeRules(renewals)
+	s.addContender("a")
+	s.runFor(2 * time.Second)
+	s.finishScript()
+}
+
+// runShorterDuration lowers the duration just after the owner's last renewal.
+func (s *simulation) runShorterDuration() {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	s.holdLock("a", scriptDuration)
+	s.dropMessages(s.selectRegion("a"), allNodes, kindLeaseRequest)
+	s.setDuration(protocol.MinSessionTTL)
+	s.waitForOwner("b", "c")
+	s.finishScript()
+}
+
+// runAddedVoter adds a voter that, with one other, is enough to prove an expiry
+// under the new terms, although the owner has just renewed under the old ones.
+func (s *simulation) runAddedVoter() {
+	s.configureScript(1, 1, 1)
+	s.hasSpares, s.policies = true, []string{"majority"}
+	s.startScript()
+	leader, _ := s.splitMembers(s.global)
+	spare := newNodeSet(s.global.getSpare())
+	s.holdLock("a", scriptDuration)
+	s.dropMessages(s.selectRegion("a"), newNodeSet(leader)|spare, kindLeaseRequest)
+	s.addSpare(s.global)
+	var acknowledgements *rule
+	s.waitForMessage(kindSnapshot, func() {
+		acknowledgements = s.holdMessages(spare, allNodes, kindAppendReply)
+		s.dropMessages(allNodes, spare, kindSnapshot)
+	})
+	s.outlastPromises()
+	s.removeRules(acknowledgements)
+	s.waitForOwner("b", "c")
+	s.finishScript()
+}
+
+// runReturningOwner gives the namespace back to a group that was down while
+// another owned it, and still has its old table.
+func (s *simulation) runReturningOwner() {
+	s.configureScript(1, 1)
+	s.startScript()
+	first, second := s.groups[0].nodes[0], s.groups[1].nodes[0]
+	s.holdLock("a", scriptDuration)
+	first.kill(s.faultsEndAt)
+	s.holdLock("b", scriptDuration)
+	second.kill(s.faultsEndAt)
+	s.waitForOwner("")
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "a"})
+	s.waitForOwner("a")
+	s.runFor(exchangeTime)
+	first.start()
+	s.runFor(2 * time.Second)
+	s.operator.runStep(func() { s.operator.readLock(scriptNamespace, scriptLock) })
+	s.runFor(exchangeTime)
+	s.finishScript()
+}

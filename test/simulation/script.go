@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// This file holds the steps that directed scenarios share. Each scenario is about
+// one lock, in a namespace that starts in region a.
+const (
+	scriptNamespace = "ns0"
+	scriptLock      = "x"
+	// scriptDuration is the delegation duration.
+	scriptDuration = 3 * time.Second
+	// exchangeTime suffices for a few round trips and syncs, and is well below every timeout.
+	exchangeTime = 50 * time.Millisecond
+)
+
+// configureScript fixes the topology and the timing. A scenario may adjust them
+// before startScript.
+func (s *simulation) configureScript(groupSizes ...int) {
+	s.groupSizes, s.witnessCount, s.policies = groupSizes, 3-len(groupSizes), []string{"any-peer"}
+	s.hasSeparateVoters, s.hasSeparateGateways, s.hasSpares = true, true, false
+	s.wanDelay, s.lanDelay, s.diskDelay = 4*time.Millisecond, min(s.lanDelay, time.Millisecond), min(s.diskDelay, 2*time.Millisecond)
+	s.timing = config.DefaultTiming()
+	s.timing.DelegationDuration = scriptDuration
+	s.timing.RegionalElectionTimeout, s.timing.GlobalElectionTimeout = 400*time.Millisecond, 400*time.Millisecond
+}
+
+// startScript returns once the promises that voters make at their start have lapsed.
+func (s *simulation) startScript() {
+	s.faultsEndAt = time.Hour
+	s.startCluster()
+	s.waitUntil(s.checkLocksFree)
+	s.outlastPromises()
+}
+
+func (s *simulation) outlastPromises() {
+	drift := s.timing.MaxClockDrift
+	s.runFor(drift.Stretch(drift.Stretch(scriptDuration)) + time.Second/2)
+}
+
+func (s *simulation) finishScript() {
+	s.faultsEndAt = s.now
+	s.removeRules(s.network.rules...)
+	for _, n := range s.nodes {
+		n.start()
+	}
+	for _, c := range s.clients {
+		c.runStep(func() { c.core.Close(nil) })
+	}
+	s.startRepairs()
+	s.checkRecovery()
+}
+
+// requestLock adds a client in region that waits for the lock.
+func (s *simulation) requestLock(region string, ttl time.Duration, onGrant func(*grant)) {
+	c := s.addClient(s.listGateways(region), ttl)
+	c.runStep(func() {
+		c.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: scriptLock, Wait: true, WaitForAvailability: true}, onGrant)
+	})
+}
+
+func (s *simulation) holdLock(region string, ttl time.Duration) (held *grant) {
+	s.requestLock(region, ttl, func(g *grant) { held = g })
+	s.waitForCondition("the lock is granted", func() bool { return held != nil })
+	return held
+}
+
+func (s *simulation) addContender(region string) {
+	s.requestLock(region, protocol.MinSessionTTL, func(g *grant) { g.release("") })
+}
+
+func (s *simulation) requireHeld(g *grant) {
+	if g.Deadline() == 0 {
+		s.failCheck(checkLiveness, "%s did not survive", g)
+	}
+}
+
+// splitMembers returns the leader of g and its other founding members.
+func (s *simulation) splitMembers(g *group) (leader *node, followers []*node) {
+	s.waitUntil(s.checkMembersVote)
+	leader = g.findLeader().node
+	return leader, slices.DeleteFunc(slices.Clone(g.nodes[:g.founderCount]), func(n *node) bool { return n == leader })
+}
+
+func (s *simulation) selectRegion(region string) nodeSet {
+	return newNodeSet(s.listRegionNodes(region)...)
+}
+
+func (s *simulation) dropMessages(from, to nodeSet, kinds kindSet) *rule {
+	return s.addRule(&rule{from: from, to: to, kinds: kinds, effect: effectDrop})
+}
+
+func (s *simulation) holdMessages(from, to nodeSet, kinds kindSet) *rule {
+	return s.addRule(&rule{from: from, to: to, kinds: kinds, effect: effectHold})
+}
+
+// stopMatching lets later messages overtake those that r holds.
+func (r *rule) stopMatching() { r.kinds = 0 }
+
+func (s *simulation) separateNodes(side, otherSide nodeSet, kinds kindSet) []*rule {
+	return []*rule{s.dropMessages(side, otherSide, kinds), s.dropMessages(otherSide, side, kinds)}
+}
+
+// waitForMessage calls action in the instant after the next message of kind is sent.
+func (s *simulation) waitForMessage(kind kindSet, action func()) {
+	s.network.observeMessage = func(_, _ *node, sent kindSet) {
+		if sent == kind {
+			s.network.observeMessage = nil
+			s.scheduleAfter(0, action)
+		}
+	}
+	s.waitForCondition("the scenario's next message is sent", func() bool { return s.network.observeMessage == nil })
+}
+
+// restoreLastImage restarts n from the last image of its disk.
+func (s *simulation) restoreLastImage(n *node) {
+	s.damageDisk(n, s.now, func() { n.disk = n.images[len(n.images)-1].Clone() })
+}
+
+func (s *simulation) getScriptNamespace() *meridianv1.Namespace {
+	return directory.FindNamespace(s.directory, scriptNamespace)
+}
+
+// waitForOwner accepts "" for no owner.
+func (s *simulation) waitForOwner(groups ...string) {
+	s.waitForCondition("the namespace changes owner", func() bool { return slices.Contains(groups, s.getScriptNamespace().GetGroup()) })
+}
+
+// waitForRevocationProposal holds the global log's appends until a lapse has
+// caused one, and returns the rule that holds them.
+func (s *simulation) waitForRevocationProposal() *rule {
+	appends := s.holdMessages(newNodeSet(s.global.nodes...), allNodes, kindAppend|kindSnapshot)
+	leader := s.global.findLeader().member
+	s.waitForCondition("a revocation is proposed", func() bool { return leader.GetStatus().LastIndex > leader.Applied().Index })
+	return appends
+}
