@@ -1,0 +1,26 @@
+package main
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestMain lets the workload start the test binary as its holder process.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == holderCommandName {
+		main()
+		return
+	}
+	m.Run()
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a five-region cluster for about a minute")
+	}
+	command := newRootCommand()
+	command.SetArgs([]string{"run", "--seed=1", "--duration=35s", "--workers=2"})
+	require.NoError(t, command.ExecuteContext(t.Context()))
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The packages that decide when a lease ends must take all times from package
+// clock, whose readings neither jump nor stop during a suspend.
+func TestSafetyCodeReadsNoWallClock(t *testing.T) {
+	forbidden := regexp.MustCompile(`\btime\.(Now|Since|Until|Time)\b|CLOCK_REALTIME|Gettimeofday`)
+	for _, pattern := range []string{
+		"client/grant.go", "client/query.go", "fence/*.go", "internal/clientcore/*.go", "internal/clock/*.go", "internal/delegation/*.go",
+		"internal/global/*.go", "internal/lockstate/*.go", "internal/regional/*.go", "internal/replication/*.go", "internal/routing/*.go",
+	} {
+		paths, err := filepath.Glob(filepath.Join("..", "..", pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, pattern)
+		for _, path := range paths {
+			if !strings.HasSuffix(path, "_test.go") {
+				source, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.Empty(t, forbidden.FindString(string(source)), path)
+			}
+		}
+	}
+}
