@@ -55,7 +55,7 @@ func (s *Session) Acquire(acquisition *Acquisition, done Handler) {
 		c.waiters[a.acquireID] = a
 	}
 	s.bindCall(&a.call, a.Namespace)
-	c.transmit(&a.call)
+	c.transmitUnlessThrottled(&a.call)
 }
 
 // Cancel fails the acquisition with cause, and withdraws it from the server in
@@ -145,8 +145,6 @@ func (a *Acquisition) handleUnavailable(err error) bool {
 	if a.WaitForAvailability || a.wasQueued {
 		return true
 	}
-	// Even a sole transmission that was shed may have taken effect: a gateway sends
-	// unanswered batches again to a new leader, which may be the one that refused.
 	a.Cancel(err)
 	return false
 }

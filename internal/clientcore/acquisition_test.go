@@ -34,7 +34,7 @@ func TestRefusalIsCanceledOnlyIfOutcomeIsUnknown(t *testing.T) {
 		expected               error
 	}{
 		{statusUnavailable, false, true, ErrUnavailable},
-		{meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, false, true, ErrResourceExhausted},
+		{meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, false, false, ErrResourceExhausted},
 		{meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, true, true, ErrResourceExhausted},
 		{meridianv1.Status_STATUS_LOCKED, true, false, ErrLocked},
 		{meridianv1.Status_STATUS_NOT_FOUND, false, false, ErrNotFound},
@@ -59,6 +59,25 @@ func TestRefusalIsCanceledOnlyIfOutcomeIsUnknown(t *testing.T) {
 		}
 		h.Empty(h.takeRequests())
 	}
+}
+
+func TestRefusalThrottlesOnlyNewAcquisitions(t *testing.T) {
+	h := newHarness(t)
+	grant, refused := h.acquireGrant(), h.requestLock()
+	h.deliverResponse(&meridianv1.Response{Id: refused.request.Id, Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, RetryAfterMs: 50})
+
+	failing, retrying := newResult(), newResult()
+	h.session.Acquire(&Acquisition{Namespace: "orders", Name: "b"}, failing)
+	h.session.Acquire(&Acquisition{Namespace: "orders", Name: "c", WaitForAvailability: true}, retrying)
+	h.Empty(h.takeRequests())
+	h.ErrorIs(failing.err, ErrResourceExhausted)
+	grant.Release("", nil)
+	h.expectRequest(operationRelease)
+	h.startAcquisition(&Acquisition{Namespace: "other", Name: "a"})
+
+	h.advanceTime(60 * time.Millisecond)
+	h.answerRequest(h.expectRequest(operationAcquire), statusOK)
+	h.NoError(retrying.err)
 }
 
 func TestUnavailableIsRetriedIfQueuedOrRequested(t *testing.T) {

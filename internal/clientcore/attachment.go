@@ -39,6 +39,7 @@ type attachment struct {
 	grants   callList
 	// cleanupProbe is the one cleanup that retries while the others are parked.
 	cleanupProbe *Acquisition
+	throttle     throttle
 	// closure is set once the session is closed.
 	closure *closure
 	isEnded bool

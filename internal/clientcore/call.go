@@ -50,7 +50,7 @@ type call struct {
 	links     [linkCount]link
 	heapIndex int32
 	isDelayed bool
-	// sendCount counts the transmissions on attachment, up to 2.
+	// sendCount counts the transmissions on attachment that may take effect, up to 2.
 	sendCount   uint8
 	backoffStep uint8
 }
@@ -112,7 +112,7 @@ func (c *Core) retryCall(call *call, minDelay time.Duration) {
 
 func (c *Core) retryDueCalls() {
 	for len(c.delayed) > 0 && c.delayed[0].dueAt <= c.now {
-		c.transmit(c.delayed[0])
+		c.transmitUnlessThrottled(c.delayed[0])
 	}
 	for c.awaiting.head != nil && c.awaiting.head.dueAt <= c.now {
 		call := c.awaiting.head
@@ -133,8 +133,12 @@ func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
 	case meridianv1.Status_STATUS_RETRY:
 		c.retryCall(call, clock.FromMilliseconds(response.RetryAfterMs))
 	case meridianv1.Status_STATUS_UNAVAILABLE, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
-		if call.operation.handleUnavailable(GetResponseError(response)) {
-			c.retryCall(call, max(clock.FromMilliseconds(response.RetryAfterMs), minRetryDelay))
+		err, retryAfter := GetResponseError(response), clock.FromMilliseconds(response.RetryAfterMs)
+		if response.Status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
+			c.recordRefusal(call, err, retryAfter)
+		}
+		if call.operation.handleUnavailable(err) {
+			c.retryCall(call, max(retryAfter, minRetryDelay))
 		}
 	default:
 		call.operation.handleResponse(response)

@@ -154,7 +154,9 @@ func (t *Table) checkCapacity(c *call) bool {
 		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
 			c.request.Namespace, t.namespace.Epoch)
 	case t.sessions.getCount()+t.locks.getCount()+t.waiters.getCount() >= maxRecordsPerTable:
-		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "namespace %s has reached its limit of %d sessions, locks and waiters",
+		// RESOURCE_EXHAUSTED would promise no effect, but a refused attach records no
+		// request ID, so a delayed duplicate of it could still succeed.
+		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has reached its limit of %d sessions, locks and waiters",
 			c.request.Namespace, maxRecordsPerTable)
 	default:
 		return true

@@ -50,6 +50,8 @@ type Connection struct {
 	// generations. When the first is full, it replaces the second.
 	waiting [2]map[attachment]struct{}
 	watches map[uint64]*watch
+
+	overflow overflowMeter
 }
 
 type attachment struct {

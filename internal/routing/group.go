@@ -20,6 +20,10 @@ const (
 	remoteWindow = 8 << 20
 	// priorityWindowFactor scales the window for requests that have priority.
 	priorityWindowFactor = 3
+	// lightWindowFactor scales it for the first lightCostPerTick of a connection's
+	// requests in each tick, so that a few busy connections cannot starve the others.
+	lightWindowFactor = 2
+	lightCostPerTick  = 512
 
 	// batchTimeout exceeds the round trip of a link with 2 s delay spikes.
 	batchTimeout = 5 * time.Second
@@ -91,12 +95,15 @@ func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, co
 // shedRequests decides on each request of a segment that exceeds the window.
 func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
 	var refused []byte
+	connection := g.router.connections[segment.Connection]
 	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
-		window := g.window
+		window, cost := g.window, getCost(request, item)
 		if protocol.HasPriority(request.Operation) || segment.Connection == 0 {
 			window *= priorityWindowFactor
+		} else if connection != nil && connection.overflow.addCost(cost, g.router.now) <= lightCostPerTick {
+			window *= lightWindowFactor
 		}
-		if cost := getCost(request, item); g.queues[kind].pendingCost+cost <= window {
+		if g.queues[kind].pendingCost+cost <= window {
 			segment.Items = item
 			g.appendSegment(kind, segment, cost, 1)
 		} else {
@@ -105,6 +112,21 @@ func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
 	})
 	segment.Items = refused
 	g.router.refuseSegment(segment, g.describeOverload)
+}
+
+// overflowMeter sums the cost of a connection's requests that found a window full.
+type overflowMeter struct {
+	tickedAt clock.Instant
+	cost     int
+}
+
+// addCost returns the sum since the tick at tickedAt.
+func (m *overflowMeter) addCost(cost int, tickedAt clock.Instant) int {
+	if m.tickedAt != tickedAt {
+		*m = overflowMeter{tickedAt: tickedAt}
+	}
+	m.cost += cost
+	return m.cost
 }
 
 func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
@@ -191,6 +213,8 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 		// The batch has been, or will be, sent to another leader.
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER:
 		g.clearLeader()
+	case batch.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE:
+		g.refuseBatch(batch, g.describeRejectedWrite)
 	default:
 		g.refuseBatch(batch, g.describeOverload)
 	}
@@ -243,6 +267,14 @@ func (g *group) ownsNamespace(namespace string) bool { return g.router.routes[na
 func (g *group) describeUnreachable(namespace string) *meridianv1.Response {
 	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
 		"namespace %q is owned by region %q, whose group %q is unreachable or has no leader", namespace, g.region, g.name)
+}
+
+// describeRejectedWrite must not answer RESOURCE_EXHAUSTED, which promises that
+// the request has no effect: another copy of its batch may have been applied.
+func (g *group) describeRejectedWrite(namespace string) *meridianv1.Response {
+	failure := g.describeOverload(namespace)
+	failure.Status = meridianv1.Status_STATUS_UNAVAILABLE
+	return failure
 }
 
 func (g *group) describeOverload(namespace string) *meridianv1.Response {

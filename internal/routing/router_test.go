@@ -117,7 +117,7 @@ func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 		require.LessOrEqual(t, len(batch.GetBatch().Segments), maxBatchCost)
 		size += len(batch.GetBatch().Segments)
 	}
-	require.InDelta(t, localWindow, size, 100)
+	require.InDelta(t, localWindow, size, 100+lightCostPerTick)
 	require.Equal(t, requestCount, len(f.decodeBatches(batches))+len(refusals))
 
 	release := newAcquire("east")
@@ -130,7 +130,19 @@ func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 	client.send(newAcquire("east"))
 	require.Empty(t, client.takeResponses())
 	f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
-	client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "overloaded")
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "overloaded")
+}
+
+func TestBusyConnectionDoesNotStarveLightOne(t *testing.T) {
+	f := newFixture(t)
+	busy, light := f.connect(), f.connect()
+	for range 3 {
+		busy.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, 100_000)...)
+		require.NotEmpty(t, busy.takeResponses())
+		light.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, 10)...)
+		require.Empty(t, light.takeResponses())
+		f.advanceClock(actor.TickInterval)
+	}
 }
 
 func TestUnknownNamespaceWaitsForTheDirectory(t *testing.T) {

@@ -152,7 +152,7 @@ const (
 	Status_STATUS_RETRY Status = 5
 	// The owner is unreachable or has no lease. The request may have taken effect.
 	Status_STATUS_UNAVAILABLE Status = 6
-	// A limit was reached. An earlier copy may have taken effect.
+	// A limit was reached. This transmission has no effect; an earlier one may have.
 	Status_STATUS_RESOURCE_EXHAUSTED  Status = 7
 	Status_STATUS_INVALID_ARGUMENT    Status = 8
 	Status_STATUS_NOT_FOUND           Status = 9

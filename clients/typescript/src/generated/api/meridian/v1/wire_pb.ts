@@ -727,7 +727,7 @@ export enum Status {
   UNAVAILABLE = 6,
 
   /**
-   * A limit was reached. An earlier copy may have taken effect.
+   * A limit was reached. This transmission has no effect; an earlier one may have.
    *
    * @generated from enum value: STATUS_RESOURCE_EXHAUSTED = 7;
    */
