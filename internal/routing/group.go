@@ -147,12 +147,6 @@ func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, c
 	queue.requestCount += requestCount
 }
 
-func (g *group) sealBatches() {
-	for kind := range g.queues {
-		g.sealBatch(peerpb.BatchKind(kind))
-	}
-}
-
 // sealBatch turns the open segments into a batch, and sends it if a leader is known.
 func (g *group) sealBatch(kind peerpb.BatchKind) {
 	queue, router := &g.queues[kind], g.router
@@ -254,7 +248,9 @@ func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string)
 // refuseAllBatches answers every pending request, and later ones, with UNAVAILABLE.
 func (g *group) refuseAllBatches() {
 	g.leader, g.isUnreachable = "", true
-	g.sealBatches()
+	for kind := range g.queues {
+		g.sealBatch(peerpb.BatchKind(kind))
+	}
 	for _, batch := range g.batches {
 		if batch.message != nil {
 			g.refuseBatch(batch, g.describeUnreachable)

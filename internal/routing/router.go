@@ -18,7 +18,7 @@ import (
 )
 
 // Router is a gateway's actor.Actor. Except for NewConnection, its methods must
-// run on the actor's thread, and take effect at the next Flush.
+// run on the actor's thread, and take effect at the next Flush, or for renewals Tick.
 type Router struct {
 	environment actor.Environment
 	region      string
@@ -145,6 +145,8 @@ func (r *Router) Tick() {
 	for _, group := range r.groups {
 		group.checkLeader()
 		group.checkBatches()
+		// The leader answers renewals once per tick, so smaller batches would gain little.
+		group.sealBatch(peerpb.BatchKind_BATCH_KIND_RENEW)
 	}
 	r.watches.tick()
 	r.admin.tick()
@@ -154,7 +156,8 @@ func (r *Router) Tick() {
 func (r *Router) Flush() {
 	r.watches.sendReads()
 	for _, group := range r.groups {
-		group.sealBatches()
+		group.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
+		group.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
 	}
 }
 

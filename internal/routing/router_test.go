@@ -20,6 +20,8 @@ func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 	client := f.connect()
 	get := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: "east", Name: "lock"}
 	client.send(newAcquire("east"), newAcquire("west"), newRenewal("east"), get, newAcquire("east"))
+	client.send(newRenewal("east"))
+	f.advanceClock(actor.TickInterval)
 
 	batches := f.takeBatches()
 	var summaries []string
@@ -29,12 +31,12 @@ func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 	require.Equal(t, []string{
 		"east-1 BATCH_KIND_WRITE LANE_DATA [1 5]",
 		"east-1 BATCH_KIND_READ LANE_DATA [4]",
-		"east-1 BATCH_KIND_RENEW LANE_CONTROL [3]",
 		"west-1 BATCH_KIND_WRITE LANE_DATA [2]",
+		"east-1 BATCH_KIND_RENEW LANE_CONTROL [3 6]",
 	}, summaries)
 
 	f.answerBatches(batches, nil)
-	require.Equal(t, []uint64{1, 5, 4, 3, 2}, listIDs(client.takeResponses()))
+	require.Equal(t, []uint64{1, 5, 4, 2, 3, 6}, listIDs(client.takeResponses()))
 	f.advanceClock(maxBatchAge)
 	require.Empty(t, f.takeBatches())
 	require.Empty(t, client.takeResponses())
@@ -124,6 +126,7 @@ func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 	release.Operation, release.Token = meridianv1.Operation_OPERATION_RELEASE, 1
 	client.send(newAcquire("east"), release, newRenewal("east"), newAcquire("west"))
 	require.Positive(t, client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "overloaded").RetryAfterMs)
+	f.advanceClock(actor.TickInterval)
 	require.Len(t, f.decodeBatches(f.takeBatches()), 3)
 
 	f.sendOutcome(batches[0], peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
