@@ -52,6 +52,44 @@ func TestMassExpiryHandsOnContendedLocksFirstAndSkipsEndedWaiters(t *testing.T) 
 	require.Equal(t, 1, f.getTable().sessions.getCount())
 }
 
+func TestWaiterThatIgnoresAProbeIsPassedOver(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "a")
+	f.advanceClock(testTTL)
+	f.acquire(2, "a")
+	incarnation := f.acquire(3, "a").Incarnation
+	f.acquire(4, "unrelated")
+	f.acquire(5, "unrelated")
+	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(testTTL)-testTTL-probeLeadTime))
+	require.Equal(t, 2, f.resyncCount)
+
+	f.read(buildRenewal(3, incarnation))
+	f.apply(f.advanceClock(probeLeadTime)...)
+	f.reclaim(10)
+	require.Len(t, f.events, 1)
+	require.EqualValues(t, 3, f.getLock("a").SessionId)
+	require.Equal(t, 3, f.resyncCount, "session 2 is told to queue again")
+}
+
+func TestExpiryHandsOnElectionsFirst(t *testing.T) {
+	f := newFixture(t)
+	for i := range uint64(100) {
+		f.acquire(1+i/50, fmt.Sprint("contended/", i))
+	}
+	campaign := buildAcquire(2, true, "election")
+	campaign.Value = []byte("leader")
+	f.write(campaign)
+	f.advanceClock(testTTL)
+	for i := range 100 {
+		f.acquire(3, fmt.Sprint("contended/", i))
+	}
+	f.acquire(3, "election")
+	f.apply(f.advanceClock(3 * time.Second)...)
+
+	f.reclaim(1)
+	require.EqualValues(t, 3, f.getLock("election").SessionId)
+}
+
 func TestDisconnectedWaiterIsPassedOver(t *testing.T) {
 	f := newFixture(t)
 	f.acquire(1, "a")

@@ -36,6 +36,7 @@ type fixture struct {
 	entries       [][]byte
 	response      *meridianv1.Response
 	events        []*meridianv1.Response
+	resyncCount   int
 	changes       []*meridianv1.LockState
 	importReply   *peerpb.ImportReply
 }
@@ -52,9 +53,12 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) SendResponse(_ Route, response *meridianv1.Response) {
-	if response.Id == 0 {
+	switch response.Event {
+	case meridianv1.Event_EVENT_RESYNC:
+		f.resyncCount++
+	case meridianv1.Event_EVENT_GRANTED:
 		f.events = append(f.events, response.CloneVT())
-	} else {
+	default:
 		f.response = response.CloneVT()
 	}
 }
@@ -91,7 +95,7 @@ func (f *fixture) reclaim(budget uint32) {
 // advanceClock returns the commands that the leader would propose afterwards.
 func (f *fixture) advanceClock(duration time.Duration) []*statepb.Command {
 	f.context.Now = f.context.Now.Add(duration)
-	return f.getTable().AppendTimeoutCommands(nil, f.context.Now, f.context.Drift)
+	return f.getTable().AppendTimeoutCommands(nil, f.context)
 }
 
 func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {

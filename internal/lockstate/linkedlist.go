@@ -20,6 +20,12 @@ func (edit listEditor) pushBack(first *slot, element slot) {
 	head.previous = element
 }
 
+func (edit listEditor) moveToFront(first *slot, element slot) {
+	edit.remove(first, element)
+	edit.pushBack(first, element)
+	*first = element
+}
+
 func (edit listEditor) remove(first *slot, element slot) {
 	neighbors := *edit(element)
 	if neighbors.next == element {

@@ -1,6 +1,8 @@
 package lockstate
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/clock"
@@ -16,6 +18,14 @@ type presence struct {
 	route     Route
 	// isExpiring is set once this leader has decided to expire the session.
 	isExpiring bool
+	// hasProbedWaiters is set once the waiters for the session's locks were probed.
+	hasProbedWaiters bool
+	// probeDeadline is 0 unless the session has an unanswered probe.
+	probeDeadline clock.Instant
+}
+
+func (p *presence) recordRenewal(now clock.Instant) {
+	p.renewedAt, p.hasProbedWaiters, p.probeDeadline = now, false, 0
 }
 
 func (t *Table) resetPresence(index slot) {
@@ -28,7 +38,8 @@ func (t *Table) resetPresence(index slot) {
 // renewPresence reports whether the client may be told that it is renewed.
 func (t *Table) renewPresence(index slot, c *call) bool {
 	known := &t.presences[index]
-	known.renewedAt, known.route = c.Now, c.route
+	known.recordRenewal(c.Now)
+	known.route = c.route
 	return !known.isExpiring
 }
 
@@ -36,7 +47,7 @@ func (t *Table) renewPresence(index slot, c *call) bool {
 // have missed renewals that another leader acknowledged.
 func (t *Table) renewAllPresences(now clock.Instant) {
 	for i := range t.presences {
-		t.presences[i].renewedAt = now
+		t.presences[i].recordRenewal(now)
 	}
 }
 
@@ -68,39 +79,45 @@ func (t *Table) getExpiryTime(index slot, drift clock.Drift) clock.Instant {
 	return t.presences[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
 }
 
+// getSilenceTime returns when a session's waiters stop being eligible, unless it is renewed.
+func (t *Table) getSilenceTime(index slot) clock.Instant {
+	known := &t.presences[index]
+	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never))
+}
+
 // AppendTimeoutCommands appends the commands that expire the sessions whose TTL
-// has run out, and disconnect waiters that have been silent for half of theirs.
-// The leader must propose them: the expiring sessions are no longer renewed.
+// has run out, and disconnect waiters that have been silent for half of theirs or
+// have not answered a probe. The leader must propose them: the expiring sessions
+// are no longer renewed.
 //
-// A renewal writes one field. checkTimes is only a lower bound on each session's
-// next timeout, so the scan reads 8 bytes for most sessions.
-func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, now clock.Instant, drift clock.Drift) []*statepb.Command {
+// A renewal does not update checkTimes, which is only a lower bound on each
+// session's next timeout. The scan reads 8 bytes for most sessions.
+func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
 	if t.IsFrozen() {
 		return commands
 	}
-	var expired, silent []slot
+	var expiredLeaders, expired, silent []slot
 	for i, checkTime := range t.checkTimes {
-		if checkTime > now {
+		if checkTime > context.Now {
 			continue
 		}
 		index := slot(i)
 		record, known := t.sessions.get(index), &t.presences[index]
-		expiryTime, silenceTime := t.getExpiryTime(index, drift), known.renewedAt.Add(t.getTTL(index)/2)
+		t.checkTimes[index] = clock.Never
 		switch {
 		case record.id == 0 || record.hasEnded:
-			t.checkTimes[index] = clock.Never
-		case now >= expiryTime:
-			t.checkTimes[index], known.isExpiring = clock.Never, true
-			expired = append(expired, index)
-		case now >= silenceTime:
-			t.checkTimes[index] = expiryTime
-			if record.waiterCount > 0 && !record.isDisconnected {
+		case context.Now < t.getExpiryTime(index, context.Drift):
+			if t.checkUnexpiredSession(index, context) && record.waiterCount > 0 && !record.isDisconnected {
 				silent = append(silent, index)
 			}
+		case len(t.listElections(index)) > 0:
+			known.isExpiring, expiredLeaders = true, append(expiredLeaders, index)
 		default:
-			t.checkTimes[index] = silenceTime
+			known.isExpiring, expired = true, append(expired, index)
 		}
 	}
+	// Sessions are reclaimed in this order.
+	expired = slices.Concat(expiredLeaders, expired)
 	if len(silent) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(silent)}})
 	}
@@ -108,6 +125,23 @@ func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, now clock.Ins
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}})
 	}
 	return commands
+}
+
+// checkUnexpiredSession sends the probes that are due, and schedules the next check.
+func (t *Table) checkUnexpiredSession(index slot, context *Context) (isSilent bool) {
+	nextCheckTime := t.getExpiryTime(index, context.Drift)
+	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
+		nextCheckTime = probeTime
+	} else if known := &t.presences[index]; !known.hasProbedWaiters {
+		known.hasProbedWaiters = true
+		t.probeWaiters(index, context)
+	}
+	silenceTime := t.getSilenceTime(index)
+	if context.Now < silenceTime {
+		nextCheckTime = min(nextCheckTime, silenceTime)
+	}
+	t.checkTimes[index] = nextCheckTime
+	return context.Now >= silenceTime
 }
 
 func (t *Table) buildSessionList(indexes []slot) *statepb.SessionList {

@@ -108,10 +108,7 @@ func (t *Table) promoteSuccessor(lockIndex slot, label string) bool {
 	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 		record := t.waiters.get(index)
 		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {
-			awaited := t.editLock(lockIndex)
-			t.queueList.remove(&awaited.waiters, index)
-			t.queueList.pushBack(&awaited.waiters, index)
-			awaited.waiters = index
+			t.queueList.moveToFront(&t.editLock(lockIndex).waiters, index)
 			return true
 		}
 	}

@@ -3,10 +3,12 @@ package lockstate
 // Ending a session only marks it, which frees its locks for every reader and
 // acquirer. Its records are reclaimed later, in slices, so that a wave of
 // expiries does not delay other commands. A first pass over the ended sessions
-// hands on elections and contended locks; a second deletes the other locks.
+// hands on each one's elections and then its contended locks; a second deletes
+// the other locks.
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -19,6 +21,24 @@ func (t *Table) endSession(index slot) {
 	t.advanceRevision()
 	t.sessions.edit(index).hasEnded = true
 	t.urgentSessions = append(t.urgentSessions, index)
+	list := &t.sessions.edit(index).urgentLocks
+	for _, election := range t.listElections(index) {
+		t.holderList.moveToFront(list, election)
+	}
+}
+
+func (t *Table) iterateUrgentLocks(sessionIndex slot) iter.Seq[slot] {
+	return iterateList(t.sessions.get(sessionIndex).urgentLocks, func(index slot) slot { return t.locks.get(index).holderLinks.next })
+}
+
+// listElections returns the session's locks that have a value.
+func (t *Table) listElections(sessionIndex slot) (elections []slot) {
+	for index := range t.iterateUrgentLocks(sessionIndex) {
+		if t.locks.get(index).value != 0 {
+			elections = append(elections, index)
+		}
+	}
+	return elections
 }
 
 // closeSession hands a session's contended locks on in the same command.

@@ -119,7 +119,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 			table.endSession(index)
 		}, (*Table).cancelExpiry)
 	case *statepb.Command_Disconnect:
-		s.applyToSessions(kind.Disconnect, (*Table).markDisconnected, func(*Table, slot) {})
+		s.applyToSessions(kind.Disconnect, func(table *Table, index slot) { table.disconnectSilentSession(index, context) }, func(*Table, slot) {})
 	case *statepb.Command_Reclaim:
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_Freeze:

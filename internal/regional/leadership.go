@@ -85,12 +85,14 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		leader.watchersExpiredAt = now
 	}
 	var timeouts []*statepb.Command
+	context := r.refreshContext()
 	for _, table := range r.state.Tables() {
-		timeouts = table.AppendTimeoutCommands(timeouts, now, r.environment.Config().Timing.MaxClockDrift)
+		timeouts = table.AppendTimeoutCommands(timeouts, context)
 		if isWatcherCheckDue {
 			table.ExpireWatchers(now)
 		}
 	}
+	r.outbox.flush(peerpb.Lane_LANE_DATA)
 	for _, command := range timeouts {
 		r.queueCommand(command)
 	}
