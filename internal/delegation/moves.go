@@ -36,16 +36,29 @@ func (t *transition) moveNamespace(request *meridianv1.MoveNamespace, p *placeme
 	if rejection != nil {
 		return rejection
 	}
-	source := getOwnerLease(namespace)
 	destination := LeaseID{namespace.Group, cmp.Or(request.Policy, namespace.Policy)}
-	if request.Region != "" || request.Group != "" {
+	setsHomeGroup := request.Region != "" || request.Group != ""
+	if setsHomeGroup {
 		// A region stands for the group that has or is receiving the namespace, if any.
 		p.namespaceCounts[cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group)] = -1
 		if destination.Group, rejection = p.selectRequestedGroup(request.Region, request.Group, destination.Policy); rejection != nil {
 			return rejection
 		}
+	}
+	if rejection := t.startRequestedMove(namespace, destination, p); rejection != nil || !setsHomeGroup {
+		return rejection
+	}
+	// An aborted move must leave the home group, or failback would repeat the move.
+	if namespace.Move != nil {
+		namespace.Move.SetsHomeGroup = true
+	} else {
 		namespace.HomeGroup = destination.Group
 	}
+	return nil
+}
+
+func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destination LeaseID, p *placement) *Rejection {
+	source := getOwnerLease(namespace)
 	switch {
 	case destination == getDestinationLease(namespace):
 		return nil
@@ -155,6 +168,9 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 	destination := getDestinationLease(namespace)
 	if destination.Group != namespace.Group {
 		namespace.TableId, namespace.Imported = namespace.Move.Id, true
+	}
+	if namespace.Move.SetsHomeGroup {
+		namespace.HomeGroup = destination.Group
 	}
 	namespace.Group, namespace.Policy, namespace.Move = destination.Group, destination.Policy, nil
 	t.transferredTo = &destination

@@ -97,6 +97,17 @@ func TestLeaderAbortsMoves(t *testing.T) {
 	f.stoppedGroups = []string{"b"}
 	f.requireTransitionAfter(renewingIntervalCount*time.Second, isAborted)
 	require.EqualValues(t, 1, f.findNamespace("a").Epoch)
+	require.Equal(t, "a", f.findNamespace("a").HomeGroup)
+}
+
+func TestCopyProgressPostponesTheAbort(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
+	for range 5 {
+		f.runFor(moveTimeout / 2)
+		f.coordinator.ObserveCopyProgress(f.findNamespace("a").Move.Id)
+	}
+	f.requireTransitionAfter(moveTimeout, func() bool { return f.findNamespace("a").Move == nil })
 }
 
 func TestDeletionEndsOnlyBySurrenderOrExpiry(t *testing.T) {

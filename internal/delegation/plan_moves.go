@@ -12,7 +12,8 @@ import (
 
 const (
 	// moveTimeout bounds a freeze, which blocks session renewals, so that a
-	// failed move does not outlast the default session TTL.
+	// failed move does not outlast the default session TTL. It counts from the last
+	// progress of the copy that precedes the freeze.
 	moveTimeout = 6 * time.Second
 	// maxConcurrentMoves is the number of pending moves at which no further
 	// failback or drain starts.
@@ -68,6 +69,9 @@ func (p *planner) planNamespaces() {
 		}
 	}
 }
+
+// ObserveCopyProgress restarts the timeout of a move whose source has not frozen yet.
+func (c *Coordinator) ObserveCopyProgress(moveID uint64) { delete(c.pendingMoves, moveID) }
 
 // superviseMove aborts a move that has timed out or lost its destination.
 func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placement) {

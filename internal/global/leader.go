@@ -66,8 +66,10 @@ func (l *leader) handOverIfWitness(now clock.Instant) (started bool) {
 
 func (l *leader) hasProposalCapacity() bool { return len(l.proposedAt) < maxRecentProposals }
 
-func (l *leader) proposeNamespaceReport(report *peerpb.NamespaceReport) {
-	if l.hasProposalCapacity() && l.promises.State().CheckNamespaceReport(report) == nil {
+func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
+	if report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING {
+		l.coordinator.ObserveCopyProgress(report.MoveId)
+	} else if l.hasProposalCapacity() && l.promises.State().CheckNamespaceReport(report) == nil {
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_NamespaceReport{NamespaceReport: report}})
 	}
 }

@@ -101,7 +101,7 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		}
 	case *peerpb.Envelope_NamespaceReport:
 		if v.leader != nil && v.isFromReplica(envelope, body.NamespaceReport.GetGroup()) {
-			v.leader.proposeNamespaceReport(body.NamespaceReport)
+			v.leader.receiveNamespaceReport(body.NamespaceReport)
 		}
 	case *peerpb.Envelope_LogRegistration:
 		if v.leader != nil && v.isFromReplica(envelope, body.LogRegistration.GetGroup()) {

@@ -191,6 +191,9 @@ const (
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED NamespaceReportKind = 1
 	// Half of the token sequence of epoch is used.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED NamespaceReportKind = 2
+	// The owner still serves, and its first copy for move_id has made progress.
+	// This restarts the move's timeout, and is not logged.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING NamespaceReportKind = 3
 )
 
 // Enum value maps for NamespaceReportKind.
@@ -199,11 +202,13 @@ var (
 		0: "NAMESPACE_REPORT_KIND_UNSPECIFIED",
 		1: "NAMESPACE_REPORT_KIND_SURRENDERED",
 		2: "NAMESPACE_REPORT_KIND_EPOCH_NEEDED",
+		3: "NAMESPACE_REPORT_KIND_COPYING",
 	}
 	NamespaceReportKind_value = map[string]int32{
 		"NAMESPACE_REPORT_KIND_UNSPECIFIED":  0,
 		"NAMESPACE_REPORT_KIND_SURRENDERED":  1,
 		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED": 2,
+		"NAMESPACE_REPORT_KIND_COPYING":      3,
 	}
 )
 
@@ -1872,11 +1877,12 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\x8b\x01\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xae\x01\n" +
 	"\x13NamespaceReportKind\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_SURRENDERED\x10\x01\x12&\n" +
-	"\"NAMESPACE_REPORT_KIND_EPOCH_NEEDED\x10\x02B0Z.github.com/cinderholt/meridian/internal/peerpbb\x06proto3"
+	"\"NAMESPACE_REPORT_KIND_EPOCH_NEEDED\x10\x02\x12!\n" +
+	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03B0Z.github.com/cinderholt/meridian/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_peer_proto_rawDescOnce sync.Once

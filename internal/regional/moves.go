@@ -30,6 +30,9 @@ type outgoingMove struct {
 	// frozenAt is when this leader first saw the table frozen.
 	frozenAt   clock.Instant
 	reportedAt clock.Instant
+	// reportedChunkCount chunks were acknowledged at progressReportedAt.
+	reportedChunkCount int
+	progressReportedAt clock.Instant
 }
 
 func (r *Replica) advanceMoves() {
@@ -84,6 +87,10 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 			r.queueCommand(&statepb.Command{Kind: &statepb.Command_Freeze{
 				Freeze: &statepb.Freeze{Namespace: table.Namespace().Name, MoveId: outgoing.move.Id},
 			}})
+		}
+		if stream != nil && stream.acknowledgedCount > outgoing.reportedChunkCount && now.Sub(outgoing.progressReportedAt) >= reportInterval {
+			outgoing.reportedChunkCount, outgoing.progressReportedAt = stream.acknowledgedCount, now
+			r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING, table.Namespace())
 		}
 		return
 	}

@@ -548,7 +548,8 @@ func (x *DeleteNamespace) GetName() string {
 	return ""
 }
 
-// MoveNamespace starts a planned move and makes the destination the home group.
+// MoveNamespace starts a planned move. Unless the move is aborted, the destination
+// becomes the home group.
 type MoveNamespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -612,8 +612,10 @@ type Move struct {
 	// which keeps table_id and imported.
 	DestinationGroup string `protobuf:"bytes,2,opt,name=destination_group,json=destinationGroup,proto3" json:"destination_group,omitempty"`
 	Policy           Policy `protobuf:"varint,3,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The transfer makes the destination the home group.
+	SetsHomeGroup bool `protobuf:"varint,4,opt,name=sets_home_group,json=setsHomeGroup,proto3" json:"sets_home_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -665,6 +667,13 @@ func (x *Move) GetPolicy() Policy {
 		return x.Policy
 	}
 	return Policy_POLICY_UNSPECIFIED
+}
+
+func (x *Move) GetSetsHomeGroup() bool {
+	if x != nil {
+		return x.SetsHomeGroup
+	}
+	return false
 }
 
 var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
@@ -723,11 +732,12 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x10failover_regions\x18\b \x03(\tR\x0ffailoverRegions\x12%\n" +
 	"\x04move\x18\t \x01(\v2\x11.meridian.v1.MoveR\x04move\x12\x18\n" +
 	"\adeleted\x18\n" +
-	" \x01(\bR\adeleted\"p\n" +
+	" \x01(\bR\adeleted\"\x98\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +
-	"\x06policy\x18\x03 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy*]\n" +
+	"\x06policy\x18\x03 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12&\n" +
+	"\x0fsets_home_group\x18\x04 \x01(\bR\rsetsHomeGroup*]\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +

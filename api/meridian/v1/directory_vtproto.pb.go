@@ -193,6 +193,7 @@ func (m *Move) CloneVT() *Move {
 	r.Id = m.Id
 	r.DestinationGroup = m.DestinationGroup
 	r.Policy = m.Policy
+	r.SetsHomeGroup = m.SetsHomeGroup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -489,6 +490,9 @@ func (this *Move) EqualVT(that *Move) bool {
 		return false
 	}
 	if this.Policy != that.Policy {
+		return false
+	}
+	if this.SetsHomeGroup != that.SetsHomeGroup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1010,6 +1014,16 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SetsHomeGroup {
+		i--
+		if m.SetsHomeGroup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Policy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Policy))
 		i--
@@ -1241,6 +1255,9 @@ func (m *Move) SizeVT() (n int) {
 	}
 	if m.Policy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Policy))
+	}
+	if m.SetsHomeGroup {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2561,6 +2578,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetsHomeGroup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SetsHomeGroup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3938,6 +3975,26 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetsHomeGroup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SetsHomeGroup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -222,7 +222,8 @@ export const DeleteNamespaceSchema: GenMessage<DeleteNamespace> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_admin, 3);
 
 /**
- * MoveNamespace starts a planned move and makes the destination the home group.
+ * MoveNamespace starts a planned move. Unless the move is aborted, the destination
+ * becomes the home group.
  *
  * @generated from message meridian.v1.MoveNamespace
  */
