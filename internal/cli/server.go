@@ -29,7 +29,8 @@ func newServerCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node, with the roles that the configuration file gives it. It logs JSON lines to standard error.
 
-SIGTERM or SIGINT hands over leadership and stops the node. SIGHUP reloads the file.
+SIGTERM or SIGINT moves the clients to other gateways, hands over leadership and stops the node.
+SIGHUP reloads the file.
 A node whose data directory is empty joins its groups through their leaders; see "meridian init" for a new group.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

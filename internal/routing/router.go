@@ -37,6 +37,7 @@ type Router struct {
 	batches       map[uint64]*batch
 	watches       *watchTable
 	admin         *adminRelay
+	drain         drain
 	counters      counters
 	counterSource func(counters map[string]uint64)
 }
@@ -150,6 +151,7 @@ func (r *Router) Tick() {
 	}
 	r.watches.tick()
 	r.admin.tick()
+	r.tickDrain()
 }
 
 // Flush implements actor.Actor.

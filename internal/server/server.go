@@ -190,9 +190,12 @@ func (s *Server) Reload(cfg *config.Config) error {
 // Failed is closed when a role has failed. Stop then returns the cause.
 func (s *Server) Failed() <-chan struct{} { return s.lifetime.Done() }
 
-// Stop hands over the node's leaderships and stops it.
+// Stop hands over the node's clients and leaderships, and stops it.
 func (s *Server) Stop() error {
 	s.stopHTTP()
+	if s.gateway != nil {
+		s.gateway.Drain(s.lifetime)
+	}
 	s.handOverLeadership()
 	return errors.Join(context.Cause(s.lifetime), s.close())
 }
