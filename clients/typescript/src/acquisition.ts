@@ -12,7 +12,7 @@ export interface AcquisitionOptions extends CallOptions {
   acquireId: bigint;
   wait: boolean;
   value: Uint8Array | undefined;
-  /** Returns the session's current attachment to the namespace. */
+  /** Returns the session's current attachment to the namespace, or throws CLOSED. */
   getAttachment(): Attachment;
   resolve(grant: Grant): void;
   reject(reason: unknown): void;
@@ -41,8 +41,12 @@ export class Acquisition implements Dependent, Waiter {
 
   handleAttachmentEnd(): void {
     this.#unbindAttachment();
-    this.#bindAttachment();
-    this.#call.scheduleRetry();
+    try {
+      this.#bindAttachment();
+      this.#call.scheduleRetry();
+    } catch (error) {
+      this.options.reject(error); // The abort listener of a lost grant has closed the session.
+    }
   }
 
   handleSessionClose(cause: MeridianError): void {

@@ -74,14 +74,25 @@ export class Attachment {
 
   /** Returns an unsent session command. handlers receive a response only if the attachment is valid after it. */
   createCall(handlers: CallHandlers): Call {
-    return new Call(this.channel, {
-      buildRequest: () => this.#addressRequest(handlers.buildRequest()),
+    let sentIncarnation = 0n;
+    const call = new Call(this.channel, {
+      buildRequest: () => {
+        sentIncarnation = this.incarnation;
+        return this.#addressRequest(handlers.buildRequest());
+      },
       handleUnavailable: (error) => handlers.handleUnavailable(error),
       handleResponse: (response, sentAt) => {
-        if (this.checkDeadline() > 0) this.#applyResponse(response, sentAt);
+        if (this.checkDeadline() === 0) return;
+        const isAmbiguousExpiry = response.status === Status.SESSION_EXPIRED && sentIncarnation !== this.incarnation;
+        if (isAmbiguousExpiry || this.#hasEarlierIncarnation(response)) {
+          call.scheduleRetry();
+          return;
+        }
+        this.#applyResponse(response, sentAt);
         if (this.checkDeadline() > 0) handlers.handleResponse(response, sentAt);
       },
     });
+    return call;
   }
 
   /** Applies this attachment's element of Response.renewals. */
@@ -93,7 +104,7 @@ export class Attachment {
   }
 
   handleGrantEvent(event: Response): void {
-    if (this.checkDeadline() === 0) return;
+    if (this.checkDeadline() === 0 || this.#hasEarlierIncarnation(event)) return;
     const waiter = this.waiters.get(event.acquireId);
     if (this.incarnation === 0n) {
       // An event carries no validity, and the attachment has none yet. A response has both.
@@ -129,7 +140,7 @@ export class Attachment {
     this.#lastCommandAt = readClock();
     if (this.#endsAt === Infinity) this.#endsAt = this.#lastCommandAt + ttlMs - EXPIRY_MARGIN_MS;
     const attach = this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label } : undefined;
-    return { ...request, namespace, sessionId: this.id, incarnation: this.incarnation, attach };
+    return Object.assign(request, { namespace, sessionId: this.id, incarnation: this.incarnation, attach });
   }
 
   #applyResponse(response: Response, sentAt: number): void {
@@ -143,6 +154,11 @@ export class Attachment {
     if (!this.#checkIncarnation(response)) return;
     this.#extendDeadline(sentAt, response.validityMs);
     if (isConfirmation) this.scheduleRenewal(this.#getRenewalDelay(readClock()));
+  }
+
+  /** Commands that were sent with attach can create several incarnations in turn. */
+  #hasEarlierIncarnation({ incarnation }: Response): boolean {
+    return incarnation !== 0n && incarnation < this.incarnation;
   }
 
   #checkIncarnation({ incarnation }: Response): boolean {

@@ -63,11 +63,12 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     return ++this.#lastId;
   }
 
-  /** Sends request once, if connected, and returns its ID. handler receives responses until removeHandler. */
+  /** Sets and returns the ID of request, and sends it once if connected. handler receives responses until removeHandler. */
   sendRequest(request: RequestFields, handler?: ResponseHandler): bigint {
     const id = this.allocateId();
     if (handler) this.#transmissions.set(id, { handler, sentAt: readClock() });
-    this.#connection?.sendRequest({ ...request, id });
+    request.id = id;
+    this.#connection?.sendRequest(request);
     return id;
   }
 

@@ -71,9 +71,7 @@ export class Session {
     value?: string | Uint8Array,
   ): Promise<Grant> {
     return new Promise((resolve, reject) => {
-      const { channel, closed } = this.client;
-      if (this.#closeCause) throw this.#closeCause;
-      closed.throwIfAborted();
+      const { channel } = this.client;
       options.signal?.throwIfAborted();
       channel.checkCapacity();
       const names = parsePaths(paths);
@@ -92,6 +90,8 @@ export class Session {
   }
 
   #getAttachment(namespace: string): Attachment {
+    if (this.#closeCause) throw this.#closeCause;
+    this.client.closed.throwIfAborted();
     const existing = this.#attachmentsByNamespace.get(namespace);
     if (existing) return existing;
     const { channel, renewer, activeSessions } = this.client;

@@ -1,4 +1,4 @@
-// These cases need control of the clocks, which the conformance scenarios do not have.
+// These cases need control of the clocks or of the responses, which the conformance scenarios do not have.
 
 import assert from "node:assert/strict";
 import os from "node:os";
@@ -10,19 +10,23 @@ import { readClock } from "../src/clock.js";
 import { runCleanup } from "../src/cleanup.js";
 import { MeridianError } from "../src/errors.js";
 import { Grant } from "../src/grant.js";
+import { Renewer } from "../src/renewer.js";
+import { Session } from "../src/session.js";
 import { ResponseSchema } from "../src/wire.js";
 
 const TTL_MS = 600_000;
+const INCARNATION = 5n;
 const LINUX_ONLY = { skip: process.platform !== "linux" };
 
-/** Answers every request with a full TTL. */
+/** Answers every request that does not wait, with a full TTL. */
 class FakeChannel extends Channel {
   override get isConnected(): boolean {
     return true;
   }
 
-  override sendRequest(...[, handler]: Parameters<Channel["sendRequest"]>): bigint {
-    handler?.(create(ResponseSchema, { incarnation: 1n, validityMs: TTL_MS }), readClock());
+  override sendRequest(...[request, handler]: Parameters<Channel["sendRequest"]>): bigint {
+    const response = create(ResponseSchema, { incarnation: INCARNATION, validityMs: TTL_MS });
+    if (!request.wait) handler?.(response, readClock());
     return this.allocateId();
   }
 }
@@ -68,7 +72,7 @@ await test("an event that is read after the deadline grants nothing", LINUX_ONLY
   const { attachment } = await createGrant(context);
   attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is late") });
   simulateSuspend(context);
-  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: 1n, acquireId: 7n, token: 2n }));
+  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION, acquireId: 7n, token: 2n }));
 });
 
 await test("a step of the wall clock does not end a grant", async (context) => {
@@ -76,4 +80,27 @@ await test("a step of the wall clock does not end a grant", async (context) => {
   const wallTime = Date.now() + 2 * TTL_MS;
   context.mock.method(Date, "now", () => wallTime);
   assert(grant.isValid());
+});
+
+await test("an event of an earlier incarnation is ignored, and one of a later incarnation ends the grant", async (context) => {
+  const { attachment, grant } = await createGrant(context);
+  attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is stale") });
+  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION - 1n, acquireId: 7n }));
+  assert(grant.isValid());
+  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION + 1n, acquireId: 7n }));
+  assert(!grant.isValid());
+});
+
+await test("closing the session from an abort listener fails its waiting acquisitions", LINUX_ONLY, async (context) => {
+  const channel = new FakeChannel({ endpoints: [] });
+  const closed = new AbortController().signal;
+  const session = new Session(
+    { channel, renewer: new Renewer(channel), activeSessions: new Set(), closed },
+    { ttlMs: TTL_MS },
+  );
+  const grant = await session.tryAcquire("orders/matcher");
+  const acquisition = session.acquire("orders/other", { signal: AbortSignal.timeout(10_000) });
+  grant.signal.addEventListener("abort", () => void session.close());
+  simulateSuspend(context);
+  await assert.rejects(acquisition, { code: "CLOSED" });
 });
