@@ -1,6 +1,7 @@
 import type { Attachment, Dependent, Waiter } from "./attachment.js";
 import type { Call, CallOptions } from "./call.js";
 import { runCleanup } from "./cleanup.js";
+import { addJitter, readClock } from "./clock.js";
 import { createResponseError, type MeridianError } from "./errors.js";
 import { Grant } from "./grant.js";
 import type { LockNames } from "./validate.js";
@@ -27,6 +28,13 @@ export class Acquisition implements Dependent, Waiter {
 
   constructor(private readonly options: AcquisitionOptions) {
     this.#bindAttachment();
+  }
+
+  start(): void {
+    const { throttle } = this.#attachment;
+    if (!throttle || throttle.until <= readClock()) this.transmit();
+    else if (this.options.waitForAvailability) this.#call.scheduleRetry(throttle.until - readClock());
+    else this.#abandon(throttle.cause, false);
   }
 
   transmit(): void {
@@ -63,7 +71,10 @@ export class Acquisition implements Dependent, Waiter {
       buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
       handleUnavailable: (error) => {
-        if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > 0);
+        // Unlike UNAVAILABLE, this refusal means that the last transmission has no effect.
+        const isRefused = error.code === "RESOURCE_EXHAUSTED";
+        if (isRefused) this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
+        if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRefused ? 1 : 0));
       },
     });
   }

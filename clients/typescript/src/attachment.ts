@@ -45,6 +45,8 @@ export class Attachment {
   /** 0 until a response confirms the attachment. */
   incarnation = 0n;
   endCause: MeridianError | undefined;
+  /** Until this instant, new acquisitions get this refusal locally, so that they do not delay renewals. */
+  throttle: { until: number; cause: MeridianError } | undefined;
   readonly dependents = new Set<Dependent>();
   /** Keyed by acquire ID. */
   readonly waiters = new Map<bigint, Waiter>();

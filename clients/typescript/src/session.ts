@@ -85,7 +85,7 @@ export class Session {
         getAttachment: () => this.#getAttachment(names.namespace),
         resolve,
         reject,
-      }).transmit();
+      }).start();
     });
   }
 

@@ -12,7 +12,7 @@ import { MeridianError } from "../src/errors.js";
 import { Grant } from "../src/grant.js";
 import { Renewer } from "../src/renewer.js";
 import { Session } from "../src/session.js";
-import { ResponseSchema } from "../src/wire.js";
+import { ResponseSchema, Status } from "../src/wire.js";
 
 const TTL_MS = 600_000;
 const INCARNATION = 5n;
@@ -42,6 +42,11 @@ async function createGrant(context: TestContext): Promise<{ attachment: Attachme
   context.after(() => attachment.end(new MeridianError("CLOSED", "")));
   await runCleanup(attachment, {}); // Any command confirms the attachment.
   return { attachment, grant: new Grant(attachment, { namespace: "orders", name: "matcher" }, 1n) };
+}
+
+function createSession(channel: Channel): Session {
+  const closed = new AbortController().signal;
+  return new Session({ channel, renewer: new Renewer(channel), activeSessions: new Set(), closed }, { ttlMs: TTL_MS });
 }
 
 /** Advances the uptime and the wall clock past the deadline. Timers and performance.now() do not advance. */
@@ -92,15 +97,24 @@ await test("an event of an earlier incarnation is ignored, and one of a later in
 });
 
 await test("closing the session from an abort listener fails its waiting acquisitions", LINUX_ONLY, async (context) => {
-  const channel = new FakeChannel({ endpoints: [] });
-  const closed = new AbortController().signal;
-  const session = new Session(
-    { channel, renewer: new Renewer(channel), activeSessions: new Set(), closed },
-    { ttlMs: TTL_MS },
-  );
+  const session = createSession(new FakeChannel({ endpoints: [] }));
   const grant = await session.tryAcquire("orders/matcher");
   const acquisition = session.acquire("orders/other", { signal: AbortSignal.timeout(10_000) });
   grant.signal.addEventListener("abort", () => void session.close());
   simulateSuspend(context);
   await assert.rejects(acquisition, { code: "CLOSED" });
+});
+
+await test("RESOURCE_EXHAUSTED needs no CANCEL, and is repeated without a request", async (context) => {
+  const channel = new FakeChannel({ endpoints: [] });
+  const session = createSession(channel);
+  context.after(() => session.close());
+  const { mock } = context.mock.method(channel, "sendRequest");
+  mock.mockImplementationOnce((_, handler) => {
+    handler?.(create(ResponseSchema, { status: Status.RESOURCE_EXHAUSTED, retryAfterMs: TTL_MS }), readClock());
+    return channel.allocateId();
+  });
+  await assert.rejects(session.tryAcquire("orders/first"), { code: "RESOURCE_EXHAUSTED" });
+  await assert.rejects(session.tryAcquire("orders/second"), { code: "RESOURCE_EXHAUSTED" });
+  assert.equal(mock.callCount(), 1);
 });
