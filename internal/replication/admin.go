@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/storage"
 )
+
+var errUnknownNode = errors.New("unknown node")
 
 // HandleAdminCall forwards a call that is for the leader, and answers the
 // actions that concern consensus. If it reports false, the caller must answer.
@@ -38,7 +41,11 @@ func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 		return false
 	}
 	if err != nil {
-		m.ReplyToAdminCall(call, &meridianv1.Response{Status: meridianv1.Status_STATUS_FAILED_PRECONDITION, Message: err.Error()})
+		status := meridianv1.Status_STATUS_FAILED_PRECONDITION
+		if errors.Is(err, errUnknownNode) {
+			status = meridianv1.Status_STATUS_NOT_FOUND
+		}
+		m.ReplyToAdminCall(call, &meridianv1.Response{Status: status, Message: err.Error()})
 	}
 	return true
 }
@@ -55,8 +62,8 @@ func (m *Member) addNode(call *peerpb.AdminCall, name string) error {
 	node := m.environment.Config().FindNode(name)
 	if node == nil || m.options.Role == meridianv1.Role_ROLE_VOTER && !node.Voter ||
 		m.options.Role == meridianv1.Role_ROLE_REPLICA && node.Group != m.options.Group {
-		return fmt.Errorf("the configuration of %s has no node %q in group %s; add it to the file and reload every server",
-			m.environment.Node().Name, name, m.options.Group)
+		return fmt.Errorf("%w: the configuration of %s has no node %q in group %s; add it to the file and reload every server",
+			errUnknownNode, m.environment.Node().Name, name, m.options.Group)
 	}
 	nodes := append(slices.Clone(m.membership.Nodes), name)
 	slices.Sort(nodes)
@@ -65,7 +72,7 @@ func (m *Member) addNode(call *peerpb.AdminCall, name string) error {
 
 func (m *Member) removeNode(call *peerpb.AdminCall, name string) error {
 	if !slices.Contains(m.membership.Nodes, name) && m.environment.Config().FindNode(name) == nil {
-		return fmt.Errorf("group %s has no member %q", m.options.Group, name)
+		return fmt.Errorf("%w: group %s has no member %q", errUnknownNode, m.options.Group, name)
 	}
 	now := m.environment.Now()
 	var voterCount, responsiveCount int
