@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,9 @@ import (
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
+
+// moveStartTimeout is how long a group may take to report its first lease renewal.
+const moveStartTimeout = 10 * time.Second
 
 func newNamespaceMoveCommand() *cobra.Command {
 	var request meridianv1.MoveNamespace
@@ -46,7 +51,7 @@ func newNamespaceSetPolicyCommand() *cobra.Command {
 }
 
 func moveNamespace(ctx context.Context, call *invocation, request *meridianv1.MoveNamespace) error {
-	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: request}})
+	response, err := startMove(ctx, call, request)
 	if err != nil {
 		return err
 	}
@@ -63,6 +68,24 @@ func moveNamespace(ctx context.Context, call *invocation, request *meridianv1.Mo
 			client.ErrFailedPrecondition, request.Name, owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
 	}
 	return waitUntilServing(ctx, call, current, request.Name)
+}
+
+// startMove repeats request, for up to moveStartTimeout, while its refusal has a retry delay.
+func startMove(ctx context.Context, call *invocation, request *meridianv1.MoveNamespace) (*meridianv1.AdminResponse, error) {
+	start := time.Now()
+	for {
+		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: request}})
+		var refusal *client.StatusError
+		isTemporary := errors.Is(err, client.ErrFailedPrecondition) && errors.As(err, &refusal) && refusal.RetryAfter > 0
+		if !isTemporary || time.Since(start) > moveStartTimeout {
+			return response, err
+		}
+		select {
+		case <-time.After(refusal.RetryAfter):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
 }
 
 // waitForMove returns a directory in which the move that the namespace has in

@@ -75,7 +75,10 @@ func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destina
 	}
 	for _, id := range []LeaseID{source, destination} {
 		if !p.isRenewing[id] {
-			return rejectPrecondition("namespace %q cannot move: group %q is not renewing its %s lease", namespace.Name, id.Group, protocol.FormatPolicy(id.Policy))
+			rejection := rejectPrecondition("namespace %q cannot move: group %q is not renewing its %s lease", namespace.Name, id.Group, protocol.FormatPolicy(id.Policy))
+			// The group may be new or just reconnected, with its first renewal not yet reported.
+			rejection.RetryAfter = 2 * ReportInterval
+			return rejection
 		}
 	}
 	return t.startMove(namespace, destination)

@@ -10,6 +10,7 @@ package delegation
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -69,6 +70,8 @@ func decodeVersioned(message versionedMessage, data []byte) error {
 type Rejection struct {
 	Status  meridianv1.Status
 	Message string
+	// RetryAfter is set if the cause may end by itself.
+	RetryAfter time.Duration
 }
 
 func newRejection(status meridianv1.Status, format string, arguments ...any) *Rejection {

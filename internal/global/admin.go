@@ -52,7 +52,7 @@ func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 func (v *Voter) replyToAdminCall(call *peerpb.AdminCall, rejection *delegation.Rejection) {
 	response := &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: v.Directory()}}
 	if rejection != nil {
-		response = &meridianv1.Response{Status: rejection.Status, Message: rejection.Message}
+		response = &meridianv1.Response{Status: rejection.Status, Message: rejection.Message, RetryAfterMs: uint32(rejection.RetryAfter.Milliseconds())}
 	}
 	v.member.ReplyToAdminCall(call, response)
 }
