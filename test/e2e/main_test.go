@@ -1,0 +1,96 @@
+// Package e2e tests clusters of real processes through the meridian command and
+// the Go client. A failed test keeps its cluster's directory and logs the path.
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+const (
+	// stepTimeout bounds one command or wait, on a loaded machine too.
+	stepTimeout = 90 * time.Second
+	// testTimeout bounds the client calls of one test.
+	testTimeout  = 5 * time.Minute
+	pollInterval = 100 * time.Millisecond
+)
+
+// meridianBinary is built once for all tests.
+var meridianBinary string
+
+// clusterSlots bounds the number of running clusters. It exceeds the CPU count
+// of a small machine because tests mostly wait for timeouts and WAN delays.
+// The upper bound limits the file descriptors of the in-process WAN emulators.
+var clusterSlots = make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), 8))
+
+func TestMain(m *testing.M) {
+	// clusterSlots limits concurrency instead. The command line still overrides this.
+	_ = flag.Set("test.parallel", "256")
+	flag.Parse()
+	if testing.Short() {
+		return
+	}
+	outputDirectory, err := os.MkdirTemp("", "meridian-e2e-binary")
+	if err == nil {
+		defer os.RemoveAll(outputDirectory)
+		meridianBinary, err = devcluster.BuildBinary(context.Background(), outputDirectory)
+	}
+	if err != nil {
+		panic(fmt.Errorf("build the meridian command: %w", err))
+	}
+	m.Run()
+}
+
+// acquireClusterSlot makes t parallel, and waits until it may run a cluster.
+func acquireClusterSlot(t *testing.T) {
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}
+
+// createDataDirectory returns a directory that is deleted unless t fails.
+func createDataDirectory(t *testing.T) string {
+	dataDirectory, err := os.MkdirTemp("", "meridian-e2e") //nolint:usetesting // t.TempDir would delete the logs of a failure.
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the cluster's logs and disks are in", dataDirectory)
+		} else {
+			require.NoError(t, os.RemoveAll(dataDirectory))
+		}
+	})
+	return dataDirectory
+}
+
+// waitUntil calls check until its assertions pass.
+func waitUntil(t *testing.T, check func(t *assert.CollectT)) {
+	t.Helper()
+	require.EventuallyWithT(t, check, stepTimeout, pollInterval)
+}
+
+// receiveValue returns the next value of channel.
+func receiveValue[T any](t *testing.T, channel <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(stepTimeout):
+		t.Fatalf("received no %T within %s", value, stepTimeout)
+	}
+	return value
+}
+
+func readFile(t require.TestingT, path string) []byte {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return data
+}

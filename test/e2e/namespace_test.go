@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+func TestNamespaceOperationsUnderLoad(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
+	c.runStep("move", testMoveKeepsHoldersAndQueueOrder)
+	c.runStep("drain", testDrainAndUndrain)
+	c.runStep("set policy and duration", testSetPolicyAndDuration)
+	c.runStep("delete and create", testDeleteAndCreate)
+}
+
+func testMoveKeepsHoldersAndQueueOrder(t *testing.T, c *testCluster) {
+	const path = "orders/queue"
+	cli := c.newCLI(usEast)
+	cli.runCommand("namespace", "create", "orders")
+	load := c.startLoad("orders", threeRegions...)
+	grant := c.acquireLock(usEast, path)
+	var waiters []<-chan acquireResult
+	for _, region := range []string{saEast, usEast, euCentral, saEast, euCentral} {
+		waiters = append(waiters, c.startAcquire(c.newSession(region), path))
+		c.waitForWaiterCount(path, len(waiters))
+	}
+	for _, destination := range []string{euCentral, usEast, saEast} {
+		cli.runCommand("namespace", "move", "orders", "--to", destination)
+		require.Equal(t, lockReport{Held: true, Token: grant.Token(), Region: destination}, cli.getLock(path))
+		load.requireNoLockLost()
+	}
+	for _, waiter := range waiters {
+		require.Empty(t, waiter)
+		require.NoError(t, grant.Release(c.ctx))
+		previousToken := grant.Token()
+		grant = receiveValue(t, waiter).requireGrant(t)
+		require.Greater(t, grant.Token(), previousToken)
+	}
+}
+
+func testDrainAndUndrain(t *testing.T, c *testCluster) {
+	cli := c.newCLI(usEast)
+	load := c.startLoad(saEast, saEast, usEast)
+	cli.runCommand("region", "drain", saEast)
+	for _, namespace := range cli.getStatus().Namespaces {
+		require.NotEqual(t, saEast, cli.getLock(namespace.Name+"/probe").Region)
+	}
+	load.requireNoLockLost()
+	cli.runCommand("region", "undrain", saEast)
+	cli.waitForOwner(saEast, saEast)
+	load.requireNoLockLost()
+}
+
+func testSetPolicyAndDuration(t *testing.T, c *testCluster) {
+	cli := c.newCLI(usEast)
+	load := c.startLoad(usEast, usEast, euCentral)
+	for _, policy := range []string{"majority", "pinned", "any-peer"} {
+		cli.runCommand("namespace", "set-policy", usEast, policy)
+		load.requireNoLockLost()
+		require.Equal(t, policy, cli.getNamespace(usEast).Policy)
+	}
+	cli.runCommand("delegation", "set-duration", "7s")
+	c.requireLeasesRenewed(load)
+	cli.runCommand("lock", "--ttl", "7s", "us-east/long-ttl", "--", "true")
+}
+
+func testDeleteAndCreate(t *testing.T, c *testCluster) {
+	const path = "temporary/lock"
+	cli := c.newCLI(usEast)
+	cli.runCommand("namespace", "create", "temporary")
+	oldGrant := c.acquireLock(usEast, path)
+	cli.runCommand("namespace", "delete", "temporary")
+	require.False(t, oldGrant.Valid())
+	cli.runFailingCommand(exitNotFound, "get", path)
+	cli.runCommand("namespace", "create", "temporary", "--region", euCentral)
+	require.Greater(t, cli.acquireAndRelease(path), oldGrant.Token())
+}

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+func TestCutLinkIsRelayed(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
+	// Each load holds its lock from the far side of the link.
+	loads := []*checkedLoad{c.startLoad(usEast, euCentral, usEast), c.startLoad(euCentral, usEast, euCentral)}
+	for _, cutLink := range []func(from, to string) error{c.Cut, c.CutOneWay} {
+		require.NoError(t, cutLink(usEast, euCentral))
+		c.requireLeasesRenewed(loads...)
+		c.Heal()
+		c.requireLeasesRenewed(loads...)
+	}
+}
+
+func TestRegionIsolatedInOneDirectionIsTakenOver(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
+	healthyLoad := c.startLoad(usEast, usEast, euCentral)
+	for _, direction := range []string{"outgoing", "incoming"} {
+		c.runStep(direction, func(t *testing.T, c *testCluster) {
+			c.changeMember("transfer-leadership", c.getNode("sa-east-voter").NodeSpec)
+			load := c.startLoad(saEast, saEast, usEast)
+			for _, site := range []string{usEast, euCentral, devcluster.WitnessSite} {
+				from, to := saEast, site
+				if direction == "incoming" {
+					from, to = to, from
+				}
+				require.NoError(t, c.CutOneWay(from, to))
+			}
+			grant := c.acquireLock(usEast, load.heldPath)
+			require.False(t, load.heldGrant.Valid())
+			require.Greater(t, grant.Token(), load.heldGrant.Token())
+
+			c.Heal()
+			c.newCLI(usEast).waitForOwner(saEast, saEast)
+			load.waitForProgress()
+			require.True(t, grant.Valid(), "failback must keep the holder")
+		})
+		healthyLoad.requireNoLockLost()
+	}
+}
+
+func TestRegionsServeWithoutGlobalQuorum(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
+	cli := c.newCLI(usEast)
+	cli.runCommand("namespace", "create", "orders", "--policy", "majority")
+	majorityLoad := c.startLoad("orders", usEast)
+	anyPeerLoads := []*checkedLoad{c.startLoad(usEast, usEast, euCentral), c.startLoad(saEast, saEast)}
+
+	require.NoError(t, c.Kill(devcluster.WitnessSite, "sa-east-voter"))
+	c.requireLeasesRenewed(anyPeerLoads...)
+	require.False(t, majorityLoad.heldGrant.Valid())
+	cli.waitForWarning("no_global_leader")
+	cli.runFailingCommand(exitUnavailable, "get", majorityLoad.heldPath)
+	cli.runFailingCommand(exitUnavailable, "namespace", "create", "refused")
+
+	c.recoverNodes(devcluster.WitnessSite, "sa-east-voter")
+	c.requireWritableTiers("accepted")
+	majorityLoad.waitForProgress()
+	c.requireLeasesRenewed(anyPeerLoads...)
+}
