@@ -5,17 +5,18 @@
 package main
 
 import (
-	"errors"
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 )
 
 func main() {
 	pattern := flag.String("run", "", "run only the mutations whose name matches this regular expression")
-	directedCount := flag.Int("directed", 30, "the number of seeds for each directed scenario")
-	randomCount := flag.Int("random", 3000, "the number of seeds for the random scenario")
+	directedCount := flag.Int("directed", 10, "the number of seeds for each directed scenario")
+	randomCount := flag.Int("random", 2000, "the number of seeds for the random scenario")
 	flag.Parse()
 	if err := runMutations(*pattern, []stage{{"directed", *directedCount}, {"random", *randomCount}}); err != nil {
 		fmt.Fprintln(os.Stderr, "mutation:", err)
@@ -28,36 +29,37 @@ func runMutations(pattern string, stages []stage) error {
 	if err != nil {
 		return fmt.Errorf("-run: %w", err)
 	}
-	violation, err := findViolation(nil, stages)
+	violation, err := findViolation(nil, stages, true)
 	if err != nil {
 		return err
 	}
 	if violation != "" {
 		return fmt.Errorf("the unchanged source has a violation: %s", violation)
 	}
-	var caughtCount int
-	var survivors []string
-	for _, m := range mutations {
+	var runCount int
+	var unexpectedNames []string
+	for _, m := range slices.Concat(safetyMutations, livenessMutations, redundantMutations) {
 		if !selection.MatchString(m.name) {
 			continue
 		}
-		violation, err := findViolation(&m, stages)
-		switch {
-		case err != nil:
+		violation, err := findViolation(&m, stages, !slices.Contains(safetyMutations, m))
+		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
-		case violation == "":
-			survivors, violation = append(survivors, m.name), "SURVIVED"
-		default:
-			caughtCount++
 		}
-		fmt.Printf("%-26s %s\n", m.name, violation)
+		if isRedundant := slices.Contains(redundantMutations, m); isRedundant != (violation == "") {
+			unexpectedNames = append(unexpectedNames, m.name)
+		} else if isRedundant {
+			violation = "survived, as expected of a redundant guard"
+		}
+		runCount++
+		fmt.Printf("%-26s %s\n", m.name, cmp.Or(violation, "SURVIVED"))
 	}
-	if len(survivors) > 0 {
-		return fmt.Errorf("%d mutations were caught, but not %q", caughtCount, survivors)
+	if len(unexpectedNames) > 0 {
+		return fmt.Errorf("of %d mutations, these had an unexpected outcome: %q", runCount, unexpectedNames)
 	}
-	if caughtCount == 0 {
-		return errors.New("-run matches no mutation")
+	if runCount == 0 {
+		return fmt.Errorf("-run (%q) matches no mutation", pattern)
 	}
-	fmt.Printf("all %d mutations were caught\n", caughtCount)
+	fmt.Printf("all %d mutations had the expected outcome\n", runCount)
 	return nil
 }

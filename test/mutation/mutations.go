@@ -7,8 +7,8 @@ type mutation struct {
 	file, original, replacement string
 }
 
-// A name in upper case is that of the same guard in the Spin model.
-var mutations = []mutation{
+// A name in upper case is that of the same guard in spec/delegation.pml.
+var safetyMutations = []mutation{
 	// Durability and recovery.
 	{"fsync", "storage/append.go", "return s.active.file.Sync()", "return nil"},
 	{"reply-after-write", "replication/writer.go", "m.counters.logSyncs++", "m.deliverResponses(write.responses)"},
@@ -19,20 +19,16 @@ var mutations = []mutation{
 		"len(m.listAwaitedNodes()) > 0", "len(m.listAwaitedNodes()) > max(len(m.recovery.newestMembership.Members)-3, 0)/2",
 	},
 	{"heartbeat-commit", "replication/recovery.go", "case raftpb.MsgHeartbeat:", "case raftpb.MsgBeat:"},
-	{"snapshot-retry", "replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
-	{"learner-position", "replication/recovery.go", "last := m.getReportedPosition()", "last := m.log.getLastPosition()"},
-	{"attestation-clears-floor", "replication/admin.go", "m.recovery.voteFloor =", "_ ="},
 
 	// Sessions and reads.
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
-	{"session-expiry-wait", "lockstate/presence.go", "case now >= expiryTime:", "case now >= silenceTime:"},
+	{"session-expiry-wait", "lockstate/presence.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index) / 2"},
 	{"session-drift-stretch", "lockstate/presence.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
 	{"validation-drift-shrink", "lockstate/reads.go", "c.Drift.Shrink(", "("},
 	{"new-leader-full-ttl", "lockstate/state.go", "if !s.LogsRenewals() {", "if false {"},
 	{"logged-renewals", "regional/batches.go", "r.state.LogsRenewals()", "false"},
 	{"logged-renewals-full-ttl", "lockstate/state.go", "s.unstableTermCount == maxUnstableTerms+1", "false"},
 	{"no-renewal-while-expiring", "lockstate/presence.go", "return !known.isExpiring", "return true"},
-	{"request-id-order", "lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
 	{"forced-release-wait", "lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
 	{"token-floor", "lockstate/ownership.go", "protocol.GetTokenFloor(namespace.Epoch)", "protocol.GetTokenFloor(1)"},
 	{"deadline-from-send-time", "clientcore/attachment.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
@@ -41,7 +37,6 @@ var mutations = []mutation{
 	{"REPLY_DEADLINE", "lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
 	{"CLIENT_DEADLINE_CAP", "lockstate/commands.go", "min(owner.ttlMilliseconds, c.leaseMilliseconds)", "owner.ttlMilliseconds"},
 	{"renewal-deadline-cap", "lockstate/presence.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
-	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"renewal-quorum", "regional/leases.go", "int(lease.Terms.RenewalQuorum)", "max(int(lease.Terms.RenewalQuorum)-1, 1)"},
 	{"promise-drift-stretch", "delegation/promises.go", "drift.Stretch(duration)", "duration"},
@@ -71,4 +66,21 @@ var mutations = []mutation{
 	{"TRANSFER_UNREVOKED", "delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},
 	{"SNAPSHOT_PROMISE", "delegation/promises.go", "p.promiseEveryLease(now, drift) // Guard SNAPSHOT_PROMISE", "//"},
 	{"TABLE_ID", "lockstate/ownership.go", "current.namespace.TableId == namespace.TableId", "(!namespace.Imported || current.namespace.TableId == namespace.TableId)"},
+}
+
+// livenessMutations leave an orphan lock, a session that never expires, or a
+// group without a leader.
+var livenessMutations = []mutation{
+	{"request-id-order", "lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
+	{"snapshot-retry", "replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
+	{"learner-position", "replication/recovery.go", "last := m.getReportedPosition()", "last := m.log.getLastPosition()"},
+	{"attestation-clears-floor", "replication/admin.go", "m.recovery.voteFloor =", "_ ="},
+	{"expiry-under-elections", "lockstate/state.go", "maxUnstableTerms = 3", "maxUnstableTerms = 1 << 30"},
+}
+
+// redundantMutations remove a guard that another one covers, so they must survive.
+var redundantMutations = []mutation{
+	// Replicas and clients count disjoint parts of one lease, and a voter's
+	// stretched promise outlasts the whole lease on the slowest clock.
+	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
 }

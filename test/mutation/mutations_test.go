@@ -3,13 +3,14 @@ package main
 import (
 	"go/parser"
 	"go/token"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestEveryMutationMatchesTheSource(t *testing.T) {
-	for _, m := range mutations {
+	for _, m := range slices.Concat(safetyMutations, livenessMutations, redundantMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			source, err := m.mutateSource("../..")
 			require.NoError(t, err)

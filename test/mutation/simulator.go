@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,8 +19,9 @@ type stage struct {
 }
 
 // findViolation returns the first violation that the simulator reports with m
-// applied, or "". A nil m leaves the source unchanged.
-func findViolation(m *mutation, stages []stage) (string, error) {
+// applied, or "". A nil m leaves the source unchanged. A violation of liveness
+// counts only if acceptsLiveness is set.
+func findViolation(m *mutation, stages []stage, acceptsLiveness bool) (string, error) {
 	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
 	if err != nil {
 		return "", err
@@ -30,15 +32,34 @@ func findViolation(m *mutation, stages []stage) (string, error) {
 		return "", err
 	}
 	for _, next := range stages {
-		output, err := exec.Command(executable, "-scenario", next.scenario, "-count", strconv.Itoa(next.seedCount), "-max-violations", "1").CombinedOutput()
-		for line := range strings.Lines(string(output)) {
-			if violation, found := strings.CutPrefix(line, "VIOLATION "); found {
-				return strings.TrimSpace(violation), nil
-			}
+		if violation, err := next.run(executable, acceptsLiveness); violation != "" || err != nil {
+			return violation, err
 		}
-		if err != nil {
-			return "", fmt.Errorf("run the simulator: %w\n%s", err, output)
+	}
+	return "", nil
+}
+
+// run stops the simulator at the first violation that counts.
+func (s stage) run(executable string, acceptsLiveness bool) (string, error) {
+	const violationExitCode = 1
+	command := exec.Command(executable, "-scenario", s.scenario, "-count", strconv.Itoa(s.seedCount))
+	command.Stderr = os.Stderr
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return "", err
+	}
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		violation, found := strings.CutPrefix(lines.Text(), "VIOLATION ")
+		if found && (acceptsLiveness || !strings.Contains(violation, ": liveness at ")) {
+			_, _ = command.Process.Kill(), command.Wait() // It may have exited already.
+			return violation, nil
 		}
+	}
+	if err := command.Wait(); err != nil && command.ProcessState.ExitCode() != violationExitCode {
+		return "", fmt.Errorf("run the simulator: %w", err)
 	}
 	return "", nil
 }

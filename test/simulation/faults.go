@@ -20,6 +20,7 @@ var faults = []fault{
 	{"cluster power loss", 1, func(s *simulation, _ *node) { s.cutPower(s.nodes) }},
 	{"power loss in a disk operation", 2, (*simulation).armPowerLoss},
 	{"node pause", 3, func(s *simulation, n *node) { n.pauseUntil(s.drawFaultEnd()) }},
+	{"unnoticed pause", 3, func(s *simulation, n *node) { s.pauseUnnoticed(n, s.selectRegion(s.drawRegion()), s.drawFaultEnd()) }},
 	{"clock rate change", 1, func(s *simulation, n *node) { n.clock.setRate(s.drawBoundRate()) }},
 
 	{"disk error", 2, func(_ *simulation, n *node) { n.armDiskFault(func() error { return syscall.EIO }) }},

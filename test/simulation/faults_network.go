@@ -43,6 +43,15 @@ func (s *simulation) cutMessageKinds(target *node) {
 		raftKinds, raftKinds|kindLeaderInfo, kindAppend|kindSnapshot, kindLeaseRequest, kindDirectory))
 }
 
+// pauseUnnoticed pauses target until resumeAt. If it is replaced as a leader,
+// neither it nor the gateways in uninformed hear of that until some time later.
+func (s *simulation) pauseUnnoticed(target *node, uninformed nodeSet, resumeAt time.Duration) {
+	end := min(resumeAt+s.timing.RegionalElectionTimeout, s.faultsEndAt)
+	target.pauseUntil(resumeAt)
+	s.addRuleUntil(end, &rule{from: allNodes, to: newNodeSet(target), kinds: raftKinds, effect: effectDrop})
+	s.addRuleUntil(end, &rule{from: allNodes, to: uninformed, kinds: kindLeaderInfo, effect: effectDrop})
+}
+
 func (s *simulation) degradeNetwork(effect effect) {
 	s.addRuleUntil(drawItem(s.random, s.drawFaultEnd(), s.drawFaultEnd(), s.faultsEndAt), &rule{
 		from: allNodes, to: allNodes, kinds: drawItem(s.random, allKinds, kindSet(s.random.Uint32())), effect: effect,

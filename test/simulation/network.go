@@ -22,6 +22,10 @@ func newNodeSet(nodes ...*node) (set nodeSet) {
 
 func (set nodeSet) contains(n *node) bool { return set&(1<<n.index) != 0 }
 
+func (s *simulation) selectRegion(region string) nodeSet {
+	return newNodeSet(s.listRegionNodes(region)...)
+}
+
 type effect string
 
 const (

@@ -18,6 +18,7 @@ var Directed = []Scenario{
 	{"floor-of-learner", (*simulation).runFloorOfLearner},
 	{"reinitialized-group", (*simulation).runReinitializedGroup},
 
+	{"deposed-leader", (*simulation).runDeposedLeader},
 	{"dead-holder", (*simulation).runDeadHolder},
 	{"repeated-elections", (*simulation).runRepeatedElections},
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},

@@ -64,6 +64,7 @@ func (s *simulation) runLostSnapshot() {
 	g := s.groups[0]
 	_, followers := s.splitMembers(g)
 	laggingCut := s.separateNodes(newNodeSet(followers[0]), allNodes, allKinds)
+	s.runFor(2 * s.timing.RegionalElectionTimeout) // The leader no longer keeps entries for it.
 	s.holdLock("a", scriptDuration)
 	s.separateNodes(newNodeSet(followers[1]), allNodes, allKinds)
 	s.waitForCondition("the leader steps down", func() bool { return g.findLeader() == nil })

@@ -7,6 +7,19 @@ import (
 	"github.com/cinderholt/meridian/internal/routing"
 )
 
+// runDeposedLeader sends a read to a leader that was replaced while it was paused.
+func (s *simulation) runDeposedLeader() {
+	s.configureScript(3, 1)
+	s.startScript()
+	leader, _ := s.splitMembers(s.groups[0])
+	resumeAt := s.now + 4*s.timing.RegionalElectionTimeout
+	s.pauseUnnoticed(leader, s.selectRegion("a"), resumeAt)
+	s.holdLock("b", scriptDuration)
+	s.addReader("a")
+	s.runFor(max(resumeAt-s.now, 0) + exchangeTime)
+	s.finishScript()
+}
+
 // runDeadHolder expires, on fast clocks, a session that slow clocks rely on.
 func (s *simulation) runDeadHolder() {
 	s.configureScript(3, 1)

@@ -95,8 +95,7 @@ func (s *simulation) runRenewalAfterTakeover() {
 	renewals, directories := s.dropMessages(replicas, allNodes, kindLeaseRequest), s.dropMessages(allNodes, replicas, kindDirectory)
 	s.waitForOwner("b", "c")
 	s.holdLock("b", scriptDuration)
-	reader := s.addClient(s.listGateways("a"))
-	reader.runStep(func() { reader.readLock(scriptNamespace, scriptLock) })
+	s.addReader("a")
 
 	if s.random.drawBool(0.5) {
 		s.separateNodes(newNodeSet(restored), allNodes, raftKinds)
@@ -147,6 +146,7 @@ func (s *simulation) runAddedVoter() {
 // another owned it, and still has its old table.
 func (s *simulation) runReturningOwner() {
 	s.configureScript(1, 1)
+	s.policies = []string{"majority"}
 	s.startScript()
 	first, second := s.groups[0].nodes[0], s.groups[1].nodes[0]
 	s.holdLock("a", scriptDuration)
@@ -154,12 +154,14 @@ func (s *simulation) runReturningOwner() {
 	s.holdLock("b", scriptDuration)
 	second.kill(s.faultsEndAt)
 	s.waitForOwner("")
+	s.dropMessages(allNodes, allNodes, kindVoterReport)
+	s.runFor(2 * time.Second) // The last reports are too old to revoke the lease again.
 	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "a"})
 	s.waitForOwner("a")
 	s.runFor(exchangeTime)
 	first.start()
 	s.runFor(2 * time.Second)
-	s.operator.runStep(func() { s.operator.readLock(scriptNamespace, scriptLock) })
+	s.addReader("a")
 	s.runFor(exchangeTime)
 	s.finishScript()
 }

@@ -77,6 +77,11 @@ func (s *simulation) addContender(region string) {
 	s.requestLock(region, protocol.MinSessionTTL, func(g *grant) { g.release("") })
 }
 
+func (s *simulation) addReader(region string) {
+	reader := s.addClient(s.listGateways(region))
+	reader.runStep(func() { reader.readLock(scriptNamespace, scriptLock) })
+}
+
 func (s *simulation) requireHeld(g *grant) {
 	if g.Deadline() == 0 {
 		s.failCheck(checkLiveness, "%s did not survive", g)
@@ -88,10 +93,6 @@ func (s *simulation) splitMembers(g *group) (leader *node, followers []*node) {
 	s.waitUntil(s.checkMembersVote)
 	leader = g.findLeader().node
 	return leader, slices.DeleteFunc(slices.Clone(g.nodes[:g.founderCount]), func(n *node) bool { return n == leader })
-}
-
-func (s *simulation) selectRegion(region string) nodeSet {
-	return newNodeSet(s.listRegionNodes(region)...)
 }
 
 func (s *simulation) dropMessages(from, to nodeSet, kinds kindSet) *rule {

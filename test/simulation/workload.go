@@ -32,7 +32,7 @@ var operations = []func(*client){
 // startWorkload adds a client that runs random operations until faults end.
 func (s *simulation) startWorkload() {
 	c := s.addClient(s.listGateways(s.drawRegion()), s.drawTTL(), s.drawTTL())
-	interval := s.random.drawLogDuration(50*time.Millisecond, 400*time.Millisecond)
+	interval := s.random.drawLogDuration(25*time.Millisecond, 400*time.Millisecond)
 	var runOperation func()
 	runOperation = func() {
 		if s.now >= s.faultsEndAt {
@@ -79,7 +79,7 @@ func (c *client) acquireRandomLocks() {
 		acquisition.Value, successor = s.newValue(), drawItem(s.random, "", drawItem(s.random, s.clients...).name)
 	}
 	c.acquire(acquisition, func(g *grant) {
-		holdTime := s.random.drawLogDuration(2*time.Millisecond, 4*time.Second)
+		holdTime := s.random.drawLogDuration(2*time.Millisecond, drawItem(s.random, 100*time.Millisecond, 4*time.Second))
 		c.runStepAt(min(s.now+holdTime, s.faultsEndAt), func() { g.release(successor) })
 	})
 	if s.random.drawBool(0.5) {
