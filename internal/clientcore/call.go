@@ -116,6 +116,11 @@ func (c *Core) retryDueCalls() {
 	}
 	for c.awaiting.head != nil && c.awaiting.head.dueAt <= c.now {
 		call := c.awaiting.head
+		if query, ok := call.operation.(*Query); ok && query.isAdminResponseDue() {
+			call.dueAt = c.now.Add(responseTimeout)
+			c.awaiting.moveToBack(call)
+			continue
+		}
 		if watch, ok := call.operation.(*Watch); ok {
 			watch.sendUnwatch()
 		}

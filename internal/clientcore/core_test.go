@@ -24,6 +24,17 @@ func TestTokenValidityCountsFromSendTime(t *testing.T) {
 	h.Equal(expected, query.ValidUntil)
 }
 
+func TestAdminRequestWaitsForTheGatewayTimeout(t *testing.T) {
+	h, outcome := newHarness(t), newResult()
+	admin := &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}}
+	h.core.StartQuery(&Query{Request: &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: admin}}, outcome)
+	request := h.expectRequest(meridianv1.Operation_OPERATION_ADMIN)
+	h.advanceTime(protocol.AdminCallTimeout)
+	h.Empty(h.takeRequests())
+	h.answerRequest(request, meridianv1.Status_STATUS_UNAVAILABLE)
+	h.ErrorIs(outcome.err, ErrUnavailable)
+}
+
 func TestRandomScheduleIsDeterministicAndCompletesEveryCall(t *testing.T) {
 	for seed := range uint64(30) {
 		require.Equal(t, runRandomSchedule(t, seed), runRandomSchedule(t, seed), "seed %d", seed)

@@ -35,3 +35,6 @@ const WatchSubscriptionTTL = 10 * time.Second
 func GetLeaseRenewalInterval(duration time.Duration) time.Duration {
 	return min(time.Second, duration/8)
 }
+
+// AdminCallTimeout is the longest that a gateway takes to answer an admin request.
+const AdminCallTimeout = 8 * time.Second

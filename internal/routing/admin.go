@@ -10,13 +10,13 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
 	maxAdminCalls = 4096
 	// maxAdminCallsPerIdentity keeps one identity's status queries from excluding operators.
 	maxAdminCallsPerIdentity = maxAdminCalls / 2
-	leaderCallTimeout        = 8 * time.Second
 	nodeCallTimeout          = 2 * time.Second
 	// adminRetryInterval exceeds the time to forward, commit and answer over a WAN.
 	adminRetryInterval = 900 * time.Millisecond
@@ -50,7 +50,7 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		connection: connection,
 		requestID:  requestID,
 		message:    &peerpb.AdminCall{Id: router.allocateID(), Gateway: router.environment.Node().Name, Request: request},
-		timeout:    leaderCallTimeout,
+		timeout:    protocol.AdminCallTimeout,
 		startedAt:  router.now,
 	}
 	response := a.resolveRecipients(call)

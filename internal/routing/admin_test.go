@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func newStatusQuery(node string) *meridianv1.Request {
@@ -41,7 +42,7 @@ func TestGlobalCallRotatesAndRemembersTheVoter(t *testing.T) {
 	client.send(newAcquire("new"), newDirectoryQuery(false))
 	require.Len(t, f.takeBatches(), 1, "the directory in the reply is used for routing")
 	require.Equal(t, []string{"west-1"}, listRecipients(f.takeAdminCalls()))
-	f.advanceClock(leaderCallTimeout)
+	f.advanceClock(protocol.AdminCallTimeout)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "the global leader did not answer within 8s")
 }
 
