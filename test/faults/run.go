@@ -58,8 +58,10 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-func (r *localRun) execute(ctx context.Context) error {
-	cluster, err := r.startCluster(ctx)
+func (r *localRun) execute(ctx context.Context) (err error) {
+	localNetwork := schedule.NewLocalNetwork()
+	defer func() { err = errors.Join(err, localNetwork.Close()) }()
+	cluster, err := r.startCluster(ctx, localNetwork)
 	if err != nil {
 		return err
 	}
@@ -70,7 +72,7 @@ func (r *localRun) execute(ctx context.Context) error {
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	err = recordHistory(ctx, *r.workload, historyPath, func(clients *workload.Workload, writer *history.Writer) error {
 		return schedule.Run(ctx, schedule.Config{
-			Cluster: cluster, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
+			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output,
 		})
 	})
@@ -84,7 +86,7 @@ func (r *localRun) execute(ctx context.Context) error {
 	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, options, historyPath))
 }
 
-func (r *localRun) startCluster(ctx context.Context) (*devcluster.Cluster, error) {
+func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
 	binary, err := r.buildBinary(ctx)
 	if err != nil {
 		return nil, err
@@ -95,6 +97,7 @@ func (r *localRun) startCluster(ctx context.Context) (*devcluster.Cluster, error
 		ReplicaCount:  r.replicaCount,
 		Timing:        config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
 		EditConfig: func(cfg *config.Config) {
+			localNetwork.RouteReplicas(cfg)
 			for index := range cfg.Namespaces {
 				cfg.Namespaces[index].Policy = protocol.FormatPolicy(schedule.Policies[index%len(schedule.Policies)])
 			}

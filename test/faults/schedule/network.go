@@ -70,3 +70,16 @@ func (i *injection) slowLinks(ctx context.Context) error {
 	conditions := wanproxy.Conditions{Jitter: 100 * time.Millisecond, SpikeDuration: 2 * time.Second, SpikeInterval: 4 * time.Second, LossRate: 0.03}
 	return i.healAfterOutage(ctx, i.Cluster.Slow(region, "", conditions), "slow the links of %s", region)
 }
+
+// cutLocalLinks is one of processFaults, because pauseLeader uses the same links.
+func (i *injection) cutLocalLinks(ctx context.Context, replicas []string) error {
+	outage := i.drawOutage()
+	i.logFault("cut the traffic to %v from their region for %s", replicas, outage)
+	for _, replica := range replicas {
+		link := i.LocalNetwork.getInboundLink(replica)
+		link.Cut()
+		defer link.Restore()
+	}
+	workload.Sleep(ctx, outage)
+	return nil
+}

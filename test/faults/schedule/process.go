@@ -20,6 +20,8 @@ var processFaults = []fault{
 	combineFault((*injection).pauseNodes, (*injection).drawWholeRegion),
 	combineFault((*injection).restartNodes, (*injection).findRegionalLeader),
 	combineFault((*injection).restartNodes, (*injection).drawVoters),
+	combineFault((*injection).cutLocalLinks, (*injection).findRegionalLeader),
+	combineFault((*injection).cutLocalLinks, (*injection).drawReplicas),
 	(*injection).killEveryNode,
 	(*injection).killLeadersRepeatedly,
 	(*injection).pauseLeader,
@@ -111,11 +113,22 @@ func (i *injection) pauseLeader(ctx context.Context) error {
 		return wrapSkipped(err)
 	}
 	i.logFault("pause leader %s and read namespace %s from it", leader.Name, namespace)
+	// The leader's inbound link stays cut until after it resumes. Otherwise its
+	// successor's messages make it step down before it sees the reads.
+	inbound := i.LocalNetwork.getInboundLink(leader.Name)
 	return wrapSkipped(i.Workload.ReadFromPausedLeader(ctx, workload.Leader{
 		Namespace: namespace,
 		Region:    leader.Region,
 		Endpoint:  leader.ClientAddress,
-		Pause:     func() error { return i.Cluster.Pause(leader.Name) },
-		Resume:    func() error { return i.Cluster.Resume(leader.Name) },
+		Pause: func() error {
+			inbound.Cut()
+			return i.Cluster.Pause(leader.Name)
+		},
+		Resume: func() error {
+			defer inbound.Restore()
+			err := i.Cluster.Resume(leader.Name)
+			workload.Sleep(ctx, 2*i.Cluster.Config().Timing.RegionalElectionTimeout)
+			return err
+		},
 	}))
 }

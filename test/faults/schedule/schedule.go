@@ -39,9 +39,10 @@ func wrapSkipped(err error) error {
 
 // Config describes a schedule.
 type Config struct {
-	Cluster  *devcluster.Cluster
-	Workload *workload.Workload
-	Seed     uint64
+	Cluster      *devcluster.Cluster
+	LocalNetwork *LocalNetwork
+	Workload     *workload.Workload
+	Seed         uint64
 	// Duration is how long new faults start.
 	Duration    time.Duration
 	Clock       history.Clock
