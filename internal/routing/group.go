@@ -94,24 +94,21 @@ func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, co
 
 // shedRequests decides on each request of a segment that exceeds the window.
 func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
-	var refused []byte
 	connection := g.router.connections[segment.Connection]
-	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
+	g.router.admitOrRefuse(segment, func(request *meridianv1.Request, item []byte) bool {
 		window, cost := g.window, getCost(request, item)
 		if protocol.HasPriority(request.Operation) || segment.Connection == 0 {
 			window *= priorityWindowFactor
 		} else if connection != nil && connection.overflow.addCost(cost, g.router.now) <= lightCostPerTick {
 			window *= lightWindowFactor
 		}
-		if g.queues[kind].pendingCost+cost <= window {
-			segment.Items = item
-			g.appendSegment(kind, segment, cost, 1)
-		} else {
-			refused = append(refused, item...)
+		if g.queues[kind].pendingCost+cost > window {
+			return false
 		}
-	})
-	segment.Items = refused
-	g.router.refuseSegment(segment, g.describeOverload)
+		segment.Items = item
+		g.appendSegment(kind, segment, cost, 1)
+		return true
+	}, g.describeOverload)
 }
 
 // overflowMeter sums the cost of a connection's requests that found a window full.

@@ -7,8 +7,6 @@
 package routing
 
 import (
-	"fmt"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
@@ -40,6 +38,8 @@ type Router struct {
 	drain         drain
 	counters      counters
 	counterSource func(counters map[string]uint64)
+	// refusals is scratch space for response items.
+	refusals []byte
 }
 
 // NewRouter returns a router that has no directory yet.
@@ -194,41 +194,9 @@ func (r *Router) deliver(id protocol.ConnectionID, items []byte) {
 	}
 }
 
-// refuseSegment answers each request in segment with the failure for its namespace.
-func (r *Router) refuseSegment(segment protocol.Segment, describeFailure func(namespace string) *meridianv1.Response) {
-	var (
-		items     []byte
-		namespace string
-		failure   *meridianv1.Response
-	)
-	forEachRequest(segment.Items, func(request *meridianv1.Request, _ []byte) {
-		if request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
-			return
-		}
-		if request.Namespace != namespace {
-			namespace, failure = request.Namespace, describeFailure(request.Namespace)
-		}
-		failure.Id = request.Id
-		items = protocol.AppendItem(items, failure)
-		r.counters.countRefusal(failure.Status)
-	})
-	r.deliver(segment.Connection, items)
-}
-
 // allocateID returns an ID for a connection, batch, read or admin call. IDs
 // count from a random value, so a reply to an earlier process matches nothing.
 func (r *Router) allocateID() uint64 {
 	r.lastID++
 	return r.lastID
-}
-
-// retryAfterMilliseconds is about the time that a full local window takes to drain.
-const retryAfterMilliseconds = 50
-
-func newFailure(status meridianv1.Status, format string, arguments ...any) *meridianv1.Response {
-	failure := &meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)}
-	if status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
-		failure.RetryAfterMs = retryAfterMilliseconds
-	}
-	return failure
 }

@@ -233,9 +233,7 @@ func BenchmarkForwardRequests(b *testing.B) {
 	const requestsPerFrame = 128
 	f := newFixture(b)
 	connection := f.connect().connection
-	request := newAcquire("east")
-	request.Id, request.Name = 1<<30, "instrument/0123456789"
-	frame := slices.Repeat(protocol.AppendItem(nil, request), requestsPerFrame)
+	frame := buildBenchmarkFrame(requestsPerFrame)
 	var submission Submission
 	for b.Loop() {
 		_, _ = submission.AddFrame(connection, frame)
@@ -245,4 +243,24 @@ func BenchmarkForwardRequests(b *testing.B) {
 		f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestsPerFrame), "ns/request")
+}
+
+// BenchmarkShedRequests measures the router's thread while a window is full.
+func BenchmarkShedRequests(b *testing.B) {
+	const requestsPerFrame = 128
+	f := newFixture(b)
+	f.connect().send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, 100_000)...)
+	connection := f.router.NewConnection(ConnectionOptions{Deliver: func([]byte) {}})
+	var submission Submission
+	_, _ = submission.AddFrame(connection, buildBenchmarkFrame(requestsPerFrame))
+	for b.Loop() {
+		f.router.Submit(&submission)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestsPerFrame), "ns/request")
+}
+
+func buildBenchmarkFrame(requestCount int) []byte {
+	request := newAcquire("east")
+	request.Id, request.Name = 1<<30, "instrument/0123456789"
+	return slices.Repeat(protocol.AppendItem(nil, request), requestCount)
 }

@@ -1,0 +1,47 @@
+package routing
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// retryAfterMilliseconds is about the time that a full local window takes to drain.
+const retryAfterMilliseconds = 50
+
+func newFailure(status meridianv1.Status, format string, arguments ...any) *meridianv1.Response {
+	failure := &meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)}
+	if status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
+		failure.RetryAfterMs = retryAfterMilliseconds
+	}
+	return failure
+}
+
+// refuseSegment answers each request in segment with the failure for its namespace.
+func (r *Router) refuseSegment(segment protocol.Segment, describeFailure func(namespace string) *meridianv1.Response) {
+	r.admitOrRefuse(segment, func(*meridianv1.Request, []byte) bool { return false }, describeFailure)
+}
+
+// admitOrRefuse is refuseSegment for the requests for which admit returns false.
+func (r *Router) admitOrRefuse(
+	segment protocol.Segment, admit func(request *meridianv1.Request, item []byte) bool, describeFailure func(namespace string) *meridianv1.Response,
+) {
+	var (
+		namespace string
+		failure   *meridianv1.Response
+	)
+	r.refusals = r.refusals[:0]
+	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
+		if admit(request, item) || request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
+			return
+		}
+		if request.Namespace != namespace {
+			namespace, failure = request.Namespace, describeFailure(request.Namespace)
+		}
+		failure.Id = request.Id
+		r.refusals = protocol.AppendItem(r.refusals, failure)
+		r.counters.countRefusal(failure.Status)
+	})
+	r.deliver(segment.Connection, r.refusals)
+}
