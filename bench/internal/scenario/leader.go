@@ -45,7 +45,7 @@ func runLeaderFreeze(ctx context.Context, t *trial) error {
 }
 
 // runSlowDisk delays fdatasync with strace, so the server needs no test switch.
-// Tracing also slows the node's other system calls.
+// Tracing also slows the node's other system calls, so the gateways are separate.
 func runSlowDisk(ctx context.Context, t *trial) error {
 	if _, err := exec.LookPath("strace"); err != nil {
 		return fmt.Errorf("install strace to run this scenario: %w", err)

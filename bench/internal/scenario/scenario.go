@@ -32,6 +32,8 @@ type Options struct {
 	// LoadsAllRegions adds the other regions' clients to a scenario of one region.
 	LoadsAllRegions  bool
 	SlowLinkDuration time.Duration
+	// LoadFlags follow, and so override, the flags that a scenario gives its workers.
+	LoadFlags []string
 	// KeepsData keeps the logs, disks and result files. ProfilesServers implies it.
 	KeepsData, ProfilesServers bool
 	Progress                   io.Writer
@@ -41,9 +43,10 @@ type Options struct {
 type Scenario struct {
 	Name, Description string
 	// loadsAllRegions is false if only the hot region has clients.
-	loadsAllRegions bool
-	timing          config.Timing
-	run             func(context.Context, *trial) error
+	loadsAllRegions  bool
+	timing           config.Timing
+	separateGateways int
+	run              func(context.Context, *trial) error
 }
 
 // ListScenarios returns every scenario.
@@ -58,7 +61,7 @@ func ListScenarios() []Scenario {
 		{Name: "slow-link", Description: "T8: 2 s spikes and 3% loss on one link, then on all of a region's", loadsAllRegions: true, run: runSlowLink},
 		{Name: "leader-kill", Description: "T9: SIGKILL of the regional leader", run: runLeaderKill},
 		{Name: "leader-freeze", Description: "T9: SIGSTOP of the regional leader", run: runLeaderFreeze},
-		{Name: "slow-disk", Description: "T9: each fdatasync of the regional leader takes 2 s; needs strace", run: runSlowDisk},
+		{Name: "slow-disk", Description: "T9: each fdatasync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
 		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
 		{Name: "region-loss", Description: "T10: the hot region is cut off", loadsAllRegions: true, run: runRegionLoss},
 		{

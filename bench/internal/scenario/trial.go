@@ -53,7 +53,8 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 		defer os.RemoveAll(t.directory)
 	}
 	t.cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount, Timing: scenario.timing,
+		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount,
+		Timing: scenario.timing, SeparateGateways: scenario.separateGateways,
 		ConfigureProcess: func(node devcluster.NodeSpec) devcluster.ProcessOptions {
 			return devcluster.ProcessOptions{Environment: []string{
 				fmt.Sprint("GOMAXPROCS=", t.ServerCores), "MERIDIAN_CPU_PROFILE=" + filepath.Join(t.directory, node.Name+".pprof"),

@@ -34,9 +34,9 @@ type worker struct {
 // at the start of the measurement, and records the outcome of the history check.
 func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []string, script func() error) (*result.Result, error) {
 	regions := t.cluster.ListRegions()
-	flags = append([]string{
+	flags = slices.Concat([]string{
 		"--regions=" + strings.Join(regions, ","), fmt.Sprint("--scale=", t.Scale), fmt.Sprint("--warmup=", warmup), fmt.Sprint("--duration=", duration),
-	}, flags...)
+	}, flags, t.LoadFlags)
 	if !t.LoadsAllRegions {
 		regions = []string{hotRegion}
 	}
