@@ -34,17 +34,30 @@ type input struct {
 	callback func()
 }
 
-// Loop is the Environment of a real server. It runs one Actor on one goroutine.
+// Loop is the Environment of a real server. It runs one Actor, on one goroutine
+// at a time.
+//
+// Waking a thread costs more than handling a small batch. So the goroutine that
+// brings input to an idle actor runs it, for one pass. Input that arrives
+// meanwhile goes to the goroutine of Run, and the caller returns to its socket.
 type Loop struct {
 	options    LoopOptions
 	node       *config.Node
 	random     *rand.Rand
 	background sync.WaitGroup
-	failed     bool
 
-	mutex   sync.Mutex
-	mailbox []input
-	wakeup  chan struct{}
+	// These belong to the goroutine that has set isBusy.
+	actor  Actor
+	inputs []input
+	failed bool
+
+	mutex     sync.Mutex
+	mailbox   []input
+	isTickDue bool
+	// isBusy is also true before Run starts and after it ends.
+	isBusy bool
+	// handoff passes isBusy to the goroutine of Run.
+	handoff chan struct{}
 }
 
 // NewLoop returns a loop that queues its input until Run is called.
@@ -53,72 +66,95 @@ func NewLoop(options LoopOptions) *Loop {
 		options: options,
 		node:    options.Config().FindNode(options.Node),
 		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		wakeup:  make(chan struct{}, 1),
+		isBusy:  true,
+		handoff: make(chan struct{}, 1),
 	}
 }
 
-// Run calls actor until ctx ends or the actor fails, then waits for its
-// background work.
+// Run lets actor run until ctx ends, then waits for its background work.
 func (l *Loop) Run(ctx context.Context, actor Actor) {
 	defer l.background.Wait()
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 
-	var inputs []input
-	for !l.failed {
-		isTickDue := false
+	l.actor = actor
+	l.handoff <- struct{}{}
+	for {
 		select {
 		case <-ctx.Done():
+			// Pending work makes a pass that is in progress end with a handoff.
+			if !l.claimActor(func() { l.isTickDue = true }) {
+				<-l.handoff
+			}
 			return
-		case <-l.wakeup:
+		case <-l.handoff:
+			l.runPass()
 		case <-ticker.C:
-			isTickDue = true
-		}
-		l.mutex.Lock()
-		inputs, l.mailbox = l.mailbox, inputs[:0]
-		l.mutex.Unlock()
-
-		// Messages precede the tick, so that a late loop does not take its own
-		// delay for a peer's silence.
-		for _, next := range inputs {
-			if l.failed {
-				return
+			if l.claimActor(func() { l.isTickDue = true }) {
+				l.runPass()
 			}
-			if next.envelope != nil {
-				actor.Receive(next.envelope)
-			} else {
-				next.callback()
-			}
-		}
-		clear(inputs)
-		if isTickDue && !l.failed {
-			actor.Tick()
-		}
-		if !l.failed {
-			actor.Flush()
 		}
 	}
 }
 
-// Deliver queues envelope for the actor. It never blocks.
-func (l *Loop) Deliver(envelope *peerpb.Envelope) { l.enqueue(input{envelope: envelope}) }
+// Deliver passes envelope to the actor, which may run before Deliver returns.
+func (l *Loop) Deliver(envelope *peerpb.Envelope) { l.submitInput(input{envelope: envelope}) }
 
-// Post runs callback on the actor's thread, followed by Flush. It never blocks
-// or drops callback; the caller bounds how many it has outstanding.
-func (l *Loop) Post(callback func()) { l.enqueue(input{callback: callback}) }
+// Post runs callback on the actor's thread, followed by Flush, possibly before it
+// returns. It never drops callback; the caller bounds how many are outstanding.
+func (l *Loop) Post(callback func()) { l.submitInput(input{callback: callback}) }
 
-func (l *Loop) enqueue(next input) {
-	l.mutex.Lock()
-	length := len(l.mailbox)
-	if next.callback != nil || length < maxMailboxLength {
-		l.mailbox = append(l.mailbox, next)
-	}
-	l.mutex.Unlock()
-	if length == 0 {
-		select {
-		case l.wakeup <- struct{}{}:
-		default:
+func (l *Loop) submitInput(next input) {
+	isClaimed := l.claimActor(func() {
+		if next.callback != nil || len(l.mailbox) < maxMailboxLength {
+			l.mailbox = append(l.mailbox, next)
 		}
+	})
+	if isClaimed {
+		l.runPass()
+	}
+}
+
+// claimActor calls addWork under the mutex. If it reports true, the actor was
+// idle and the caller must run it.
+func (l *Loop) claimActor(addWork func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	addWork()
+	wasBusy := l.isBusy
+	l.isBusy = true
+	return !wasBusy
+}
+
+func (l *Loop) runPass() {
+	l.mutex.Lock()
+	isTickDue := l.isTickDue
+	l.inputs, l.mailbox, l.isTickDue = l.mailbox, l.inputs[:0], false
+	l.mutex.Unlock()
+
+	// Messages precede the tick, so that a late loop does not take its own delay
+	// for a peer's silence.
+	for _, next := range l.inputs {
+		switch {
+		case l.failed:
+		case next.envelope != nil:
+			l.actor.Receive(next.envelope)
+		default:
+			next.callback()
+		}
+	}
+	clear(l.inputs)
+	if isTickDue && !l.failed {
+		l.actor.Tick()
+	}
+	if !l.failed {
+		l.actor.Flush()
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isBusy = len(l.mailbox) > 0 || l.isTickDue; l.isBusy {
+		l.handoff <- struct{}{}
 	}
 }
 
