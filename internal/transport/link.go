@@ -19,6 +19,9 @@ const (
 	connectionTimeout = 20 * time.Second
 	// idleTimeout is how long after its last message a link dials and probes.
 	idleTimeout = 30 * time.Second
+	// maxInlineSize is the largest message that costs its sender less to write
+	// than to wake the writer for.
+	maxInlineSize = 16 << 10
 )
 
 // link sends to one peer on one lane. No goroutine holds two links' mutexes.
@@ -48,13 +51,18 @@ type link struct {
 func (l *link) routeMessage(m message) {
 	l.mutex.Lock()
 	l.lastSentAt, l.lastUsedAt = m.createdAt, m.createdAt
-	relay := l.relay.peer
-	if relay == nil {
-		l.enqueueLocked(m)
-	}
-	l.mutex.Unlock()
-	if relay != nil {
+	switch relay, connection := l.relay.peer, l.connection; {
+	case relay != nil:
+		l.mutex.Unlock()
 		l.sendThroughRelay(relay, m)
+	case connection != nil && connection.isIdle && !l.needsWriterLocked(connection) &&
+		m.size <= maxInlineSize && m.createdAt.Sub(l.lastPingAt) < pingInterval:
+		connection.isIdle = false
+		l.mutex.Unlock()
+		connection.writeInline(m)
+	default:
+		l.enqueueLocked(m)
+		l.mutex.Unlock()
 	}
 }
 
@@ -84,9 +92,10 @@ func (l *link) enqueueLocked(m message) {
 func (l *link) waitForBatch(connection *outgoingConnection, buffer []message) (batch []message, includesPing, isCurrent bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.connection == connection && l.queue.isEmpty() && !l.isPingRequested {
+	for connection.isIdle = true; !connection.isIdle || !l.needsWriterLocked(connection); {
 		connection.hasWork.Wait()
 	}
+	connection.isIdle = false
 	if l.connection != connection {
 		return nil, false, false
 	}
@@ -95,6 +104,10 @@ func (l *link) waitForBatch(connection *outgoingConnection, buffer []message) (b
 		l.expectAnswerLocked(l.lastPingAt)
 	}
 	return l.queue.popBatch(buffer[:0], targetWriteSize), includesPing, true
+}
+
+func (l *link) needsWriterLocked(connection *outgoingConnection) bool {
+	return l.connection != connection || !l.queue.isEmpty() || l.isPingRequested
 }
 
 // requestPingLocked starts the silence timeout at once, so that it also covers a

@@ -13,6 +13,9 @@ type outgoingConnection struct {
 	stream *stream
 	// hasWork wakes the writer. It uses the link's mutex.
 	hasWork *sync.Cond
+	// isIdle is true while the writer waits and no sender is writing in its
+	// stead. The link's mutex guards it.
+	isIdle bool
 }
 
 func newOutgoingConnection(l *link, stream *stream) *outgoingConnection {
@@ -51,8 +54,29 @@ func (c *outgoingConnection) writeBatches() error {
 }
 
 func (c *outgoingConnection) writeBatch(batch []message, includesPing bool) error {
-	frames := acquireBuffer()
+	frames := c.encodeBatch(batch, includesPing)
 	defer releaseBuffer(frames)
+	return c.stream.writeAll(*frames)
+}
+
+// writeInline writes m on the sender's goroutine, which has cleared isIdle.
+func (c *outgoingConnection) writeInline(m message) {
+	frames := c.encodeBatch([]message{m}, false)
+	isComplete := c.stream.tryWrite(*frames)
+	releaseBuffer(frames)
+
+	l := c.link
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// The writer sends the rest of the message ahead of the ping.
+	c.isIdle, l.isPingRequested = true, l.isPingRequested || !isComplete
+	if l.needsWriterLocked(c) {
+		c.hasWork.Signal()
+	}
+}
+
+func (c *outgoingConnection) encodeBatch(batch []message, includesPing bool) *[]byte {
+	frames := acquireBuffer()
 	for i := range batch {
 		*frames = protocol.AppendMessageFrame(*frames, &batch[i], batch[i].size)
 	}
@@ -64,7 +88,7 @@ func (c *outgoingConnection) writeBatch(batch []message, includesPing bool) erro
 	counters.sentMessages.Add(uint64(len(batch)))
 	counters.sentBytes.Add(uint64(len(*frames)))
 	counters.writes.Add(1)
-	return c.stream.writeAll(*frames)
+	return frames
 }
 
 func (c *outgoingConnection) readAcknowledgements() error {

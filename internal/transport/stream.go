@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -48,7 +49,11 @@ type stream struct {
 
 // newStream returns a stream that closes when ctx ends.
 func newStream(ctx context.Context, socket net.Conn) *stream {
-	s := &stream{socket: &batchingSocket{Conn: socket, reader: socket}}
+	direct, err := nonblocking.NewSocket(socket.(*net.TCPConn))
+	if err != nil {
+		panic(err) // SyscallConn fails only for a nil connection.
+	}
+	s := &stream{socket: &batchingSocket{Conn: socket, direct: direct, reader: direct}}
 	s.frames = protocol.NewFrameReader(s, maxHandshakeFrameSize)
 	s.setContext(ctx)
 	return s
@@ -72,7 +77,7 @@ func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, conf
 // enableReadAhead lets one system call read many TLS records.
 func (s *stream) enableReadAhead() {
 	if s.tls != nil {
-		s.socket.reader = bufio.NewReaderSize(s.socket.Conn, readAheadSize)
+		s.socket.reader = bufio.NewReaderSize(s.socket.direct, readAheadSize)
 	}
 }
 
@@ -90,15 +95,26 @@ func (s *stream) Read(buffer []byte) (count int, err error) {
 
 // writeAll makes one system call for each maxSocketBatchSize bytes.
 func (s *stream) writeAll(data []byte) error {
-	if s.tls == nil {
-		_, err := s.socket.Write(data)
-		return err
-	}
-	s.socket.beginBatch()
-	if _, err := s.tls.Write(data); err != nil {
+	if err := s.addToBatch(data); err != nil {
 		return err
 	}
 	return s.socket.endBatch()
+}
+
+// tryWrite never blocks, if data is much smaller than maxSocketBatchSize. If it
+// reports false, the next write must be writeAll, which also reports any error.
+func (s *stream) tryWrite(data []byte) (isComplete bool) {
+	return s.addToBatch(data) == nil && s.socket.tryEndBatch()
+}
+
+func (s *stream) addToBatch(data []byte) (err error) {
+	s.socket.beginBatch()
+	if s.tls != nil {
+		_, err = s.tls.Write(data)
+	} else {
+		_, err = s.socket.Write(data)
+	}
+	return err
 }
 
 // close omits the TLS closure alert, which could block. Framing detects truncation.
@@ -110,6 +126,7 @@ func (s *stream) close() {
 // batchingSocket joins the writes of crypto/tls, which makes one for each 16 KiB record.
 type batchingSocket struct {
 	net.Conn
+	direct *nonblocking.Socket
 	reader io.Reader
 	// mutex guards batch, because crypto/tls also writes alerts while it reads.
 	mutex sync.Mutex
@@ -134,7 +151,22 @@ func (s *batchingSocket) Write(data []byte) (int, error) {
 func (s *batchingSocket) beginBatch() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.batch = acquireBuffer()
+	if s.batch == nil {
+		s.batch = acquireBuffer()
+	}
+}
+
+// tryEndBatch leaves in the batch what the socket does not accept at once.
+func (s *batchingSocket) tryEndBatch() (isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if rest, _ := s.direct.TryWrite(*s.batch); len(rest) > 0 {
+		*s.batch = append((*s.batch)[:0], rest...)
+		return false
+	}
+	releaseBuffer(s.batch)
+	s.batch = nil
+	return true
 }
 
 func (s *batchingSocket) endBatch() error {

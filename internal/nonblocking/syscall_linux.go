@@ -1,0 +1,26 @@
+package nonblocking
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func receiveBytes(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
+}
+
+func sendBytes(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data)
+}
+
+// transferBytes makes a raw system call, which MSG_DONTWAIT keeps from blocking.
+// An ordinary one wakes the runtime's monitor thread if the process was idle.
+func transferBytes(call, descriptor uintptr, data []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(call, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
