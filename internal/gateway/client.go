@@ -1,7 +1,8 @@
 package gateway
 
 import (
-	"sync"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -11,19 +12,21 @@ import (
 	"github.com/cinderholt/meridian/internal/routing"
 )
 
-// submissionPool lends decoding memory for one frame, so that an idle connection holds none.
-var submissionPool = sync.Pool{New: func() any { return &routing.Submission{} }}
+// maxPendingAudits bounds one connection's operator actions that wait for the audit log.
+const maxPendingAudits = 256
 
 // client is the part of a connection that does not depend on its transport:
 // access control, the path to the router, and the output queue.
 type client struct {
-	gateway  *Gateway
-	identity *access.Identity
-	address  string
-	route    *routing.Connection
-	output   outputQueue
+	gateway           *Gateway
+	identity          *access.Identity
+	address           string
+	route             *routing.Connection
+	output            outputQueue
+	deliver           func(items []byte)
+	pendingAuditCount atomic.Int32
 
-	// quota and requestCount belong to the current call of submitFrame.
+	// quota and requestCount belong to the current call of addFrame.
 	quota        access.Quota
 	requestCount uint64
 }
@@ -36,13 +39,14 @@ func (c *client) open(identity string, notifyWriter func()) error {
 		return err
 	}
 	c.gateway.counters.openedCount.Add(1)
+	c.deliver = func(items []byte) {
+		if c.output.add(items) {
+			notifyWriter()
+		}
+	}
 	c.route = c.gateway.router.NewConnection(routing.ConnectionOptions{
-		Identity: c.identity.ID,
-		Deliver: func(items []byte) {
-			if c.output.add(items) {
-				notifyWriter()
-			}
-		},
+		Identity:      c.identity.ID,
+		Deliver:       c.deliver,
 		Admit:         c.admitRequest,
 		IsCongested:   c.output.isCongested,
 		GetWatchLimit: c.identity.MaxWatches,
@@ -59,19 +63,14 @@ func (c *client) close() {
 	c.gateway.counters.closedCount.Add(1)
 }
 
-// submitFrame passes a frame's requests to the router, and queues the immediate
+// addFrame adds a frame's requests to submission, and queues the immediate
 // responses. Calls must not overlap.
-func (c *client) submitFrame(frame []byte, now time.Time) (needsWriter bool, err error) {
-	submission := submissionPool.Get().(*routing.Submission)
+func (c *client) addFrame(submission *routing.Submission, frame []byte, now time.Time) (needsWriter bool, err error) {
 	c.quota, c.requestCount = c.identity.OpenQuota(now), 0
 	responses, err := submission.AddFrame(c.route, frame)
 	c.quota.Close()
 	c.gateway.counters.requestCount.Add(c.requestCount)
-	c.gateway.inbox.add(submission)
-	needsWriter = len(responses) > 0 && c.output.add(responses)
-	submission.Reset()
-	submissionPool.Put(submission)
-	return needsWriter, err
+	return len(responses) > 0 && c.output.add(responses), err
 }
 
 func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response {
@@ -93,16 +92,38 @@ func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response 
 		refusal.RetryAfterMs = clock.ToMilliseconds(retryAfter)
 		return refusal
 	}
-	if access.IsOperatorAction(request) {
-		// No action takes effect without a durable record.
-		if err := c.gateway.auditLog.SyncRecord(c.newAuditRecord(access.AuditRequested, request, nil)); err != nil {
-			return &meridianv1.Response{
-				Status:  meridianv1.Status_STATUS_UNAVAILABLE,
-				Message: "this gateway cannot write its audit log; use another gateway: " + err.Error(),
-			}
-		}
+	if !access.IsOperatorAction(request) {
+		return nil
 	}
-	return nil
+	if c.pendingAuditCount.Load() >= maxPendingAudits {
+		return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+			fmt.Errorf("%d operator actions of this connection are waiting for the audit log", maxPendingAudits))
+	}
+	c.pendingAuditCount.Add(1)
+	go c.submitAfterAudit(protocol.Marshal(request))
+	return routing.Deferred
+}
+
+// submitAfterAudit lets no action take effect without a durable record. It runs
+// on its own goroutine, so the sync delays no other request.
+func (c *client) submitAfterAudit(encoded []byte) {
+	defer c.pendingAuditCount.Add(-1)
+	request := &meridianv1.Request{}
+	err := request.UnmarshalVT(encoded)
+	if err == nil {
+		err = c.gateway.auditLog.SyncRecord(c.newAuditRecord(access.AuditRequested, request, nil))
+	}
+	if err != nil {
+		failure := protocol.AppendItem(nil, &meridianv1.Response{
+			Id: request.Id, Status: meridianv1.Status_STATUS_UNAVAILABLE,
+			Message: "this gateway cannot write its audit log; use another gateway: " + err.Error(),
+		})
+		c.gateway.options.Loop.Post(func() { c.deliver(failure) })
+		return
+	}
+	var submission routing.Submission
+	submission.AddAdmittedRequest(c.route, request, protocol.AppendItem(nil, request))
+	c.gateway.inbox.add(&submission)
 }
 
 func (c *client) finishAdmin(admin *meridianv1.AdminRequest, response *meridianv1.Response) {

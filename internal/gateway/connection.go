@@ -6,12 +6,15 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/access"
+	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/routing"
 )
 
 const (
@@ -27,33 +30,42 @@ type connection struct {
 	socket *socket
 	// stream is socket, or TLS over it.
 	stream net.Conn
+	frames *protocol.FrameReader
+	// lastFrameAt is the time since Gateway.startedAt, in nanoseconds.
+	lastFrameAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
 	c := &connection{client: client{gateway: g, address: conn.RemoteAddr().String()}}
-	var err error
-	if c.socket, err = newSocket(conn); err != nil {
+	c.socket = &socket{TCPConn: conn}
+	unregister := context.AfterFunc(g.lifetime, func() { _ = conn.Close() })
+	identity, err := c.performHandshake()
+	unregister()
+	if err == nil {
+		err = c.socket.detach()
+	}
+	if err != nil {
+		g.reportHandshakeFailure(c.address, err)
 		_ = conn.Close()
 		return
 	}
-	unregister := context.AfterFunc(g.lifetime, c.abort)
-	release := func() {
-		unregister()
-		c.abort()
-	}
-	identity, err := c.performHandshake()
-	if err != nil {
-		g.reportHandshakeFailure(c.address, err)
-		release()
+	if err := c.open(identity, func() { g.writers.addReady(c) }); err != nil {
+		c.closeSocket(newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err))
 		return
 	}
-	// A new goroutine drops the stack that certificate verification has grown.
-	g.goroutines.Go(func() {
-		defer release()
-		c.serve(identity)
-	})
+	c.frames = protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
+
+	// TLS may have read frames along with the preface, and no poller reports those.
+	var submission routing.Submission
+	isOpen, violation := c.readFrames(&submission, time.Now())
+	g.inbox.add(&submission)
+	if !isOpen {
+		c.finish(violation)
+		return
+	}
+	g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))].addConnection(c)
 }
 
 // reportHandshakeFailure logs at exponentially growing counts, because anyone
@@ -93,60 +105,48 @@ func (c *connection) performHandshake() (identity string, err error) {
 	return identity, c.socket.SetDeadline(time.Time{})
 }
 
-func (c *connection) serve(identity string) {
-	if err := c.open(identity, func() { c.gateway.writers.addReady(c) }); err != nil {
-		c.sendFinalResponse(newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err))
-		return
-	}
-	violation := c.readFrames()
-	c.close()
-	if violation != nil {
-		c.sendFinalResponse(newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, violation))
-	}
-}
-
-// readFrames returns the protocol violation that ended the connection, or nil if
-// it was closed, reset or silent.
-func (c *connection) readFrames() (violation error) {
-	reader := protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
-	timeout := c.gateway.options.IdleTimeout
-	now := time.Now()
-	var deadline time.Time
+// readFrames adds the frames that the socket has received to submission. If the
+// connection has ended, violation is the client's protocol error, if any.
+func (c *connection) readFrames(submission *routing.Submission, now time.Time) (isOpen bool, violation error) {
 	for {
-		// The slack saves a timer update per frame.
-		if deadline.Sub(now) < timeout {
-			deadline = now.Add(timeout + timeout/10)
-			_ = c.socket.SetReadDeadline(deadline) // If the socket is closed, the read fails too.
-		}
-		frame, err := reader.ReadFrame()
+		frame, err := c.frames.ReadFrame()
 		if err != nil {
 			if errors.Is(err, protocol.ErrFrameTooLarge) {
 				violation = err
 			}
-			return violation
+			return errors.Is(err, nonblocking.ErrWouldBlock), violation
 		}
-		now = time.Now()
-		needsWriter, err := c.submitFrame(frame, now)
+		c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
+		needsWriter, err := c.addFrame(submission, frame, now)
 		if needsWriter {
 			c.writeOutput()
 		}
 		if err != nil {
-			return err
-		}
-		if drained := c.output.getCongestion(); drained != nil {
-			<-drained
-			now = time.Now()
+			return false, err
 		}
 	}
 }
 
-func (c *connection) sendFinalResponse(response *meridianv1.Response) {
-	if c.output.add(protocol.AppendItem(nil, response)) {
-		c.writeOutput()
+// finish ends a connection that no reader has.
+func (c *connection) finish(violation error) {
+	c.close()
+	if violation == nil {
+		c.closeSocket(nil)
+	} else {
+		c.closeSocket(newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, violation))
 	}
-	if c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.socket)
+}
+
+// closeSocket first sends finalResponse, unless that is nil.
+func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
+	if finalResponse != nil {
+		if c.output.add(protocol.AppendItem(nil, finalResponse)) {
+			c.writeOutput()
+		}
+		c.socket.discardInput(lingerTimeout)
 	}
+	c.output.close()
+	_ = c.socket.file.Close()
 }
 
 // writeOutput writes the queued frames without blocking. The caller must be the
@@ -174,8 +174,8 @@ func (c *connection) finishWrite(err error) {
 	}
 }
 
-// abort makes the reader return. Any goroutine may call it, repeatedly.
+// abort makes the reader finish the connection. Any goroutine may call it, repeatedly.
 func (c *connection) abort() {
 	c.output.close()
-	_ = c.socket.Close()
+	c.socket.shutDown()
 }

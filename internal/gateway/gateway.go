@@ -1,7 +1,7 @@
 // Package gateway accepts client connections and connects them to a router.
 //
-// Each connection has one goroutine, which reads, validates and authorizes
-// requests and appends them to a shared inbox. The router's thread drains the
+// A few readers, each with many connections, validate and authorize requests
+// and append them to a shared inbox. The router's thread drains the
 // inbox and appends responses to each connection's output queue. A small pool of
 // goroutines writes those queues to the sockets without blocking.
 package gateway
@@ -31,6 +31,8 @@ var ErrClosed = errors.New("the gateway connection is closed")
 
 const (
 	defaultIdleTimeout = 10 * time.Second
+	// maxReaderCount readers saturate one router.
+	maxReaderCount = 4
 	// acceptRetryInterval applies when the process is out of file descriptors.
 	acceptRetryInterval = 250 * time.Millisecond
 )
@@ -53,15 +55,18 @@ type Options struct {
 
 // Gateway serves the client address of one node. It is safe for concurrent use.
 type Gateway struct {
-	options   Options
-	tlsConfig *tls.Config
-	listener  net.Listener
-	router    *routing.Router
-	access    *access.Controller
-	auditLog  *access.AuditLog
-	inbox     *inbox
-	writers   *writerPool
-	counters  counters
+	options         Options
+	tlsConfig       *tls.Config
+	listener        net.Listener
+	router          *routing.Router
+	access          *access.Controller
+	auditLog        *access.AuditLog
+	inbox           *inbox
+	writers         *writerPool
+	readers         []*reader
+	startedAt       time.Time
+	lastReaderIndex atomic.Uint64
+	counters        counters
 	// handshakeSlots bounds the handshakes that use a processor at one time.
 	handshakeSlots chan struct{}
 
@@ -101,11 +106,12 @@ func Start(options Options) (*Gateway, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	g := &Gateway{
-		options:  options,
-		listener: listener,
-		router:   routing.NewRouter(options.Loop),
-		access:   access.NewController(options.Config, usesTLS),
-		auditLog: auditLog,
+		options:   options,
+		listener:  listener,
+		router:    routing.NewRouter(options.Loop),
+		access:    access.NewController(options.Config, usesTLS),
+		auditLog:  auditLog,
+		startedAt: time.Now(),
 
 		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
@@ -116,6 +122,12 @@ func Start(options Options) (*Gateway, error) {
 	g.inbox = newInbox(options.Loop, g.router)
 	g.writers = startWriterPool(g.lifetime)
 	g.router.SetCounterSource(g.addCounters)
+	for range min(max(1, runtime.GOMAXPROCS(0)/2), maxReaderCount) {
+		if err := g.startReader(); err != nil {
+			g.Close()
+			return nil, err
+		}
+	}
 	g.goroutines.Go(g.acceptConnections)
 	return g, nil
 }

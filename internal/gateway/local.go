@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/routing"
 )
 
 // LocalConnection is a client inside the gateway's process, such as a protocol
@@ -57,7 +58,9 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	needsWriter, err := c.client.submitFrame(protocol.AppendItem(nil, request), time.Now())
+	var submission routing.Submission
+	needsWriter, err := c.client.addFrame(&submission, protocol.AppendItem(nil, request), time.Now())
+	c.client.gateway.inbox.add(&submission)
 	if needsWriter {
 		c.notifyReceiver()
 	}

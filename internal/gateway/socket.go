@@ -4,29 +4,39 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
+	"os"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/nonblocking"
 )
 
 const (
 	// maxUnsentSize bounds the TLS records that a client causes with key updates.
 	maxUnsentSize = 2 * maxOutputSize
-	// blockingWriteSize is the output that a slow client must accept per idle timeout.
-	blockingWriteSize = 64 << 10
+	// minProgressSize is the output that a slow client must accept per idle timeout.
+	minProgressSize = 64 << 10
+	// No poller watches a full or closing socket. It is tried again at intervals
+	// that double between these bounds.
+	minRetryInterval = time.Millisecond
+	maxRetryInterval = 50 * time.Millisecond
 )
 
 // socket is the net.Conn beneath TLS. crypto/tls cannot resume a partial write,
 // so after the handshake Write only collects records, and the connection's writer
 // sends them. That also joins the records of a large frame into one system call.
+// Likewise Read returns only what the connection's reader has received.
 type socket struct {
+	// TCPConn is closed after the handshake, and the next three fields replace it.
 	*net.TCPConn
-	raw syscall.RawConn
+	file       *os.File
+	descriptor int
+	direct     *nonblocking.Socket
 	// handshakeSlots is a semaphore. It is nil after the handshake.
 	handshakeSlots chan struct{}
-	// writeTask is the method value of writeDescriptor, allocated once.
-	writeTask func(descriptor uintptr) bool
+	// unread is part of the reader's buffer.
+	unread []byte
 
 	// The mutex is needed because a TLS read can write.
 	mutex     sync.Mutex
@@ -37,14 +47,11 @@ type socket struct {
 	unsent  []byte
 }
 
-func newSocket(conn *net.TCPConn) (*socket, error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return nil, err
+func (s *socket) detach() (err error) {
+	if s.file, s.descriptor, err = nonblocking.Detach(s.TCPConn); err == nil {
+		s.direct, err = nonblocking.NewSocket(s.file)
 	}
-	s := &socket{TCPConn: conn, raw: raw}
-	s.writeTask = s.writeDescriptor
-	return s, nil
+	return err
 }
 
 // beginHandshake occupies one of slots until endHandshake, except while Read waits
@@ -64,8 +71,42 @@ func (s *socket) Read(data []byte) (int, error) {
 	if slots := s.handshakeSlots; slots != nil {
 		<-slots
 		defer s.beginHandshake(slots)
+		return s.TCPConn.Read(data)
 	}
-	return s.TCPConn.Read(data)
+	if len(s.unread) == 0 {
+		return 0, nonblocking.ErrWouldBlock
+	}
+	count := copy(data, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
+}
+
+// receive fills buffer with one system call. The caller must then Read until
+// ErrWouldBlock before it uses buffer again.
+func (s *socket) receive(buffer []byte) error {
+	count, err := s.direct.TryRead(buffer)
+	s.unread = buffer[:count]
+	return err
+}
+
+// discardInput returns when the client closes, or after timeout.
+func (s *socket) discardInput(timeout time.Duration) {
+	buffer := make([]byte, 4096)
+	for start := time.Now(); time.Since(start) < timeout; {
+		if err := s.receive(buffer); errors.Is(err, nonblocking.ErrWouldBlock) {
+			time.Sleep(maxRetryInterval)
+		} else if err != nil {
+			return
+		}
+	}
+}
+
+// shutDown ends reads and writes, and keeps the descriptor reserved.
+func (s *socket) shutDown() {
+	if raw, err := s.file.SyscallConn(); err == nil {
+		// Either call fails only if the connection has already ended.
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -90,18 +131,10 @@ func (s *socket) trySend() (isComplete bool) {
 	s.mutex.Lock()
 	s.sending, s.collected = s.collected, nil
 	s.mutex.Unlock()
-	s.unsent = s.sending.data
-	if s.raw.Write(s.writeTask) != nil || len(s.unsent) > 0 {
+	if s.unsent, _ = s.direct.TryWrite(s.sending.data); len(s.unsent) > 0 {
 		return false
 	}
 	s.releaseSending()
-	return true
-}
-
-func (s *socket) writeDescriptor(descriptor uintptr) (isDone bool) {
-	if count, err := syscall.Write(int(descriptor), s.unsent); err == nil {
-		s.unsent = s.unsent[count:]
-	}
 	return true
 }
 
@@ -109,13 +142,20 @@ func (s *socket) writeDescriptor(descriptor uintptr) (isDone bool) {
 // has made no progress for timeout.
 func (s *socket) sendRemainder(timeout time.Duration) error {
 	defer s.releaseSending()
-	for chunk := range slices.Chunk(s.unsent, blockingWriteSize) {
-		deadlineErr := s.SetWriteDeadline(time.Now().Add(timeout))
-		if _, err := s.TCPConn.Write(chunk); err != nil || deadlineErr != nil {
-			return errors.Join(err, deadlineErr)
+	progressAt, sizeAtProgress, interval := time.Now(), len(s.unsent), minRetryInterval
+	for {
+		rest, err := s.direct.TryWrite(s.unsent)
+		if s.unsent = rest; err != nil || len(rest) == 0 {
+			return err
 		}
+		if sizeAtProgress-len(rest) >= minProgressSize {
+			progressAt, sizeAtProgress, interval = time.Now(), len(rest), minRetryInterval
+		} else if time.Since(progressAt) > timeout {
+			return os.ErrDeadlineExceeded
+		}
+		time.Sleep(interval)
+		interval = min(2*interval, maxRetryInterval)
 	}
-	return s.SetWriteDeadline(time.Time{})
 }
 
 func (s *socket) releaseSending() {

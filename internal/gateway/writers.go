@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"runtime"
+	"slices"
 )
 
 const (
@@ -10,6 +11,10 @@ const (
 	// a writer. The last of them waits about 0.1 ms for the others.
 	connectionsPerTask = 16
 	maxQueuedTasks     = 4096
+	// Up to maxInlineWrites of up to maxInlineSize bytes cost the router's thread
+	// about as much as waking a writer.
+	maxInlineWrites = 3
+	maxInlineSize   = 4 << 10
 )
 
 // writerPool writes connections' output. A task is a list of connections, linked
@@ -46,11 +51,17 @@ func (p *writerPool) dispatchReady() {
 		for i, next := range task[1:] {
 			task[i].nextInTask = next
 		}
-		p.dispatchTask(task[0])
+		if len(p.ready) <= maxInlineWrites && !slices.ContainsFunc(task, hasLargeOutput) {
+			runWriteTask(task[0])
+		} else {
+			p.dispatchTask(task[0])
+		}
 	}
 	clear(p.ready)
 	p.ready = p.ready[:0]
 }
+
+func hasLargeOutput(connection *connection) bool { return connection.output.exceedsSize(maxInlineSize) }
 
 // dispatchTask never blocks, and any goroutine may call it.
 func (p *writerPool) dispatchTask(task *connection) {

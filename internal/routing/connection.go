@@ -15,6 +15,10 @@ import (
 // disconnect, until the session expires.
 const maxAttachmentsPerGeneration = 16384
 
+// Deferred is what ConnectionOptions.Admit returns for a request that the caller
+// will later answer itself or pass to Submission.AddAdmittedRequest.
+var Deferred = &meridianv1.Response{}
+
 // ConnectionOptions links a Connection to its client. Only Identity and Deliver
 // are required. Except for Admit, the functions run on the router's thread, and
 // must neither block nor call the router.

@@ -63,11 +63,11 @@ func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses [
 			return s.responses, fmt.Errorf("requests[%d] of the frame cannot be decoded: %w", index, err)
 		}
 		frame = frame[len(item):]
-		if response := connection.screenRequest(&s.request, len(item)); response != nil {
+		if response := connection.screenRequest(&s.request, len(item)); response == nil {
+			s.AddAdmittedRequest(connection, &s.request, item)
+		} else if response != Deferred {
 			response.Id = s.request.Id
 			s.responses = protocol.AppendItem(s.responses, response)
-		} else {
-			s.addRequest(connection, &s.request, item)
 		}
 	}
 	return s.responses, nil
@@ -89,7 +89,8 @@ func (s *Submission) Reset() {
 	s.runs, s.data, s.sessionUpdates = s.runs[:0], s.data[:0], s.sessionUpdates[:0]
 }
 
-func (s *Submission) addRequest(connection *Connection, request *meridianv1.Request, item []byte) {
+// AddAdmittedRequest adds request, encoded as item, without checking it again.
+func (s *Submission) AddAdmittedRequest(connection *Connection, request *meridianv1.Request, item []byte) {
 	kind := getBatchKind(request.Operation)
 	if !s.canExtendRun(connection, kind, request.Namespace) {
 		s.runs = append(s.runs, run{connection: connection, kind: kind, namespaceSize: len(request.Namespace)})

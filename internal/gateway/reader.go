@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/routing"
+)
+
+const (
+	readBufferSize = 64 << 10
+	// A reader that has read busyReadCount sockets within busyWindow polls only
+	// once per pollInterval. One wake-up then serves many requests, and their
+	// senders' kernels wake nobody. A lone client is far below that rate.
+	busyReadCount = 40
+	busyWindow    = 10 * time.Millisecond
+	pollInterval  = 250 * time.Microsecond
+	// minSleep is about the cost of a sleep.
+	minSleep = 30 * time.Microsecond
+)
+
+// reader reads the requests of many connections on one goroutine. Only that
+// goroutine removes a connection, so a descriptor is never reused under it.
+type reader struct {
+	gateway    *Gateway
+	poller     *nonblocking.Poller
+	buffer     [readBufferSize]byte
+	submission routing.Submission
+	readable   []*connection
+
+	windowStart              time.Time
+	readCount, previousCount int
+
+	mutex sync.Mutex
+	// connections is keyed by descriptor. It is nil once the reader has stopped.
+	connections map[int]*connection
+}
+
+func (g *Gateway) startReader() error {
+	poller, err := nonblocking.NewPoller()
+	if err != nil {
+		return fmt.Errorf("create a socket poller: %w", err)
+	}
+	r := &reader{gateway: g, poller: poller, connections: map[int]*connection{}}
+	g.readers = append(g.readers, r)
+	g.goroutines.Go(r.readRequests)
+	g.goroutines.Go(r.abortSilentConnections)
+	return nil
+}
+
+// addConnection starts or resumes reading c, or else closes it.
+func (r *reader) addConnection(c *connection) {
+	c.lastFrameAt.Store(int64(time.Since(r.gateway.startedAt)))
+	r.mutex.Lock()
+	isAdded := r.connections != nil && r.poller.Add(c.socket.descriptor) == nil
+	if isAdded {
+		r.connections[c.socket.descriptor] = c
+	}
+	r.mutex.Unlock()
+	if !isAdded {
+		c.finish(nil)
+	}
+}
+
+// removeConnection stops reading c, and continues with it on another goroutine.
+func (r *reader) removeConnection(c *connection, next func()) {
+	r.mutex.Lock()
+	delete(r.connections, c.socket.descriptor)
+	_ = r.poller.Remove(c.socket.descriptor) // It fails only after Interrupt.
+	r.mutex.Unlock()
+	r.submitRequests()
+	r.gateway.goroutines.Go(next)
+}
+
+func (r *reader) submitRequests() {
+	r.gateway.inbox.add(&r.submission)
+	r.submission.Reset()
+}
+
+func (r *reader) readRequests() {
+	defer r.closeConnections()
+	for {
+		descriptors, err := r.poller.Wait()
+		if err != nil {
+			if r.gateway.lifetime.Err() == nil {
+				panic(fmt.Sprintf("poll client sockets: %v", err))
+			}
+			return
+		}
+		now := time.Now()
+		r.mutex.Lock()
+		for _, descriptor := range descriptors {
+			r.readable = append(r.readable, r.connections[descriptor])
+		}
+		r.mutex.Unlock()
+		for _, c := range r.readable {
+			r.readConnection(c, now)
+		}
+		clear(r.readable)
+		r.readable = r.readable[:0]
+		r.submitRequests()
+		r.limitPollRate(now, len(descriptors))
+	}
+}
+
+func (r *reader) readConnection(c *connection, now time.Time) {
+	if err := c.socket.receive(r.buffer[:]); err != nil {
+		if !errors.Is(err, nonblocking.ErrWouldBlock) {
+			r.removeConnection(c, func() { c.finish(nil) })
+		}
+		return
+	}
+	if isOpen, violation := c.readFrames(&r.submission, now); !isOpen {
+		r.removeConnection(c, func() { c.finish(violation) })
+	} else if drained := c.output.getCongestion(); drained != nil {
+		r.removeConnection(c, func() {
+			select {
+			case <-drained:
+			case <-r.gateway.lifetime.Done():
+			}
+			r.addConnection(c)
+		})
+	} else if r.submission.Size() >= readBufferSize {
+		r.submitRequests()
+	}
+}
+
+func (r *reader) limitPollRate(polledAt time.Time, readCount int) {
+	if elapsed := polledAt.Sub(r.windowStart); elapsed >= busyWindow {
+		r.windowStart, r.previousCount, r.readCount = polledAt, int(time.Duration(r.readCount)*busyWindow/elapsed), 0
+	}
+	r.readCount += readCount
+	if remainder := pollInterval - time.Since(polledAt); r.previousCount >= busyReadCount && remainder > minSleep {
+		r.poller.Sleep(remainder)
+	}
+}
+
+// abortSilentConnections also interrupts the reader when the gateway closes.
+func (r *reader) abortSilentConnections() {
+	defer r.poller.Interrupt()
+	timeout := r.gateway.options.IdleTimeout
+	ticker := time.NewTicker(timeout / 10)
+	defer ticker.Stop()
+	// Silence is measured up to the previous tick, so that after a pause of this
+	// process the reader first reads what arrived meanwhile.
+	for checkedAt := time.Duration(0); ; checkedAt = time.Since(r.gateway.startedAt) {
+		select {
+		case <-r.gateway.lifetime.Done():
+			return
+		case <-ticker.C:
+		}
+		r.mutex.Lock()
+		for _, c := range r.connections {
+			if checkedAt-time.Duration(c.lastFrameAt.Load()) > timeout {
+				c.abort()
+			}
+		}
+		r.mutex.Unlock()
+		ticker.Reset(timeout / 10)
+	}
+}
+
+func (r *reader) closeConnections() {
+	r.mutex.Lock()
+	connections := slices.Collect(maps.Values(r.connections))
+	r.connections = nil
+	r.mutex.Unlock()
+	r.poller.Close()
+	for _, c := range connections {
+		c.finish(nil)
+	}
+}

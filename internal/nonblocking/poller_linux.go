@@ -1,0 +1,100 @@
+package nonblocking
+
+import (
+	"errors"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Poller reports which of many detached sockets have input. One goroutine calls
+// Wait and Sleep; any may call the other methods.
+type Poller struct {
+	// sockets is an epoll instance. It is a one-shot member of notifier, armed
+	// only in Wait, so input that arrives at other times wakes no thread.
+	sockets         int
+	notifier, timer waitable
+	events          [maxEventCount]unix.EpollEvent
+	descriptors     []int
+}
+
+// NewPoller returns a Poller with no sockets.
+func NewPoller() (*Poller, error) {
+	sockets, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	notifier, notifierErr := newWaitable(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	timer, timerErr := newWaitable(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC))
+	p := &Poller{sockets: sockets, notifier: notifier, timer: timer}
+	if err = errors.Join(notifierErr, timerErr); err == nil {
+		err = controlEpoll(notifier.descriptor, unix.EPOLL_CTL_ADD, sockets, unix.EPOLLIN|unix.EPOLLONESHOT)
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func controlEpoll(instance, operation, descriptor int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(instance), uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// Add makes Wait return descriptor whenever it has input or has been shut down.
+func (p *Poller) Add(descriptor int) error {
+	return controlEpoll(p.sockets, unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN)
+}
+
+// Remove reverses Add.
+func (p *Poller) Remove(descriptor int) error {
+	return controlEpoll(p.sockets, unix.EPOLL_CTL_DEL, descriptor, 0)
+}
+
+// Wait returns at least one readable descriptor, in a slice that it reuses.
+func (p *Poller) Wait() (descriptors []int, err error) {
+	p.descriptors = p.descriptors[:0]
+	waitErr := p.notifier.raw.Read(func(notifier uintptr) (isDone bool) {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+		if errno != 0 || count == 0 {
+			err = controlEpoll(int(notifier), unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN|unix.EPOLLONESHOT)
+			return err != nil
+		}
+		for _, event := range p.events[:count] {
+			p.descriptors = append(p.descriptors, int(event.Fd))
+		}
+		return true
+	})
+	return p.descriptors, errors.Join(waitErr, err)
+}
+
+// Sleep waits for duration, which must be positive. Go's own timers round a wait
+// below a millisecond up to one when the process is idle.
+func (p *Poller) Sleep(duration time.Duration) {
+	setting, isSet := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, false
+	// After an error the sleep is only shorter, and Wait reports Interrupt.
+	_ = p.timer.raw.Read(func(timer uintptr) (isDone bool) {
+		if isSet {
+			return true
+		}
+		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, timer, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		isSet = errno == 0
+		return !isSet
+	})
+}
+
+// Interrupt makes Wait fail from now on.
+func (p *Poller) Interrupt() { _ = p.notifier.file.Close() }
+
+// Close releases the Poller. No other call may be in progress.
+func (p *Poller) Close() {
+	p.Interrupt()
+	_ = p.timer.file.Close()
+	_ = unix.Close(p.sockets)
+}
