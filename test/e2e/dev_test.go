@@ -49,7 +49,7 @@ func (d devProcess) requireCleanStop(signal syscall.Signal) {
 
 func TestDevScriptCommandsAndRestart(t *testing.T) {
 	const path = "us-east/script"
-	acquireClusterSlot(t)
+	reserveNodes(t, len(devcluster.ListDefaultRegions()))
 	dataDirectory := createDataDirectory(t)
 	dev := startDev(t, dataDirectory)
 	local, remote := dev.newCLI(usEast), dev.newCLI(euCentral)

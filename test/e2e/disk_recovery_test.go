@@ -2,15 +2,20 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestReplicaRecoversFromDiskFaults(t *testing.T) {
@@ -84,6 +89,52 @@ func editLastSegment(t *testing.T, node devcluster.NodeInfo, editRecords func([]
 	segment := readFile(t, slices.Max(paths))
 	editRecords(bytes.TrimRight(segment, "\x00"))
 	require.NoError(t, os.WriteFile(slices.Max(paths), segment, 0o600))
+}
+
+func TestReplicasRecoverFromSnapshots(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	load := c.startLoad(usEast, usEast)
+	require.NoError(t, c.Pause("us-east-3"))
+	c.writeUntilSnapshot("us-east-1")
+	require.NoError(t, c.Resume("us-east-3"))
+
+	for _, damageDisk := range []func(devcluster.NodeInfo){
+		func(devcluster.NodeInfo) {},
+		func(node devcluster.NodeInfo) { require.NoError(t, c.WipeDisk(node.Name)) },
+		func(node devcluster.NodeInfo) {
+			require.NoError(t, os.Truncate(filepath.Join(node.DataDirectory, "regional", "snapshot"), 100))
+		},
+	} {
+		for _, name := range c.Config().ListReplicas(usEast) {
+			require.NoError(t, c.Kill(name))
+			damageDisk(c.getNode(name))
+			c.recoverNodes(name)
+			load.requireNoLockLost()
+		}
+	}
+}
+
+// writeUntilSnapshot logs large values until node has compacted its log.
+func (c *testCluster) writeUntilSnapshot(node string) {
+	getSnapshotIndex := func() uint64 {
+		status, err := c.GetNodeStatus(c.ctx, node, meridianv1.Role_ROLE_REPLICA)
+		require.NoError(c.t, err)
+		return status.Consensus.SnapshotIndex
+	}
+	session, value := c.newSession(node), client.WithValue(make([]byte, protocol.MaxValueSize))
+	for initialIndex := getSnapshotIndex(); getSnapshotIndex() == initialIndex; {
+		var writers errgroup.Group
+		for index := range 256 {
+			writers.Go(func() error {
+				grant, err := session.Acquire(c.ctx, fmt.Sprint("us-east/large/", index), value, client.WithWaitForAvailability())
+				if err == nil {
+					grant.ReleaseAsync(nil)
+				}
+				return err
+			})
+		}
+		require.NoError(c.t, writers.Wait())
+	}
 }
 
 // A restored member and one that missed a grant are a majority without it.

@@ -177,5 +177,7 @@ func TestBothSidesOfSplitServeTheirOwnNamespaces(t *testing.T) {
 	c.Heal()
 	c.newCLI(saEast).acquireAndRelease("us-east/remote")
 	c.newCLI(usEast).waitUntilHealthy()
-	c.requireLeasesRenewed(loads...)
+	for _, load := range loads {
+		load.requireNoLockLost()
+	}
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ type testCluster struct {
 // has exited by itself fails the test.
 func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
-	acquireClusterSlot(t)
+	reserveNodes(t, cmp.Or(len(options.Regions), len(devcluster.ListDefaultRegions())))
 	options.Binary, options.DataDirectory = meridianBinary, createDataDirectory(t)
 	cluster, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -28,13 +29,13 @@ const (
 // meridianBinary is built once for all tests.
 var meridianBinary string
 
-// clusterSlots bounds the number of running clusters. It exceeds the CPU count
-// of a small machine because tests mostly wait for timeouts and WAN delays.
-// The upper bound limits the file descriptors of the in-process WAN emulators.
-var clusterSlots = make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), 8))
+// nodeCapacity bounds the number of running nodes. Two five-region clusters
+// overload 2 CPUs. The upper bound limits the file descriptors of the in-process
+// WAN emulators.
+var nodeCapacity = semaphore.NewWeighted(int64(min(20+4*runtime.GOMAXPROCS(0), 128)))
 
 func TestMain(m *testing.M) {
-	// clusterSlots limits concurrency instead. The command line still overrides this.
+	// nodeCapacity limits concurrency instead. The command line still overrides this.
 	_ = flag.Set("test.parallel", "256")
 	flag.Parse()
 	if testing.Short() {
@@ -51,11 +52,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// acquireClusterSlot makes t parallel, and waits until it may run a cluster.
-func acquireClusterSlot(t *testing.T) {
+// reserveNodes makes t parallel, and waits until it may run a cluster of
+// regionCount regions.
+func reserveNodes(t *testing.T, regionCount int) {
+	const nodesPerRegion, witnessCount = 4, 2
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	nodeCount := int64(nodesPerRegion*regionCount + witnessCount)
+	require.NoError(t, nodeCapacity.Acquire(t.Context(), nodeCount))
+	t.Cleanup(func() { nodeCapacity.Release(nodeCount) })
 }
 
 // createDataDirectory returns a directory that is deleted unless t fails.

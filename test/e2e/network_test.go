@@ -16,7 +16,9 @@ func TestCutLinkIsRelayed(t *testing.T) {
 		require.NoError(t, cutLink(usEast, euCentral))
 		c.requireLeasesRenewed(loads...)
 		c.Heal()
-		c.requireLeasesRenewed(loads...)
+		for _, load := range loads {
+			load.requireNoLockLost()
+		}
 	}
 }
 

@@ -116,12 +116,13 @@ func testClientCertificateIsNotPeer(t *testing.T, c *testCluster) {
 	require.NoError(t, errors.Join(os.Remove(settings.CertFile), os.Remove(settings.KeyFile)))
 	c.newCLI(usEast).runCommand("certs", "client", "--cert-dir", directory, nodeName)
 
-	peer := c.getNode("us-east-1")
-	socket := dialTLS(t, peer.PeerAddress, settings)
-	_ = protocol.WritePreface(socket, protocol.PeerMagic) // Fails if the node has already closed the connection.
-	_, err := io.ReadAll(socket)
-	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-	waitUntil(t, func(t *assert.CollectT) { require.Contains(t, string(readFile(t, peer.LogPath)), "client certificate") })
+	socket := dialTLS(t, c.getNode("us-east-1").PeerAddress, settings)
+	hello := `{"cluster": "dev", "from": "` + nodeName + `", "to": "us-east-1"}`
+	_, err := socket.Write(protocol.AppendFrame(protocol.AppendPreface(nil, protocol.PeerMagic), []byte(hello)))
+	require.NoError(t, err)
+	reply, err := io.ReadAll(socket)
+	require.NoError(t, err, "the node must close the connection")
+	require.Contains(t, string(reply), "a peer needs a node certificate")
 }
 
 func testAuditLog(t *testing.T, c *testCluster) {
