@@ -89,7 +89,7 @@ For a local cluster, start "meridian dev" and run:
 		return nil, &exitError{exitUsage, err}
 	}
 	connected, err := client.Connect(ctx, config)
-	if errors.Is(err, client.ErrUnavailable) {
+	if errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrResourceExhausted) {
 		return nil, &exitError{exitUnavailable, fmt.Errorf(
 			"%w\nCheck that the cluster is running, and that --endpoints, --ca-file, --cert-file and --key-file (or MERIDIAN_*) belong to it", err)}
 	}
