@@ -119,6 +119,9 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 		a.attachment.resumeCleanups()
 	}
 	switch {
+	case a.isCleanup() && isRefusedUnexecuted(response.Status):
+		a.report(GetResponseError(response))
+		a.attachment.parkRefusedCleanup(a)
 	case a.phase == phaseReleasing:
 		a.handleReleaseResponse(response)
 	case a.phase == phaseCanceling:
@@ -130,8 +133,10 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 		a.unschedule()
 		a.park()
 	default:
-		// LOCKED covers all transmissions. Any other refusal covers only the last.
-		a.abandon(GetResponseError(response), response.Status != meridianv1.Status_STATUS_LOCKED && a.sendCount > 1)
+		// LOCKED covers all transmissions. Any other refusal covers only the last, and
+		// one from the owner only the copy of it that a gateway happened to deliver.
+		mayHaveCopies := a.sendCount > 1 || response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT
+		a.abandon(GetResponseError(response), response.Status != meridianv1.Status_STATUS_LOCKED && mayHaveCopies)
 	}
 }
 

@@ -38,8 +38,9 @@ type attachment struct {
 	commands callList
 	grants   callList
 	// cleanupProbe is the one cleanup that retries while the others are parked.
-	cleanupProbe *Acquisition
-	throttle     throttle
+	cleanupProbe       *Acquisition
+	hasRefusedCleanups bool
+	throttle           throttle
 	// closure is set once the session is closed.
 	closure *closure
 	isEnded bool

@@ -100,6 +100,9 @@ func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
 		case response.Renewals[i] == 0:
 			c.endAttachment(a, errSessionExpired)
 		default:
+			if a.hasRefusedCleanups {
+				a.resumeCleanups()
+			}
 			c.recordNotifications(a, response.Renewals[i]-1, 0)
 			c.extendDeadline(a, r.sentAt, response.ValidityMs)
 		}

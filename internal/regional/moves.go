@@ -27,9 +27,7 @@ type outgoingMove struct {
 	// stream is nil if the table stays in this group or is deleted.
 	stream         *exportStream
 	isFreezeQueued bool
-	// frozenAt is when this leader first saw the table frozen.
-	frozenAt   clock.Instant
-	reportedAt clock.Instant
+	reportedAt     clock.Instant
 	// reportedChunkCount chunks were acknowledged at progressReportedAt.
 	reportedChunkCount int
 	progressReportedAt clock.Instant
@@ -48,6 +46,7 @@ func (r *Replica) advanceMoves() {
 
 func (r *Replica) refreshOutgoingMoves() {
 	var current []*outgoingMove
+	frozenAt := map[uint64]clock.Instant{}
 	for _, table := range r.state.Tables() {
 		move := table.Namespace().Move
 		if move == nil {
@@ -60,9 +59,9 @@ func (r *Replica) refreshOutgoingMoves() {
 				outgoing.stream = &exportStream{}
 			}
 		}
-		current = append(current, outgoing)
+		current, frozenAt[move.Id] = append(current, outgoing), r.frozenAt[move.Id]
 	}
-	r.leadership.moves.outgoing = current
+	r.leadership.moves.outgoing, r.frozenAt = current, frozenAt
 }
 
 func (r *Replica) findOutgoingMove(namespace string, moveID uint64) *outgoingMove {
@@ -95,11 +94,11 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 		return
 	}
 
-	if outgoing.frozenAt == 0 {
-		outgoing.frozenAt = now
+	if r.frozenAt[outgoing.move.Id] == 0 {
+		r.frozenAt[outgoing.move.Id] = now
 	}
 	isDeletion := outgoing.move.DestinationGroup == ""
-	mayHaveHolders := table.LockCount() > 0 && now.Sub(outgoing.frozenAt) <= r.getLongestSessionWait()
+	mayHaveHolders := table.LockCount() > 0 && now.Sub(r.frozenAt[outgoing.move.Id]) <= r.getLongestSessionWait()
 	if stream != nil && !stream.isComplete || isDeletion && mayHaveHolders || now.Sub(outgoing.reportedAt) < reportInterval {
 		return
 	}

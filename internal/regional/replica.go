@@ -40,6 +40,9 @@ type Replica struct {
 	directory   *directory.Follower
 	leases      leaseTracker
 	outbox      *outbox
+	// frozenAt has, by move ID, when this replica first saw the table frozen. It
+	// outlives a term, so that repeated elections cannot postpone a deletion forever.
+	frozenAt map[uint64]clock.Instant
 	// leadership is nil unless the replica leads.
 	leadership *leadership
 

@@ -75,6 +75,7 @@ var livenessMutations = []mutation{
 	{"snapshot-retry", "replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
 	{"learner-position", "replication/recovery.go", "last := m.getReportedPosition()", "last := m.log.getLastPosition()"},
 	{"attestation-clears-floor", "replication/admin.go", "m.recovery.voteFloor =", "_ ="},
+	{"deletion-under-elections", "regional/leadership.go", "r.state.StartLeading(now)", "r.state.StartLeading(now); clear(r.frozenAt)"},
 	{"expiry-under-elections", "lockstate/state.go", "maxUnstableTerms = 3", "maxUnstableTerms = 1 << 30"},
 }
 

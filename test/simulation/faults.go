@@ -51,6 +51,7 @@ var faults = []fault{
 	{"drain", 1, (*simulation).toggleDrain},
 	{"duration change", 2, func(s *simulation, _ *node) { s.setDuration(drawDelegationDuration(s.random)) }},
 	{"leadership transfer", 3, (*simulation).transferRandomLeadership},
+	{"leader rotation", 1, func(s *simulation, _ *node) { s.scheduleAt(s.drawFaultEnd(), s.rotateLeaders()) }},
 	{"member replacement", 4, (*simulation).advanceReplacement},
 	{"node destruction", 1, func(s *simulation, n *node) { s.destroyNode(n) }},
 	{"region destruction", 1, func(s *simulation, _ *node) { s.destroyRegion(s.drawRegion()) }},

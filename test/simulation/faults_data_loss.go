@@ -88,8 +88,9 @@ func (n *node) corruptDisk() {
 	}
 }
 
+// destroyNode spares one gateway of each region, so that the operator has one.
 func (s *simulation) destroyNode(n *node) {
-	if n.mayLoseData() {
+	if n.mayLoseData() && slices.Index(s.listGateways(n.Region), n) != 0 {
 		s.countEvent("destroyed nodes")
 		n.destroy()
 	}

@@ -153,18 +153,30 @@ func (s *simulation) checkLocksFree() error {
 func (s *simulation) probeNamespaces() {
 	remainingCount := 0
 	for _, gateway := range s.selectNodes(func(n *node) bool { return n.IsGateway() && !n.isDestroyed }) {
-		c := s.addClient([]*node{gateway}, protocol.MinSessionTTL)
 		for _, namespace := range s.directory.Namespaces {
 			remainingCount++
-			c.runStep(func() {
-				c.acquire(&clientcore.Acquisition{Namespace: namespace.Name, Name: c.name, Wait: true, WaitForAvailability: true}, func(g *grant) {
-					remainingCount--
-					g.release("")
-				})
-			})
+			s.addClient([]*node{gateway}, protocol.MinSessionTTL).probeNamespace(namespace.Name, func() { remainingCount-- })
 		}
 	}
 	s.waitForCondition("each gateway serves each namespace", func() bool { return remainingCount == 0 })
+}
+
+// probeNamespace tries again after an error, since a deletion may be in flight.
+func (c *client) probeNamespace(namespace string, onGrant func()) {
+	isGranted := false
+	c.simulation.pollUntil(exchangeTime, func() bool {
+		c.runStep(func() {
+			if isGranted || c.unfinishedCallCount > 0 {
+				return
+			}
+			c.acquire(&clientcore.Acquisition{Namespace: namespace, Name: c.name, Wait: true, WaitForAvailability: true}, func(g *grant) {
+				isGranted = true
+				onGrant()
+				g.release("")
+			})
+		})
+		return isGranted
+	})
 }
 
 // checkWatchesCurrent presumes that every watched lock is free.
@@ -185,17 +197,24 @@ func (s *simulation) checkSessionExpiry() {
 	for _, c := range s.clients {
 		c.isStopped = true
 	}
-	changesLeaders := s.random.drawBool(0.1)
-	s.pollUntil(protocol.MinSessionTTL/3, func() bool {
-		for _, g := range s.groups {
-			if leader := g.findLeader(); changesLeaders && leader != nil && g != s.global {
-				leader.post(func() { leader.member.TransferLeadership(nil) })
-			}
-		}
-		return !changesLeaders
-	})
+	if s.random.drawBool(0.1) {
+		defer s.rotateLeaders()()
+	}
 	s.waitUntil(func() error {
 		return s.checkTables(func(status *meridianv1.NamespaceStatus) bool { return status.SessionCount == 0 })
 	})
-	changesLeaders = false
+}
+
+// rotateLeaders hands over every regional leadership three times per shortest TTL.
+func (s *simulation) rotateLeaders() (stop func()) {
+	isStopped := false
+	s.pollUntil(protocol.MinSessionTTL/3, func() bool {
+		for _, g := range s.groups {
+			if leader := g.findLeader(); !isStopped && leader != nil && g != s.global {
+				leader.post(func() { leader.member.TransferLeadership(nil) })
+			}
+		}
+		return isStopped
+	})
+	return func() { isStopped = true }
 }

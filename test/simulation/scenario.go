@@ -32,6 +32,7 @@ var Directed = []Scenario{
 
 	{"stale-source", (*simulation).runStaleSource},
 	{"delayed-surrender", (*simulation).runDelayedSurrender},
+	{"deletion-under-elections", (*simulation).runDeletionUnderElections},
 	{"lapsing-destination", (*simulation).runLapsingDestination},
 	{"revoked-destination", (*simulation).runRevokedDestination},
 }

@@ -40,6 +40,18 @@ func (s *simulation) runDelayedSurrender() {
 	s.finishScript()
 }
 
+// runDeletionUnderElections needs a wait that is longer than any leader's term.
+func (s *simulation) runDeletionUnderElections() {
+	s.configureScript(3, 1)
+	s.startScript()
+	s.holdLock("a", scriptDuration)
+	stopRotation := s.rotateLeaders()
+	s.deleteNamespace(scriptNamespace)
+	s.waitForOwner("")
+	stopRotation()
+	s.finishScript()
+}
+
 // runLapsingDestination transfers a holder to a lease that ends before the
 // holder's deadline. One voter learns of the transfer from a snapshot.
 func (s *simulation) runLapsingDestination() {

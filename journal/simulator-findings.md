@@ -1,0 +1,63 @@
+# Bugs that the simulator found
+
+The server code had never run when the simulator was written, and I expected it to fail at once. The first 6,000 seeds had
+17 violations: 16 of liveness and one early loss of a grant. No seed has yet shown two holders, a token out of order, a
+stale read or diverging replicas. Seeds change meaning with each commit, so each regression test is a script or a unit test.
+
+## 1. A new leader never resent a lost snapshot (7 of those 17)
+
+A leader's first commit needed a follower that needed a snapshot, and the snapshot was lost. The transfer timeout ran only
+once `isLeader` was set, which waits for that first commit. The follower answered heartbeats, so the leader never stepped
+down: the group was down for good. The timeout, and log retention for lagging members, now follow the Raft state.
+Scenario `lost-snapshot`.
+
+## 2. A vote floor from a destroyed member (4 of 17)
+
+A restarted member took its floor from the leader's uncommitted tail, and the leader was then destroyed. The floor drops only
+after a round in which every member answers, so never. The member showed as `follower`, and `AttestDiskCurrent` ignored it
+because it was active. A member behind its floor now shows as `recovering` with the nodes that it awaits, and an attestation
+clears the floor. Scenario `floor-of-destroyed-member`.
+
+## 3. A vote floor from a learner (3 of 17)
+
+A leader sends entries before its own sync. If it lost power then, a learner could have the longest log. Restarted voters
+adopted that position as their floor, and the only node that reached it could not campaign. Plain restarts were enough.
+
+A member without a vote now reports only its applied position. That alone is unsafe (reasoned, not observed): a learner
+whose promotion is committed can help to commit the next entry before it knows of the promotion. So a leader also accepts no
+proposal while a membership change is pending, and any later entry carries the commit index of the change. That delays
+writes by one commit per change. Letting a member pull the longer log would also work, but needs a second replication path
+with snapshots; I did not build it. Scenario `floor-of-learner`.
+
+## 4. A delayed answer from an old incarnation ended a live attachment (1 of 17)
+
+An unconfirmed attachment's first request reached the old owner, and its second the new owner after a takeover. The old
+owner's answer came last, and the client gave up its valid grant because the incarnation differed. Incarnations rise, so a
+lower one now means that the answer is stale. `SESSION_EXPIRED` for a request that named no incarnation, and events, had the
+same flaw. `TestDelayedAnswersFromAnEarlierIncarnationEndNoGrant`.
+
+## 5. A refused CANCEL left an orphan lock (1 of the next 20,000 seeds)
+
+A `CANCEL` overtook its `ACQUIRE` and was refused, because the session's TTL exceeded a delegation duration that had just
+been lowered. The duration was raised again, the `ACQUIRE` attached the session and took the lock, and the client renewed it
+without knowing. Any refusal ended a `RELEASE` or `CANCEL`, so `NOT_FOUND` from a gateway with a stale directory would have
+done the same. A refused cleanup is now parked and sent again after the next successful renewal. Retrying on a timer would
+have logged ten commands a second for the whole of an invalid TTL. `cleanup_test.go`.
+
+## 6. Repeated elections postponed a deletion forever (1 of those 20,000)
+
+Each new leader started the wait for holders again. A replica now keeps the time at which it first saw the freeze across its
+terms. Scenario `deletion-under-elections`.
+
+## Not fixed: data loss during a rejoin (2 of 17)
+
+A node that restarts while a member is unreachable gives up its member ID, and has no vote until it is promoted. In both
+runs, a group of five lost two other nodes' data in that interval, and had no quorum although three disks were intact.
+No wrong answer results, but no attestation helps. Keeping the old ID until a joint-consensus swap would close the interval;
+it needs one node to run two IDs. The simulator still injects this, recognizes the state from the disks, and then checks only
+safety. With a slightly broader test for that state, 10 of 12,000 runs were affected.
+
+## Faults of the simulator itself
+
+Two seeds failed because the final probe gave up on a namespace whose deletion was still in flight, and one because every
+gateway had been destroyed, so the operator could do nothing. The probe now retries, and one gateway of a live region is spared.

@@ -1,0 +1,37 @@
+# The simulator and its mutation run
+
+The recovery protocol has no model, and real processes cannot hold a message for exactly as long as a race needs. The goal
+was 100,000 seeds in about 15 minutes on 24 cores, or 0.2 CPU seconds a seed.
+
+## Choices
+
+These were reasoned about; the alternatives were not built.
+
+- **One goroutine and an event heap**, not `testing/synctest`, whose goroutine order is not reproducible. A scenario is
+  straight-line code that advances time, and a violation is a panic that `Run` recovers.
+- **Checks during the run**, not a linearizability search afterwards. True time, tokens and revisions give the order
+  directly, and the trace ends at the violation.
+- **Leases of 1 to 3 s.** Idle ticks and heartbeats cost in proportion to simulated time, and a takeover at the default 15 s
+  would outlast a whole run. The first version took 0.09 CPU seconds a seed (6,000 seeds on a loaded machine) for about 17
+  simulated seconds. I spent some of the margin on a busier workload.
+- **A crash copies the disk.** The interrupted storage call finishes on the abandoned copy, so a power loss can fall inside
+  any file operation without unwinding the stack.
+- **P3 reads the disks** at 1% of commits, on copies with every unsynced write dropped. A missing fsync is found in the first
+  simulated second, with no need for a crash to hit the gap.
+
+## Mutations
+
+The first run caught 47 of 50 removals, with 19 directed scenarios and 1,000 random seeds. I had written most of those
+scenarios from the guards beforehand, so this says little about what random faults alone would find.
+
+| Removal | Why it survived | Change |
+|---|---|---|
+| ReadIndex | A resumed leader usually learns the new term before it answers, and gateways have already moved on. I had assumed that pauses would cover it. | The fault `unnoticed pause` and the scenario `deposed-leader` |
+| The table ID check | The scenario did not reach its target state: the stopped group's lease was revoked again as soon as it had a namespace. | Voter reports are dropped first |
+| The replica's shrinking of a lease remainder | It is redundant. A voter waits D(1+r)/(1-r) on a clock of rate at most 1+r, so at least D/(1-r). Replica and client count disjoint parts of D at rates of at least 1-r. | None; listed as an expected survivor |
+
+One of the 47 was false. Without the restart promise, an unrelated scenario timed out on a precondition that depended on
+timing. I fixed that scenario, and a safety mutation now counts only if a safety check fails.
+
+The rule that an expiring session is never renewed cannot be seen through the client core, which has given up by then. Its
+scenario sends raw requests.
