@@ -72,7 +72,7 @@ func TestMarshalRoundTripsALargeCluster(t *testing.T) {
 	expected := parseText(t, sample)
 	for i := range 2000 {
 		name, address := fmt.Sprint("gateway-", i), fmt.Sprintf("gateway-%d.example:7400", i)
-		expected.Nodes = append(expected.Nodes, config.Node{Name: name, Region: "us-east", PeerAddress: address, PeerListenAddress: address, ClientAddress: ":7401"})
+		expected.Nodes = append(expected.Nodes, config.Node{Name: name, Region: "us-east", PeerAddress: address, PeerListenAddress: address, ClientAddress: ":7401", DataDirectory: "/var/lib/meridian"})
 	}
 	data, err := expected.Marshal()
 	require.NoError(t, err)
@@ -118,6 +118,7 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		{`witness = true`, ``, `at least one of group`},
 		{`voter = true`, ``, `must not be a witness`},
 		{`data_directory = "data/us-1"`, ``, `data_directory must be set`},
+		{`[[node]]`, "[[node]]\nname = \"gateway\"\nregion = \"us-east\"\npeer_address = \"gateway:1\"\nclient_address = \":2\"\n[[node]]", `also for a separate gateway`},
 		{`"trades"`, `"orders"`, `used by an earlier namespace`},
 		{`"trades"`, "\"trades\"\ngroup = \"eu-a\"", `group "eu-a" is not in region "us-east"`},
 		{"\"trades\"\nregion", "\"trades\"\ngroup", `must be the group of a node`},

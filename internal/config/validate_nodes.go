@@ -65,16 +65,15 @@ func (n *Node) validateNames() error {
 }
 
 func (n *Node) validateRoles() error {
-	hasLog := n.Group != "" || n.Voter
 	switch {
 	case n.Witness && (n.Group != "" || n.IsGateway()):
 		return errors.New("a witness must not set group or client_address")
 	case n.Witness && !n.Voter:
 		return errors.New("a witness must be a voter")
-	case !hasLog && !n.IsGateway():
+	case n.Group == "" && !n.Voter && !n.IsGateway():
 		return errors.New("at least one of group, voter, witness and client_address must be set")
-	case hasLog && n.DataDirectory == "":
-		return errors.New("data_directory must be set for a replica, voter or witness")
+	case n.DataDirectory == "":
+		return errors.New("data_directory must be set, also for a separate gateway, which writes its audit log there")
 	}
 	return nil
 }
