@@ -5,12 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
 func TestNamespaceOperationsUnderLoad(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
 	c.runStep("move", testMoveKeepsHoldersAndQueueOrder)
+	c.runStep("move with killed leaders", testMoveSurvivesKilledLeaders)
 	c.runStep("drain", testDrainAndUndrain)
 	c.runStep("set policy and duration", testSetPolicyAndDuration)
 	c.runStep("delete and create", testDeleteAndCreate)
@@ -39,6 +41,19 @@ func testMoveKeepsHoldersAndQueueOrder(t *testing.T, c *testCluster) {
 		grant = receiveValue(t, waiter).requireGrant(t)
 		require.Greater(t, grant.Token(), previousToken)
 	}
+}
+
+func testMoveSurvivesKilledLeaders(t *testing.T, c *testCluster) {
+	load := c.startLoad(euCentral, usEast, euCentral)
+	leaders := []string{c.findLeader(euCentral), c.findLeader(saEast)}
+	// Unlike the CLI, Admin returns when the move has only started.
+	move := &meridianv1.MoveNamespace{Name: euCentral, Region: saEast}
+	_, err := c.newClient(usEast).Admin(c.ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}})
+	require.NoError(t, err)
+	require.NoError(t, c.Kill(leaders...))
+	c.newCLI(usEast).waitForOwner(euCentral, saEast)
+	c.recoverNodes(leaders...)
+	load.requireNoLockLost()
 }
 
 func testDrainAndUndrain(t *testing.T, c *testCluster) {
