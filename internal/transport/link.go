@@ -15,6 +15,10 @@ const (
 	// silenceTimeout is how long a ping or dial is unanswered before the link is
 	// silent. Silence closes nothing, so a false detection loses no message.
 	silenceTimeout = time.Second
+	// slowRedialTimeout replaces silenceTimeout for dialing, during idleTimeout
+	// after a silent connection has answered. Late answers can mean that CPU is
+	// short, and TLS handshakes would keep it so (journal/end-to-end-findings.md).
+	slowRedialTimeout = 8 * time.Second
 	// connectionTimeout closes a connection that has no acknowledgements.
 	connectionTimeout = 20 * time.Second
 	// idleTimeout is how long after its last message a link dials and probes.
@@ -45,6 +49,8 @@ type link struct {
 	// answer, or zero.
 	unansweredSince time.Time
 	isSilenceLogged bool
+	// lastLateAnswerAt is when a silence last ended on the same connection.
+	lastLateAnswerAt time.Time
 }
 
 // routeMessage sends an envelope of the local node, directly or through the relay.
@@ -134,6 +140,9 @@ func (l *link) handleAcknowledgement(connection *outgoingConnection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.connection == connection {
+		if now := time.Now(); l.isSilentLocked(now) {
+			l.lastLateAnswerAt = now
+		}
 		l.recordAnswerLocked()
 	}
 }
@@ -175,7 +184,8 @@ func (l *link) handleIncomingConnection(now time.Time) {
 }
 
 func (l *link) needsConnectionLocked(now time.Time) bool {
-	return l.connection == nil || l.isSilentLocked(now)
+	mayBeSlow := now.Sub(l.lastLateAnswerAt) < idleTimeout && now.Sub(l.unansweredSince) < slowRedialTimeout
+	return l.connection == nil || l.isSilentLocked(now) && !mayBeSlow
 }
 
 func (l *link) addActivity(activity *peerActivity, now time.Time) {
