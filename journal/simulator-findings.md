@@ -55,7 +55,7 @@ A node that restarts while a member is unreachable gives up its member ID, and h
 runs, a group of five lost two other nodes' data in that interval, and had no quorum although three disks were intact.
 No wrong answer results, but no attestation helps. Keeping the old ID until a joint-consensus swap would close the interval;
 it needs one node to run two IDs. The simulator still injects this, recognizes the state from the disks, and then checks only
-safety. With a slightly broader test for that state, 10 of 12,000 runs were affected.
+safety. After the fixes above, 30,000 new seeds had no violation, and 7 of them ended in this state.
 
 ## Faults of the simulator itself
 

@@ -13,7 +13,7 @@ These were reasoned about; the alternatives were not built.
   directly, and the trace ends at the violation.
 - **Leases of 1 to 3 s.** Idle ticks and heartbeats cost in proportion to simulated time, and a takeover at the default 15 s
   would outlast a whole run. The first version took 0.09 CPU seconds a seed (6,000 seeds on a loaded machine) for about 17
-  simulated seconds. I spent some of the margin on a busier workload.
+  simulated seconds. I spent some of the margin on a busier workload: 0.115 CPU seconds over 30,000 seeds.
 - **A crash copies the disk.** The interrupted storage call finishes on the abandoned copy, so a power loss can fall inside
   any file operation without unwinding the stack.
 - **P3 reads the disks** at 1% of commits, on copies with every unsynced write dropped. A missing fsync is found in the first

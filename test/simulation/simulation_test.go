@@ -1,11 +1,17 @@
 package simulation
 
 import (
+	"runtime/debug"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // A run's live heap is small, so the default collects constantly.
+	m.Run()
+}
 
 func runSeeds(t *testing.T, scenario Scenario, seedCount uint64) map[string]int {
 	t.Helper()
