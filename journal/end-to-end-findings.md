@@ -56,3 +56,5 @@ repeats the request for up to 10 s. That also covers a region that has just reco
 
 The first guess for the third row was plain overload, so the bound was lowered. The failure returned with 28 nodes, and
 only then did the logs lead to bug 1.
+
+With that fix and a bound of 36 nodes, the package passed in 421 s under `taskset` with 2 shared CPUs, in one run.
