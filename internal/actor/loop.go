@@ -2,8 +2,10 @@ package actor
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -54,6 +56,8 @@ type Loop struct {
 	mutex     sync.Mutex
 	mailbox   []input
 	isTickDue bool
+	// isStopping makes a pass on another goroutine end with a handoff.
+	isStopping bool
 	// isBusy is also true before Run starts and after it ends.
 	isBusy bool
 	// handoff passes isBusy to the goroutine of Run.
@@ -82,8 +86,7 @@ func (l *Loop) Run(ctx context.Context, actor Actor) {
 	for {
 		select {
 		case <-ctx.Done():
-			// Pending work makes a pass that is in progress end with a handoff.
-			if !l.claimActor(func() { l.isTickDue = true }) {
+			if !l.claimActor(func() { l.isStopping = true }) {
 				<-l.handoff
 			}
 			return
@@ -126,7 +129,18 @@ func (l *Loop) claimActor(addWork func()) bool {
 	return !wasBusy
 }
 
+// exitOnPanic moves a panic to a goroutine on which nothing recovers it. A pass
+// may run inside an HTTP handler, and would otherwise leave the actor busy forever.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
+	}
+}
+
 func (l *Loop) runPass() {
+	defer exitOnPanic()
 	l.mutex.Lock()
 	isTickDue := l.isTickDue
 	l.inputs, l.mailbox, l.isTickDue = l.mailbox, l.inputs[:0], false
@@ -153,7 +167,7 @@ func (l *Loop) runPass() {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isBusy = len(l.mailbox) > 0 || l.isTickDue; l.isBusy {
+	if l.isBusy = len(l.mailbox) > 0 || l.isTickDue || l.isStopping; l.isBusy {
 		l.handoff <- struct{}{}
 	}
 }

@@ -1,0 +1,116 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// countingActor has no synchronization, so the race detector reports overlapping passes.
+type countingActor struct{ receivedCount, flushedCount int }
+
+func (a *countingActor) Receive(*peerpb.Envelope) { a.receivedCount++ }
+func (a *countingActor) Tick()                    {}
+func (a *countingActor) Flush()                   { a.flushedCount = a.receivedCount }
+
+func newTestLoop() *Loop {
+	return NewLoop(LoopOptions{Config: func() *config.Config { return &config.Config{} }, Fail: func(error) {}})
+}
+
+// startLoop returns once loop is idle. synctest fails the test if Run never returns.
+func startLoop(t *testing.T, loop *Loop) (*countingActor, context.CancelFunc) {
+	counter := &countingActor{}
+	ctx, cancel := context.WithCancel(t.Context())
+	go loop.Run(ctx, counter)
+	synctest.Wait()
+	return counter, cancel
+}
+
+func TestConcurrentInputIsSerializedAndFlushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const senderCount, messageCount = 8, 500
+		loop := newTestLoop()
+		counter, _ := startLoop(t, loop)
+		var senders sync.WaitGroup
+		for range senderCount {
+			senders.Go(func() {
+				for range messageCount {
+					loop.Deliver(&peerpb.Envelope{})
+				}
+			})
+		}
+		senders.Wait()
+		synctest.Wait()
+		require.Equal(t, senderCount*messageCount, counter.flushedCount)
+	})
+}
+
+func TestFullMailboxDropsMessagesButNoCallback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, wasCalled := newTestLoop(), false
+		for range maxMailboxLength + 1 {
+			loop.Deliver(&peerpb.Envelope{})
+		}
+		loop.Post(func() { wasCalled = true })
+		counter, _ := startLoop(t, loop)
+		require.Equal(t, maxMailboxLength, counter.receivedCount)
+		require.True(t, wasCalled)
+	})
+}
+
+func TestFailedActorGetsNoInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop()
+		counter, _ := startLoop(t, loop)
+		loop.Post(func() { loop.RunInBackground(func() error { return errors.New("sync failed") }, loop.Fail) })
+		synctest.Wait()
+		loop.Deliver(&peerpb.Envelope{})
+		require.Zero(t, counter.receivedCount)
+	})
+}
+
+func TestRunEndsWhileAnotherGoroutineHasTheActor(t *testing.T) {
+	for name, runPass := range map[string]func(loop *Loop, stopLoop func()){
+		"during the pass": (*Loop).Post,
+		"between the claim and the pass": func(loop *Loop, stopLoop func()) {
+			loop.claimActor(func() {})
+			stopLoop()
+			loop.runPass()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				loop := newTestLoop()
+				counter, cancel := startLoop(t, loop)
+				runPass(loop, func() { cancel(); synctest.Wait() })
+				loop.Deliver(&peerpb.Envelope{})
+				require.Zero(t, counter.receivedCount)
+			})
+		})
+	}
+}
+
+func TestPanicEndsTheProcessEvenIfTheCallerRecovers(t *testing.T) {
+	const childVariable = "MERIDIAN_TEST_ACTOR_PANIC"
+	if os.Getenv(childVariable) != "" {
+		loop := newTestLoop()
+		loop.isBusy = false
+		defer func() { _ = recover() }() // As net/http does for a handler.
+		loop.Post(func() { panic("violated invariant") })
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "panic: violated invariant")
+}
