@@ -45,6 +45,9 @@ type testNode struct {
 	leaseReply  *peerpb.LeaseReply
 	adminReply  *peerpb.AdminReply
 	nextRenewAt clock.Instant
+	// With mayFail, Fail sets failure and stops the node instead of the test.
+	mayFail bool
+	failure error
 }
 
 func (n *testNode) Node() *config.Node     { return n.cluster.config.FindNode(n.name) }
@@ -52,7 +55,11 @@ func (n *testNode) Config() *config.Config { return n.cluster.config }
 func (n *testNode) Logger() *slog.Logger   { return slog.New(slog.DiscardHandler) }
 func (n *testNode) Random() *rand.Rand     { return n.cluster.random }
 func (n *testNode) Now() clock.Instant     { return n.cluster.now }
-func (n *testNode) Fail(err error)         { n.cluster.t.Fatalf("node %s failed: %v", n.name, err) }
+
+func (n *testNode) Fail(err error) {
+	require.True(n.cluster.t, n.mayFail, "node %s failed: %v", n.name, err)
+	n.failure = err
+}
 
 func (n *testNode) RunInBackground(work func() error, done func(error)) {
 	n.background = append(n.background, func() { done(work()) })
@@ -74,6 +81,7 @@ func (n *testNode) Send(envelope *peerpb.Envelope) {
 
 func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
 	switch {
+	case n.failure != nil:
 	case n.voter != nil:
 		n.voter.Receive(envelope)
 	case envelope.GetDirectory() != nil:
@@ -86,6 +94,9 @@ func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
 }
 
 func (n *testNode) runTick() {
+	if n.failure != nil {
+		return
+	}
 	if n.voter != nil {
 		background := n.background
 		n.background = nil
@@ -116,7 +127,7 @@ func (n *testNode) sendLeaseRequest(voter, group string, bootID uint64) {
 func (n *testNode) startVoter(fs *vfs.Memory) {
 	voter, err := Open(n, fs, replication.Tuning{SnapshotInterval: 256, RetainedLogSize: 256})
 	require.NoError(n.cluster.t, err)
-	n.fs, n.voter, n.background = fs, voter, nil
+	n.fs, n.voter, n.background, n.failure = fs, voter, nil, nil
 }
 
 // startCluster starts regions a to e, each the owner of a namespace with its

@@ -601,7 +601,9 @@ type Membership struct {
 	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The nodes that may hold a member ID.
-	Nodes         []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// A hash of the group's first snapshot: its founding nodes and initial state.
+	FoundingHash  uint64 `protobuf:"fixed64,4,opt,name=founding_hash,json=foundingHash,proto3" json:"founding_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +657,13 @@ func (x *Membership) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *Membership) GetFoundingHash() uint64 {
+	if x != nil {
+		return x.FoundingHash
+	}
+	return 0
 }
 
 type Member struct {
@@ -767,12 +776,13 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\"U\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
-	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"i\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\x8e\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12/\n" +
 	"\amembers\x18\x02 \x03(\v2\x15.meridian.peer.MemberR\amembers\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"F\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
+	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\"F\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +

@@ -227,6 +227,7 @@ func (m *Membership) CloneVT() *Membership {
 	}
 	r := new(Membership)
 	r.Index = m.Index
+	r.FoundingHash = m.FoundingHash
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -628,6 +629,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FoundingHash != that.FoundingHash {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1208,6 +1212,12 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FoundingHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingHash))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Nodes[iNdEx])
@@ -1537,6 +1547,9 @@ func (m *Membership) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FoundingHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2839,6 +2852,16 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingHash", wireType)
+			}
+			m.FoundingHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4259,6 +4282,16 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nodes = append(m.Nodes, stringValue)
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingHash", wireType)
+			}
+			m.FoundingHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,8 +27,8 @@ func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []
 		return fmt.Errorf("%s is %w", directory, ErrInitialized)
 	}
 
-	hardState := storage.HardState{Term: 1, Commit: 1}
-	membership := &peerpb.Membership{Index: 1, Nodes: slices.Sorted(slices.Values(nodes))}
+	hardState := storage.HardState{Term: 1, Commit: foundingIndex}
+	membership := &peerpb.Membership{Index: foundingIndex, Nodes: slices.Sorted(slices.Values(nodes))}
 	for i, node := range membership.Nodes {
 		id := uint64(i + 1)
 		membership.Members = append(membership.Members, &peerpb.Member{Id: id, Node: node})
@@ -36,8 +36,9 @@ func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []
 			hardState.MemberID = id
 		}
 	}
+	membership.FoundingHash = computeFoundingHash(membership, state)
 	data := append(encodeSnapshotHeader(membership), state...)
-	return store.InstallSnapshot(hardState, storage.Position{Term: 1, Index: 1}, data)
+	return store.InstallSnapshot(hardState, storage.Position{Term: 1, Index: foundingIndex}, data)
 }
 
 // Open loads a member and starts its recovery. A member whose store is empty or

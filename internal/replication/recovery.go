@@ -124,7 +124,7 @@ func (m *Member) getReportedPosition() storage.Position {
 
 func (m *Member) receiveRecoveryReply(from string, reply *peerpb.RecoveryReply) {
 	state := &m.recovery
-	if reply.Nonce != state.nonce {
+	if reply.Nonce != state.nonce || !m.checkFoundingHash(from, reply.Membership) {
 		return
 	}
 	state.replies[from] = reply
