@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
@@ -198,13 +199,20 @@ func TestResyncGoesOnlyToAffectedWaiters(t *testing.T) {
 }
 
 func TestPaddedRequestIsNotForwarded(t *testing.T) {
-	f := newFixture(t)
-	client := f.connect()
-	request := newAcquire("east")
-	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1000)))
-	client.send(request)
-	client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "unknown and duplicate fields")
-	require.Empty(t, f.takeBatches())
+	acquire, admin, action := newAcquire("east"), newStatusQuery("west-1"), newStatusQuery("west-1")
+	list := &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_LIST, Namespace: "east", List: &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS},
+	}
+	for request, padded := range map[*meridianv1.Request]proto.Message{
+		acquire: acquire, list: list.List, admin: admin.Admin, action: action.Admin.GetGetNodeStatus(),
+	} {
+		f := newFixture(t)
+		client := f.connect()
+		padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1000)))
+		client.send(request)
+		client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "unknown and duplicate fields")
+		require.Empty(t, f.takeBatches())
+	}
 }
 
 // FuzzSubmitFrame checks that no frame crashes the router or reaches a leader

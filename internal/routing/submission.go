@@ -3,6 +3,8 @@ package routing
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -160,10 +162,24 @@ func validatePadding(request *meridianv1.Request, itemSize int) error {
 	if request.Attach != nil {
 		paddingSize += len(request.Attach.ProtoReflect().GetUnknown())
 	}
+	if request.List != nil || request.Admin != nil {
+		paddingSize += countUnknownBytes(request.List.ProtoReflect()) + countUnknownBytes(request.Admin.ProtoReflect())
+	}
 	if paddingSize > maxPaddingSize {
 		return fmt.Errorf("unknown and duplicate fields (%d bytes) must not exceed %d bytes", paddingSize, maxPaddingSize)
 	}
 	return nil
+}
+
+// countUnknownBytes includes the singular message fields of message.
+func countUnknownBytes(message protoreflect.Message) int {
+	size := len(message.GetUnknown())
+	for _, value := range message.Range {
+		if nested, isMessage := value.Interface().(protoreflect.Message); isMessage {
+			size += countUnknownBytes(nested)
+		}
+	}
+	return size
 }
 
 func getBatchKind(operation meridianv1.Operation) peerpb.BatchKind {
