@@ -39,6 +39,7 @@ func TestAuthorize(t *testing.T) {
 		`RENEW namespace:"orders"`:                       "worker owner operator",
 		`FORCE_RELEASE namespace:"orders"`:               "owner operator",
 		`ADMIN admin{get_directory{}}`:                   "reader worker owner operator",
+		`ADMIN admin{get_directory{complete:true}}`:      "operator",
 		`ADMIN admin{move_namespace{name:"orders"}}`:     "owner operator",
 		`ADMIN admin{delete_namespace{name:"other"}}`:    "owner operator",
 		`ADMIN admin{create_namespace{name:"payments"}}`: "operator",

@@ -90,7 +90,7 @@ func (r *Rights) Authorize(request *meridianv1.Request) error {
 		required = rightAdmin
 	case meridianv1.Operation_OPERATION_ADMIN:
 		if !IsOperatorAction(request) {
-			return r.authorizeQuery()
+			return r.authorizeQuery(request.Admin)
 		}
 		required, namespace = rightAdmin, getActionScope(request.Admin)
 	default:
@@ -101,7 +101,10 @@ func (r *Rights) Authorize(request *meridianv1.Request) error {
 	return nil
 }
 
-func (r *Rights) authorizeQuery() error {
+func (r *Rights) authorizeQuery(request *meridianv1.AdminRequest) error {
+	if request.GetGetDirectory().GetComplete() && r.everywhere < rightRead {
+		return fmt.Errorf("identity %q needs the read right on %q for the complete directory", r.identity, config.Wildcard)
+	}
 	if r.highest < rightRead {
 		return fmt.Errorf("identity %q needs the read right on at least one namespace", r.identity)
 	}

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cinderholt/meridian/client"
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/backup"
 )
 
@@ -21,15 +19,12 @@ needs the read right on "*".`,
 		Args: cobra.ExactArgs(1),
 	}
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
-		// A gateway omits the namespaces that an identity may not read. In practice
-		// only a rule for "*" covers the namespace ".", which need not exist.
-		if _, err := call.Get(ctx, "./probe"); errors.Is(err, client.ErrPermissionDenied) {
-			return fmt.Errorf(`%w: a complete backup needs the read right on "*"`, client.ErrPermissionDenied)
-		}
-		current, err := readDirectory(ctx, call)
+		query := &meridianv1.GetDirectory{Complete: true}
+		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: query}})
 		if err != nil {
 			return err
 		}
+		current := response.GetDirectory()
 		if err := backup.Write(call.args[0], current); err != nil {
 			return err
 		}

@@ -95,7 +95,7 @@ func TestBackupIsCompleteOrRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.json")
 	answer := answerAdminInOrder(newDirectoryResponse("east", nil))
 	startCommand(t, func(request *meridianv1.Request, response *meridianv1.Response) {
-		if answer(request, response); request.Admin == nil && request.Namespace != "ns" {
+		if answer(request, response); request.Admin.GetGetDirectory().GetComplete() {
 			response.Status = meridianv1.Status_STATUS_PERMISSION_DENIED
 		}
 	}, "backup", path).requireExit(exitPermissionDenied)

@@ -51,6 +51,8 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		described.State = StateUnreachable
 	case leader == nil:
 		described.State = StateNoLeader
+	case owner.LogId != 0 && owner.LogId != leader.LogId:
+		described.State = StateUnregistered
 	case !hasLease:
 		described.State = StateNoLease
 	case described.DestinationGroup != "":
@@ -88,6 +90,8 @@ func (n Namespace) DescribeState() string {
 		predicate = "has no owner, because no group in its failover regions is renewing its lease"
 	case StateNoLease:
 		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has lapsed", n.Group, n.Policy)
+	case StateUnregistered:
+		predicate = fmt.Sprintf("belongs to an earlier log of group %s, which was initialized again", n.Group)
 	case StateNoLeader:
 		predicate = fmt.Sprintf("belongs to group %s, which has no leader", n.Group)
 	case StateUnreachable:

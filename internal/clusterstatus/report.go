@@ -83,14 +83,15 @@ type NamespaceState string
 
 // Namespace states. Namespace.DescribeState explains each.
 const (
-	StateServing     NamespaceState = "serving"
-	StateActivating  NamespaceState = "activating"
-	StateMoving      NamespaceState = "moving"
-	StateDeleting    NamespaceState = "deleting"
-	StateNoOwner     NamespaceState = "no-owner"
-	StateNoLease     NamespaceState = "no-lease"
-	StateNoLeader    NamespaceState = "no-leader"
-	StateUnreachable NamespaceState = "unreachable"
+	StateServing      NamespaceState = "serving"
+	StateActivating   NamespaceState = "activating"
+	StateMoving       NamespaceState = "moving"
+	StateDeleting     NamespaceState = "deleting"
+	StateNoOwner      NamespaceState = "no-owner"
+	StateNoLease      NamespaceState = "no-lease"
+	StateUnregistered NamespaceState = "unregistered"
+	StateNoLeader     NamespaceState = "no-leader"
+	StateUnreachable  NamespaceState = "unreachable"
 )
 
 // Namespace describes a namespace and its delegation.

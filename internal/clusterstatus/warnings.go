@@ -80,6 +80,10 @@ func (b *builder) checkNamespaces() {
 		case StateNoOwner:
 			b.addWarning("no_owner", namespace.Name, namespace.DescribeState(),
 				fmt.Sprintf("restore one of those regions, or run `meridian namespace move %s --to REGION`", namespace.Name))
+		case StateUnregistered:
+			b.addWarning("group_reinitialized", namespace.Group,
+				fmt.Sprintf("group %s was initialized again, and serves nothing until other groups have taken over all of its namespaces", namespace.Group),
+				"keep a group in their failover regions running; for a pinned namespace, see `meridian attest destroyed --help`")
 		case StateNoLease:
 			b.addWarning("lease_lapsed", namespace.Group+"/"+namespace.Policy,
 				fmt.Sprintf("the %s lease of group %s has lapsed, so its namespaces with that policy do not serve", namespace.Policy, namespace.Group),

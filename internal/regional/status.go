@@ -30,6 +30,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		Role:           meridianv1.Role_ROLE_REPLICA,
 		Group:          r.group,
 		DirectoryIndex: r.state.View().Index,
+		LogId:          r.state.LogID(),
 		Consensus:      r.member.GetStatus(),
 		Counters: map[string]uint64{
 			"writes":              counters.Writes,

@@ -382,7 +382,10 @@ func (*AdminRequest_AttestDiskCurrent) isAdminRequest_Action() {}
 type GetDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer from the gateway's copy, which needs no global quorum.
-	Cached        bool `protobuf:"varint,1,opt,name=cached,proto3" json:"cached,omitempty"`
+	Cached bool `protobuf:"varint,1,opt,name=cached,proto3" json:"cached,omitempty"`
+	// Refuse an identity that lacks the read right on "*", instead of omitting
+	// the namespaces that it may not read.
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +423,13 @@ func (*GetDirectory) Descriptor() ([]byte, []int) {
 func (x *GetDirectory) GetCached() bool {
 	if x != nil {
 		return x.Cached
+	}
+	return false
+}
+
+func (x *GetDirectory) GetComplete() bool {
+	if x != nil {
+		return x.Complete
 	}
 	return false
 }
@@ -1142,7 +1152,9 @@ type NodeStatus struct {
 	// Totals since the process started, by metric name.
 	Counters map[string]uint64 `protobuf:"bytes,10,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A gateway's list of every node in its configuration file.
-	Topology      []*NodeDescription `protobuf:"bytes,11,rep,name=topology,proto3" json:"topology,omitempty"`
+	Topology []*NodeDescription `protobuf:"bytes,11,rep,name=topology,proto3" json:"topology,omitempty"`
+	// The identity of a replica's log. The group serves only if Group.log_id equals it.
+	LogId         uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1264,13 @@ func (x *NodeStatus) GetTopology() []*NodeDescription {
 		return x.Topology
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 type NodeDescription struct {
@@ -1686,9 +1705,10 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x13transfer_leadership\x18\x0f \x01(\v2\x1f.meridian.v1.TransferLeadershipH\x00R\x12transferLeadership\x12D\n" +
 	"\x0fget_node_status\x18\x10 \x01(\v2\x1a.meridian.v1.GetNodeStatusH\x00R\rgetNodeStatus\x12P\n" +
 	"\x13attest_disk_current\x18\x11 \x01(\v2\x1e.meridian.v1.AttestDiskCurrentH\x00R\x11attestDiskCurrentB\b\n" +
-	"\x06action\"&\n" +
+	"\x06action\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
-	"\x06cached\x18\x01 \x01(\bR\x06cached\"\xab\x01\n" +
+	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xab\x01\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -1727,7 +1747,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\"\xb6\x04\n" +
+	"nodeStatus\"\xcd\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1743,7 +1763,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06routes\x18\t \x03(\v2\x18.meridian.v1.RouteStatusR\x06routes\x12A\n" +
 	"\bcounters\x18\n" +
 	" \x03(\v2%.meridian.v1.NodeStatus.CountersEntryR\bcounters\x128\n" +
-	"\btopology\x18\v \x03(\v2\x1c.meridian.v1.NodeDescriptionR\btopology\x1a;\n" +
+	"\btopology\x18\v \x03(\v2\x1c.meridian.v1.NodeDescriptionR\btopology\x12\x15\n" +
+	"\x06log_id\x18\f \x01(\x06R\x05logId\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +

@@ -5,6 +5,7 @@
 package meridianv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -174,6 +175,7 @@ func (m *GetDirectory) CloneVT() *GetDirectory {
 	}
 	r := new(GetDirectory)
 	r.Cached = m.Cached
+	r.Complete = m.Complete
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -447,6 +449,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Group = m.Group
 	r.DirectoryIndex = m.DirectoryIndex
 	r.Consensus = m.Consensus.CloneVT()
+	r.LogId = m.LogId
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseStatus, len(rhs))
 		for k, v := range rhs {
@@ -1013,6 +1016,9 @@ func (this *GetDirectory) EqualVT(that *GetDirectory) bool {
 	if this.Cached != that.Cached {
 		return false
 	}
+	if this.Complete != that.Complete {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1425,6 +1431,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.LogId != that.LogId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2044,6 +2053,16 @@ func (m *GetDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Complete {
+		i--
+		if m.Complete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Cached {
 		i--
@@ -2715,6 +2734,12 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogId))
+		i--
+		dAtA[i] = 0x61
 	}
 	if len(m.Topology) > 0 {
 		for iNdEx := len(m.Topology) - 1; iNdEx >= 0; iNdEx-- {
@@ -3417,6 +3442,9 @@ func (m *GetDirectory) SizeVT() (n int) {
 	if m.Cached {
 		n += 2
 	}
+	if m.Complete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3710,6 +3738,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LogId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4629,6 +4660,26 @@ func (m *GetDirectory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cached = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Complete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6506,6 +6557,16 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8301,6 +8362,26 @@ func (m *GetDirectory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cached = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Complete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10262,6 +10343,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
+			}
+			m.LogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
