@@ -9,7 +9,8 @@ import (
 
 // Errors to test for with errors.Is.
 var (
-	// ErrLocked reports that TryAcquire found a lock taken.
+	// ErrLocked reports that TryAcquire found a lock taken. A grant that the
+	// caller has lost keeps its lock taken until the server expires it.
 	ErrLocked = clientcore.ErrLocked
 	// ErrLockLost reports that a grant ended without a release. Loss is final.
 	ErrLockLost = clientcore.ErrLockLost

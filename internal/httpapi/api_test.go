@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -154,10 +155,25 @@ func TestSessionWorksAfterHigherRequestID(t *testing.T) {
 	c := startCluster(t)
 	api := c.connect("worker", 0)
 	release := api.holdLock()
+	c.proclaimWithRequestID(api, release, uint64(time.Now().AddDate(100, 0, 0).UnixMicro()))
+	api.releaseLock(release)
+	require.False(t, api.getState().Held)
+
+	release = api.holdLock()
+	c.proclaimWithRequestID(api, release, math.MaxUint64)
+	_, err := api.Release(t.Context(), release)
+	requireStatus(t, err, connect.CodeUnavailable, meridianv1.Status_STATUS_RETRY)
+	_, err = api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: "orders/other"})
+	require.NoError(t, err)
+}
+
+// proclaimWithRequestID uses the native protocol to set the last request ID of a session.
+func (c *cluster) proclaimWithRequestID(api *caller, release *meridianv1.ReleaseRequest, requestID uint64) {
+	t := c.t
 	handle, err := base64.RawURLEncoding.DecodeString(release.Session)
 	require.NoError(t, err)
 	frame := protocol.AppendItem(protocol.BeginFrame(nil), &meridianv1.Request{
-		Id: math.MaxUint64, Operation: meridianv1.Operation_OPERATION_PROCLAIM, Namespace: "orders", Name: "book", Token: release.Token,
+		Id: requestID, Operation: meridianv1.Operation_OPERATION_PROCLAIM, Namespace: "orders", Name: "book", Token: release.Token,
 		SessionId: binary.BigEndian.Uint64(handle[1:]), Incarnation: binary.BigEndian.Uint64(handle[9:]), Value: []byte("native"),
 	})
 	protocol.FinishFrame(frame)
@@ -168,9 +184,6 @@ func TestSessionWorksAfterHigherRequestID(t *testing.T) {
 	_, err = conn.Write(frame)
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return string(api.getState().Value) == "native" })
-
-	api.releaseLock(release)
-	require.False(t, api.getState().Held)
 }
 
 func TestReflectionDescribesService(t *testing.T) {

@@ -2,6 +2,7 @@ package lockservice
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -72,7 +73,7 @@ func (c *connection) deliverResponse(response *meridianv1.Response) {
 // a success, the caller must call removeMailbox.
 //
 // IDs follow the wall clock, so that a session's commands normally have rising
-// IDs across gateways too. A wrong clock costs only retries: see maxOrderedAttempts.
+// IDs across gateways too. A wrong clock costs only retries: see raiseLastID.
 func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Request) (mailbox, error) {
 	responses := make(mailbox, 1)
 	c.sendMutex.Lock()
@@ -80,7 +81,7 @@ func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Reques
 	if ctx.Err() != nil {
 		return nil, getContextError(ctx)
 	}
-	c.lastID = max(c.lastID+1, uint64(time.Now().UnixNano()))
+	c.lastID = max(c.lastID+1, uint64(time.Now().UnixMicro()))
 	request.Id = c.lastID
 	c.mailboxMutex.Lock()
 	c.mailboxes[request.Id] = responses
@@ -90,6 +91,16 @@ func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Reques
 		return nil, convertGatewayError(err)
 	}
 	return responses, nil
+}
+
+// raiseLastID makes later IDs exceed sessionLastID by lead. It ignores a value that
+// no gateway can have sent, so that one session cannot exhaust the IDs of all.
+func (c *connection) raiseLastID(sessionLastID uint64, lead time.Duration) {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	if sessionLastID <= math.MaxInt64 {
+		c.lastID = max(c.lastID, sessionLastID+uint64(lead.Microseconds()))
+	}
 }
 
 func (c *connection) removeMailbox(requestID uint64) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -15,23 +14,25 @@ const (
 	// maxAttempts take 5 s, which is several times the pause of a planned move.
 	retryDelayStep = 2 * time.Millisecond
 	maxAttempts    = 72
-	// maxOrderedAttempts is how often a session command is sent under the ordering
-	// rule, which discards its delayed duplicates. Further attempts are unordered,
-	// because another gateway may be giving that session higher IDs.
-	maxOrderedAttempts = 4
+	// maxLeadDoublings bounds how far a retry's ID leads the session's last.
+	maxLeadDoublings = 5
 )
 
 // execute sends request until its status is not STATUS_RETRY. A status other
 // than OK and QUEUED is returned as an error.
 func (c *connection) execute(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
 	for attemptIndex := 0; ; attemptIndex++ {
-		request.Unordered = attemptIndex >= maxOrderedAttempts && protocol.IsSessionCommand(request.Operation)
+		sentAt := time.Now()
 		response, err := c.transmit(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		if response.Status == meridianv1.Status_STATUS_OK || response.Status == meridianv1.Status_STATUS_QUEUED {
 			return response, nil
+		}
+		if response.LastRequestId >= request.Id {
+			// Another gateway's IDs advance by about a round trip before the retry arrives.
+			c.raiseLastID(response.LastRequestId, time.Since(sentAt)<<min(attemptIndex+1, maxLeadDoublings))
 		}
 		if err := waitForRetry(ctx, response, attemptIndex); err != nil {
 			return nil, err
@@ -45,11 +46,6 @@ func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) 
 		return nil, err
 	}
 	defer c.removeMailbox(request.Id)
-	if request.Unordered {
-		// The router retransmits until it has answered. A CANCEL that was sent
-		// before then could be followed by a copy of the ACQUIRE that it cancels.
-		ctx = context.WithoutCancel(ctx)
-	}
 	timeout := time.NewTimer(responseTimeout)
 	defer timeout.Stop()
 	return c.awaitResponse(ctx, responses, timeout.C)

@@ -10,13 +10,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// maxRecordsPerTable bounds the sessions, locks and waiters of a namespace.
-	maxRecordsPerTable = 1 << 24
-	// sequenceReserve is kept for releases and for grants to queued waiters.
-	sequenceReserve = 1 << 32
-)
-
 // call is one request in progress.
 type call struct {
 	*Context
@@ -72,13 +65,12 @@ func (t *Table) applySessionCommand(c *call) {
 		return
 	}
 	request, owner := &c.request, t.sessions.edit(index)
-	if !request.Unordered {
-		if request.Id <= owner.lastRequestID {
-			c.refuse(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
-			return
-		}
-		owner.lastRequestID = request.Id
+	if request.Id <= owner.lastRequestID {
+		c.refuse(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
+		c.response.LastRequestId = owner.lastRequestID
+		return
 	}
+	owner.lastRequestID = request.Id
 	owner.connection, owner.isDisconnected = c.route.Connection, false
 	c.response.ValidityMs = min(owner.ttlMilliseconds, c.leaseMilliseconds)
 	if request.Incarnation == 0 {
@@ -140,28 +132,11 @@ func (t *Table) attachSession(c *call) slot {
 	if !t.checkCapacity(c) {
 		return 0
 	}
-	index := t.createSession(c.request.SessionId, attach.Label)
+	index := t.createSession(c.request.SessionId, c.identity, attach.Label)
 	record := t.sessions.edit(index)
-	record.nonce, record.identity, record.ttlMilliseconds = attach.Nonce, c.identity, attach.TtlMs
+	record.nonce, record.ttlMilliseconds = attach.Nonce, attach.TtlMs
 	record.incarnation = uint64(t.advanceRevision())
 	return index
-}
-
-// checkCapacity refuses the request if the table may not grow or issue a token.
-func (t *Table) checkCapacity(c *call) bool {
-	switch {
-	case t.revision&protocol.MaxSequence > protocol.MaxSequence-sequenceReserve:
-		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
-			c.request.Namespace, t.namespace.Epoch)
-	case t.sessions.getCount()+t.locks.getCount()+t.waiters.getCount() >= maxRecordsPerTable:
-		// RESOURCE_EXHAUSTED would promise no effect, but a refused attach records no
-		// request ID, so a delayed duplicate of it could still succeed.
-		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has reached its limit of %d sessions, locks and waiters",
-			c.request.Namespace, maxRecordsPerTable)
-	default:
-		return true
-	}
-	return false
 }
 
 func (t *Table) acquireLocks(c *call, sessionIndex slot) {
@@ -291,6 +266,7 @@ func (t *Table) replaceValue(c *call, sessionIndex slot) {
 	}
 	t.advanceRevision()
 	record := t.editLock(index)
+	t.addSize(sessionIndex, len(c.request.Value)-countBytes(t.cells.pages, record.value))
 	freeBytes(&t.cells, record.value)
 	record.value = storeBytes(&t.cells, c.request.Value)
 	t.markUrgent(index)

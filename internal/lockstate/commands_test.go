@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -149,4 +150,17 @@ func TestListingReturnsEachStableLockOnce(t *testing.T) {
 	query.PageToken = "1.99.1.5"
 	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION,
 		f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, List: query}).Status)
+}
+
+func TestNoFieldExemptsADuplicateFromTheOrderingRule(t *testing.T) {
+	f := newFixture(t)
+	acquire := buildAcquire(1, false, "a")
+	const reservedField = 19
+	acquire.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, reservedField, protowire.VarintType), 1))
+	f.write(acquire)
+	cancel := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 1, Name: "a", AcquireId: acquire.Id}
+	f.write(cancel)
+	refusal := f.write(acquire)
+	require.False(t, f.getLock("a").Held)
+	require.Equal(t, cancel.Id, refusal.LastRequestId)
 }

@@ -42,6 +42,7 @@ func Restore(snapshot []byte, now clock.Instant) (*State, error) {
 		table.renewAllPresences(now)
 		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 	}
+	s.recountCapacity()
 	return s, nil
 }
 
@@ -104,11 +105,11 @@ func (t *Table) loadRecord(record *statepb.Record) error {
 func (t *Table) loadSession(encoded *statepb.Session) {
 	index := t.findSession(encoded.Id)
 	if index == 0 {
-		index = t.createSession(encoded.Id, string(encoded.Label))
+		index = t.createSession(encoded.Id, protocol.IdentityID(encoded.Identity), string(encoded.Label))
 	}
 	record := t.sessions.edit(index)
 	record.nonce, record.incarnation, record.ttlMilliseconds = encoded.Nonce, encoded.Incarnation, encoded.TtlMs
-	record.identity, record.connection = protocol.IdentityID(encoded.Identity), protocol.ConnectionID(encoded.Connection)
+	record.connection = protocol.ConnectionID(encoded.Connection)
 	record.lastRequestID, record.notificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.hasEnded, record.isRevoked, record.isDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
 }

@@ -74,6 +74,7 @@ func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) er
 	maps.DeleteFunc(s.imports, func(name string, arriving *tableImport) bool {
 		return s.hasMoveEnded(name, arriving.progress.MoveId)
 	})
+	s.recountCapacity()
 	return nil
 }
 
@@ -130,12 +131,14 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 		name := strings.Clone(chunk.Namespace)
 		arriving = &tableImport{newTable(), &peerpb.ImportReply{Namespace: name, MoveId: chunk.MoveId, StreamId: chunk.StreamId}}
 		s.imports[name] = arriving
+		s.recountCapacity()
 	}
 	progress := arriving.progress
 	if !progress.Complete && progress.StreamId == chunk.StreamId && progress.ChunkCount == chunk.Sequence {
-		if err := readRecords(chunk.Data, arriving.table.loadRecord); err != nil {
+		if err := readRecords(chunk.Data, arriving.table.loadRecord); err != nil || s.capacity.size > s.capacity.maxSize {
 			// The move makes no progress, so the global group aborts it.
 			delete(s.imports, chunk.Namespace)
+			s.recountCapacity()
 			return nil
 		}
 		progress.ChunkCount, progress.Complete = progress.ChunkCount+1, chunk.Final

@@ -94,6 +94,7 @@ func (t *Table) grantIfFirst(waiterIndex slot) {
 		record := t.waiters.edit(sibling)
 		value := record.value
 		key, record.value = record.waiterKey, 0
+		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
 		t.setHolder(key, token, value)
 	}

@@ -35,6 +35,7 @@ type State struct {
 	imports           map[string]*tableImport
 	unstableTermCount uint32
 	logID             uint64
+	capacity          groupCapacity
 
 	// The fields below are local to this replica.
 	mayNeedReclaim bool
@@ -49,7 +50,10 @@ type Counters struct {
 
 // New returns the state of a new group.
 func New() *State {
-	return &State{view: &meridianv1.Directory{}, tablesByName: map[string]*Table{}, imports: map[string]*tableImport{}}
+	return &State{
+		view: &meridianv1.Directory{}, tablesByName: map[string]*Table{}, imports: map[string]*tableImport{},
+		capacity: groupCapacity{maxSize: maxGroupSize},
+	}
 }
 
 // View returns the adopted directory.

@@ -80,6 +80,11 @@ type Table struct {
 	// Each ended session passes through urgentSessions, then remainingSessions.
 	urgentSessions, remainingSessions []slot
 
+	// size is the sum of sizesByIdentity, and is included in capacity.size.
+	size            int
+	sizesByIdentity map[protocol.IdentityID]int
+	capacity        *groupCapacity
+
 	// The fields below are local to this replica.
 
 	holderList, queueList, sessionWaiterList listEditor
@@ -97,7 +102,7 @@ type Table struct {
 }
 
 func newTable() *Table {
-	t := &Table{}
+	t := &Table{sizesByIdentity: map[protocol.IdentityID]int{}, capacity: &groupCapacity{}}
 	t.holderList = func(index slot) *links { return &t.locks.edit(index).holderLinks }
 	t.queueList = func(index slot) *links { return &t.waiters.edit(index).queueLinks }
 	t.sessionWaiterList = func(index slot) *links { return &t.waiters.edit(index).sessionLinks }
@@ -133,9 +138,10 @@ func (t *Table) findLiveSession(id, incarnation uint64) slot {
 	return index
 }
 
-func (t *Table) createSession(id uint64, label string) slot {
+func (t *Table) createSession(id uint64, identity protocol.IdentityID, label string) slot {
 	index, record := t.sessions.allocate()
-	record.id, record.label = id, storeBytes(&t.cells, label)
+	record.id, record.identity, record.label = id, identity, storeBytes(&t.cells, label)
+	t.addSize(index, t.getSessionSize(record))
 	t.sessionIndex.insert(hashKey(id), index)
 	t.resetPresence(index)
 	return index
@@ -145,6 +151,9 @@ func (t *Table) createSession(id uint64, label string) slot {
 func (t *Table) deleteSession(index slot) {
 	record := t.sessions.get(index)
 	t.sessionIndex.remove(hashKey(record.id), index)
+	if t.addSize(index, -t.getSessionSize(record)); t.sizesByIdentity[record.identity] == 0 {
+		delete(t.sizesByIdentity, record.identity)
+	}
 	freeBytes(&t.cells, record.label)
 	t.sessions.free(index)
 }
@@ -196,6 +205,7 @@ func (t *Table) setHolder(key waiterKey, token int64, value slot) {
 	record.isUrgent = value != 0 || record.waiters != 0
 	t.holderList.pushBack(holder.getLockList(record.isUrgent), key.lock)
 	holder.lockCount++
+	t.addSize(key.session, t.getGrantSize(record))
 	t.recordChange(key.lock)
 }
 
@@ -204,6 +214,7 @@ func (t *Table) clearHolder(index slot) {
 	holder := t.sessions.edit(record.holder)
 	t.holderList.remove(holder.getLockList(record.isUrgent), index)
 	holder.lockCount--
+	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
 	record.holder, record.acquireID, record.token, record.value, record.isUrgent = 0, 0, 0, 0, false
 	t.recordChange(index)
@@ -234,6 +245,7 @@ func (t *Table) createWaiter(key waiterKey, revision int64, value []byte, allNam
 	t.sessionWaiterList.pushBack(&owner.waiters, index)
 	awaited.waiterCount++
 	owner.waiterCount++
+	t.addSize(key.session, t.getWaiterSize(record))
 }
 
 func (t *Table) deleteWaiter(index slot) {
@@ -244,6 +256,7 @@ func (t *Table) deleteWaiter(index slot) {
 	t.sessionWaiterList.remove(&owner.waiters, index)
 	awaited.waiterCount--
 	owner.waiterCount--
+	t.addSize(record.session, -t.getWaiterSize(&record))
 	freeBytes(&t.cells, record.value)
 	freeBytes(&t.cells, record.allNames)
 	t.waiters.free(index)

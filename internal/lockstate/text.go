@@ -33,6 +33,13 @@ func freeBytes(cells *slab[cell], first slot) {
 	}
 }
 
+func countBytes(cells pages[cell], first slot) (size int) {
+	for ; first != 0; first = cells.get(first).next {
+		size += int(cells.get(first).size)
+	}
+	return size
+}
+
 func appendBytes(buffer []byte, cells pages[cell], first slot) []byte {
 	for first != 0 {
 		record := cells.get(first)

@@ -443,14 +443,10 @@ type Request struct {
 	// RELEASE of one lock: the first waiter whose session has this label is
 	// granted the lock ahead of the queue. If there is none, the lock stays held
 	// and the answer is FAILED_PRECONDITION.
-	Successor string        `protobuf:"bytes,15,opt,name=successor,proto3" json:"successor,omitempty"`
-	WatchId   uint64        `protobuf:"varint,16,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
-	List      *ListQuery    `protobuf:"bytes,17,opt,name=list,proto3" json:"list,omitempty"`
-	Admin     *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
-	// Exempts a session command from the ordering rule on id, for callers that
-	// cannot order their transmissions. A delayed duplicate of such an ACQUIRE
-	// can take the lock again, until the session ends.
-	Unordered     bool `protobuf:"varint,19,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	Successor     string        `protobuf:"bytes,15,opt,name=successor,proto3" json:"successor,omitempty"`
+	WatchId       uint64        `protobuf:"varint,16,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
+	List          *ListQuery    `protobuf:"bytes,17,opt,name=list,proto3" json:"list,omitempty"`
+	Admin         *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,13 +607,6 @@ func (x *Request) GetAdmin() *AdminRequest {
 	return nil
 }
 
-func (x *Request) GetUnordered() bool {
-	if x != nil {
-		return x.Unordered
-	}
-	return false
-}
-
 // Attach creates a session's attachment to a namespace if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -702,10 +691,12 @@ type Response struct {
 	Renewals []uint64   `protobuf:"varint,10,rep,packed,name=renewals,proto3" json:"renewals,omitempty"`
 	State    *LockState `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// The cause of a status other than OK.
-	Message       string         `protobuf:"bytes,12,opt,name=message,proto3" json:"message,omitempty"`
-	RetryAfterMs  uint32         `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Page          *ListPage      `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
-	Admin         *AdminResponse `protobuf:"bytes,15,opt,name=admin,proto3" json:"admin,omitempty"`
+	Message      string         `protobuf:"bytes,12,opt,name=message,proto3" json:"message,omitempty"`
+	RetryAfterMs uint32         `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Page         *ListPage      `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
+	Admin        *AdminResponse `protobuf:"bytes,15,opt,name=admin,proto3" json:"admin,omitempty"`
+	// RETRY for an id out of order: the id that the next transmission must exceed.
+	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +834,13 @@ func (x *Response) GetAdmin() *AdminResponse {
 		return x.Admin
 	}
 	return nil
+}
+
+func (x *Response) GetLastRequestId() uint64 {
+	if x != nil {
+		return x.LastRequestId
+	}
+	return 0
 }
 
 // LockState describes a lock or an election.
@@ -1277,7 +1275,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xf2\x04\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xda\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1300,12 +1298,11 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x0f \x01(\tR\tsuccessor\x12\x19\n" +
 	"\bwatch_id\x18\x10 \x01(\x04R\awatchId\x12*\n" +
 	"\x04list\x18\x11 \x01(\v2\x16.meridian.v1.ListQueryR\x04list\x12/\n" +
-	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05admin\x12\x1c\n" +
-	"\tunordered\x18\x13 \x01(\bR\tunordered\"K\n" +
+	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05adminJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\x9e\x04\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xc6\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1325,7 +1322,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\amessage\x18\f \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12)\n" +
 	"\x04page\x18\x0e \x01(\v2\x15.meridian.v1.ListPageR\x04page\x120\n" +
-	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\"\xeb\x01\n" +
+	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12&\n" +
+	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\"\xeb\x01\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
