@@ -1,18 +1,45 @@
 TOOL := go tool -modfile=$(CURDIR)/tools/go.mod
 TYPESCRIPT := clients/typescript
 NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
-# Without Node.js the TypeScript checks are skipped, except with CI=true.
+# A check whose program is missing is skipped, except with CI=true.
 CHECK_TYPESCRIPT := $(or $(filter true,$(CI)),$(shell command -v npm))
+CHECK_SPEC := $(or $(filter true,$(CI)),$(shell command -v spin))
 
-.PHONY: release typescript-build typescript-lint typescript-test
-.PHONY: check-faults build test lint generate bench-build bench-compare bench-scenarios
+TEST_FLAGS := -timeout 30m
+# These packages start server processes. They run one at a time, so that they do
+# not starve each other, and uncached, because the go command cannot see that
+# they depend on the server's sources.
+CLUSTER_PACKAGES := ./examples/settlement ./test/install ./test/conformance ./test/e2e ./test/faults
+CLUSTER_TEST_FLAGS := $(TEST_FLAGS) -p 1 -count 1
+UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
+# These packages share memory between goroutines.
+RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,access actor cli gateway httpapi pki storage transport vfs wanproxy)
+
+.NOTPARALLEL:
+.PHONY: build lint generate release bench-build bench-compare bench-scenarios check-faults simulate mutation
+.PHONY: test test-unit test-spec test-cluster test-race typescript-build typescript-lint typescript-test
 
 build:
 	go build -o bin/meridian ./cmd/meridian
 
-test: typescript-test
-	go test ./...
-	cd bench && go test ./...
+test: test-unit typescript-test test-spec test-cluster
+
+test-unit:
+	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
+
+test-spec:
+ifneq ($(CHECK_SPEC),)
+	spec/check.sh
+else
+	@echo "Skipping $@: the model checker spin is not installed."
+endif
+
+test-cluster:
+	go test $(CLUSTER_TEST_FLAGS) $(CLUSTER_PACKAGES)
+	cd bench && go test $(CLUSTER_TEST_FLAGS) ./...
+
+test-race:
+	go test $(TEST_FLAGS) -race $(RACE_PACKAGES)
 
 lint: typescript-lint
 	go vet ./...
