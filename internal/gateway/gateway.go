@@ -22,6 +22,7 @@ import (
 	"github.com/cinderholt/meridian/internal/access"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/descriptors"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/routing"
 )
@@ -107,7 +108,7 @@ func Start(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		options:   options,
-		listener:  listener,
+		listener:  descriptors.LimitListener(listener),
 		router:    routing.NewRouter(options.Loop),
 		access:    access.NewController(options.Config, usesTLS),
 		auditLog:  auditLog,

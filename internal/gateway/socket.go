@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/descriptors"
 	"github.com/cinderholt/meridian/internal/nonblocking"
 )
 
@@ -48,9 +49,14 @@ type socket struct {
 }
 
 func (s *socket) detach() (err error) {
-	if s.file, s.descriptor, err = nonblocking.Detach(s.TCPConn); err == nil {
-		s.direct, err = nonblocking.NewSocket(s.file)
+	if s.file, s.descriptor, err = nonblocking.Detach(s.TCPConn); err != nil {
+		return err
 	}
+	// The listener has checked only the descriptor that this one duplicates.
+	if err := descriptors.CheckReserve(s.descriptor); err != nil {
+		return errors.Join(err, s.file.Close())
+	}
+	s.direct, err = nonblocking.NewSocket(s.file)
 	return err
 }
 

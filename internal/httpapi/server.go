@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/descriptors"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/lockservice"
 	"github.com/cinderholt/meridian/internal/metrics"
@@ -94,7 +95,7 @@ func Start(options Options) (*Server, error) {
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(usesTLS)
 	s.server.Protocols.SetUnencryptedHTTP2(!usesTLS)
-	go s.serveConnections(listener)
+	go s.serveConnections(descriptors.LimitListener(listener))
 	return s, nil
 }
 

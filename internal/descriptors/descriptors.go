@@ -1,0 +1,53 @@
+// Package descriptors keeps client connections from using all of the process's
+// file descriptors. A node stops if it cannot open a log segment or a snapshot.
+//
+// The kernel allocates the lowest free descriptor, so it is enough that no client
+// keeps one of the highest.
+package descriptors
+
+import (
+	"cmp"
+	"net"
+	"syscall"
+)
+
+// The reserve is 1/reserveDivisor of RLIMIT_NOFILE, up to maxReserve.
+const (
+	reserveDivisor = 8
+	maxReserve     = 8192
+)
+
+// CheckReserve returns EMFILE if descriptor is reserved for files and peers.
+func CheckReserve(descriptor int) error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if uint64(descriptor) >= limit.Cur-min(limit.Cur/reserveDivisor, maxReserve) {
+		return syscall.EMFILE
+	}
+	return nil
+}
+
+// LimitListener makes a TCP listener close a connection that has a reserved
+// descriptor, and fail as if the process had none left.
+func LimitListener(listener net.Listener) net.Listener { return limitedListener{listener} }
+
+type limitedListener struct{ net.Listener }
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	var reserveErr error
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { reserveErr = CheckReserve(int(descriptor)) })
+	}
+	if err := cmp.Or(err, reserveErr); err != nil {
+		_ = conn.Close()
+		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: err}
+	}
+	return conn, nil
+}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func TestConnectionsLeaveDescriptorsForTheLog(t *testing.T) {
+	const name, descriptorLimit = "us-east-3", 256
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	load := c.startLoad(usEast, usEast)
+	require.NoError(t, unix.Prlimit(c.getNode(name).PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+	node := c.Config().FindNode(name)
+	settings := c.getSettings(name)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(t, err)
+	// Clients connect until one is refused. Connections without a handshake follow.
+	for {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Second}, "tcp", node.ClientAddress, tlsConfig)
+		if err != nil {
+			break
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		if protocol.WritePreface(conn, protocol.ClientMagic) != nil || !isPingAnswered(conn) {
+			break
+		}
+	}
+	for range descriptorLimit {
+		for _, address := range []string{node.ClientAddress, node.HTTPAddress} {
+			conn, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = conn.Close() })
+		}
+	}
+	c.writeUntilSnapshot("us-east-1")
+	require.NotEqual(t, devcluster.StateExited, c.getNode(name).State)
+	load.requireNoLockLost()
+}
+
+func isPingAnswered(conn net.Conn) bool {
+	ping := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_PING})
+	_, writeErr := conn.Write(protocol.AppendFrame(nil, ping))
+	_, readErr := io.ReadFull(conn, make([]byte, protocol.PrefaceSize+protocol.FrameHeaderSize))
+	return writeErr == nil && readErr == nil
+}
