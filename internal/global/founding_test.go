@@ -19,7 +19,7 @@ func (n *testNode) initializeVoter(cfg *config.Config) {
 	n.mayFail = true
 }
 
-func TestFoundersWithDifferentOwnersGrantNoLease(t *testing.T) {
+func TestFoundersWithDifferentOwnersStop(t *testing.T) {
 	c := startCluster(t)
 	clear(c.inFlight)
 	for _, voter := range c.config.ListVoters() {
