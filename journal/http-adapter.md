@@ -22,6 +22,7 @@ that, but a gateway whose clock is behind, or that is far from the owner of a bu
 The first four attempts are ordered and later ones are not. An unordered attempt is awaited even if the caller has gone,
 so the router has stopped retransmitting before the `CANCEL` is sent. What remains is an unordered duplicate that the
 network delays past the `CANCEL` or `RELEASE`. It holds the lock until the session ends, and never makes two holders.
+Unordered attempts were later removed: see finding 6 in `safety-review.md`.
 
 ## Canceling on behalf of the caller
 

@@ -1,0 +1,93 @@
+# Safety review of the servers and the client core
+
+A reading of replication, storage, the regional tier, routing, the gateway, the HTTP adapter, the transport and the client
+core, by a model that had written none of them. I expected bugs in the recovery argument and found none there. Every
+finding is outside what the simulator runs: configuration, goroutines, descriptors and sizes. Each was reproduced on the
+old code, the third by a measurement and the others by the test that is named.
+
+## 1. Founders with different files diverged silently
+
+`init` builds the snapshot at (term 1, index 1) from the local file, and Raft takes equal positions for equal states. Two
+voters whose file gave a namespace to another group ran beside the other five without an error. Two voters are an
+`any-peer` quorum, so that can give two owners (reasoned; the test stops at the mixed group). `init` on an added voter gave
+it another voter's member ID.
+
+Logging the initial state as the first entry would fix the directory but not the member IDs. A hash of the first snapshot now
+travels in the membership, which every recovery reply already has. A member without entries stops on a mismatch; one with
+entries ignores the reply, so a mistake on a new node cannot stop a running group. `internal/global/founding_test.go`.
+
+## 2. Idle connections stopped a replica
+
+Connections without a certificate used every file descriptor, and the replica exited under writes, which need new segment
+and snapshot files. The same at each embedded gateway stops a region. A count of connections would have to span two listeners and know the
+process's other descriptors. Descriptors are allocated lowest first, so clients are instead refused the highest eighth.
+The check at `accept` is not enough: the gateway duplicates each socket after its handshake, which would move connections
+into the reserve one at a time. `TestConnectionsLeaveDescriptorsForTheLog`.
+
+## 3. One session could make a group unable to replace a replica
+
+The limit was 2^24 records per namespace, but a peer accepts a snapshot of at most 1 GiB. A waiting acquisition of 32 long
+names with a 4 KiB value added 668,687 bytes to the snapshot, so about 1,600 valid requests, in four sessions, were enough;
+so were 262,144 held values in one.
+
+Each record now has a size that bounds its encoding, summed per group and per identity in each table. A fixed share per
+identity would waste most of a group, because a service's instances usually share one identity. So only the last quarter
+is reserved for light identities. One with rights on dozens of namespaces can still fill it. The limits are constants,
+because replicas with different files must refuse the same requests. `capacity_test.go`.
+
+Thread time per applied acquire or release, alternating, at a load average near 100: 160, 190, 277, 233 ns before and
+235, 230, 165, 223 ns after. The cost is below that noise.
+
+## 4. A panic inside an HTTP handler left the node hanging
+
+An idle actor runs on the goroutine that brings its input. For the HTTP adapter that is a handler, where `net/http`
+recovers panics. A violated invariant would have left the router, and a replica that it had called, busy forever in a live
+process. A pass now moves its panic to a new goroutine. `TestPanicEndsTheProcessEvenIfTheCallerRecovers`.
+
+## 5. The shutdown deadlock was only half fixed
+
+`Run` asked for a handoff by marking a tick as due. A goroutine that had claimed the actor, but not yet taken the mailbox,
+consumed that tick and handed nothing off. The request is now a flag that no pass clears.
+`TestRunEndsWhileAnotherGoroutineHasTheActor`.
+
+## 6. Unordered commands were common, not rare
+
+The HTTP adapter dropped the ordering rule after four `RETRY` answers, which take 12 ms of backoff. A frozen table also
+answers `RETRY`, so nearly every command that met a planned move was unordered, and its delayed duplicate could orphan a
+lock. Deduplicating batches at the leader misses a batch that the gateway gave up on. A last ID per connection needs
+replicated state and its collection. Instead the refusal gives the session's last ID, and the adapter jumps past it by 2 to
+32 round trips, so that a distant gateway is not starved (reasoned, not measured). `Request.unordered` is gone.
+`TestNoFieldExemptsADuplicateFromTheOrderingRule`.
+
+The price: a session whose last ID was set to 2^63 or more through the native protocol can no longer be used over HTTP.
+`TestSessionWorksAfterHigherRequestID` required that for 2^64-1. It now requires it for a clock that is a century ahead,
+and that 2^64-1 affects no other session.
+
+## 7. Unknown fields in admin requests were unbounded
+
+The padding check skipped `admin` and `list`. A read-only identity could put 1 MiB into each of 2,048 status queries, which
+are retained and sent on the control lane, whose queue of 16 MiB also carries heartbeats and lease renewals.
+`TestPaddedRequestIsNotForwarded`.
+
+## Smaller changes
+
+- `backup` asks for a complete directory, and the gateway refuses an identity that would get a filtered one.
+- `status` reports `group_reinitialized` instead of advising the operator to repair the network.
+- `TryAcquire` can meet the caller's own lost grant. Releasing that grant early would break the deadline that the
+  application may still rely on while it stops, so this is documented.
+- `FuzzValidRequests` applies admitted requests to random states: 285,264 runs, no panic and no unrestorable snapshot.
+
+## Checked against the source of etcd/raft 3.7.0
+
+| Assumption | Result |
+|---|---|
+| An accepted membership change is logged | Not always: it becomes an empty entry, without an error, while `pendingConfIndex` is unapplied. `isPending` would then block all proposals. It holds here because changes are proposed only after the term's first entry is applied, and never from inside `handleReady`. |
+| A heartbeat answer confirms only earlier reads | The context is a counter within one term, not our random ID. It holds because a restarted member never leads the same term again. |
+| `ReadIndex` covers earlier terms | A single voter answers before its first commit. Regional reads wait for `isLeader`, which follows that commit. A single global voter can count as caught up without its last write; its restart promise covers that (reasoned). |
+
+## Not changed
+
+- Releases and renewals have no rate limit, so an identity with the `lock` right can fill a group's windows.
+- A read is charged its request size. Gets of 4 KiB values can fill a data lane's queue, which then drops appends too.
+- Unauthenticated connections to the peer address can use 4,096 descriptors of the reserve.
+- An admin call has no deduplication, so a delayed copy can repeat an action after its reversal.
