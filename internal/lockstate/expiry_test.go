@@ -131,3 +131,21 @@ func TestRepeatedElectionsExpireOnlyTheSilentSession(t *testing.T) {
 	require.False(t, f.getLock("silent").Held)
 	require.True(t, f.getLock("renewed").Held)
 }
+
+// BenchmarkRegrant measures the reclaim of contended locks on a follower.
+func BenchmarkRegrant(b *testing.B) {
+	const lockCount = 100_000
+	for b.Loop() {
+		b.StopTimer()
+		f := newFixture(b)
+		for i := range uint64(lockCount) {
+			f.acquire(1, fmt.Sprint("lock/", i))
+			f.acquire(2+i%500, fmt.Sprint("lock/", i))
+		}
+		f.context.Output = nil
+		b.StartTimer()
+		f.getTable().endSession(f.getTable().findSession(1))
+		f.reclaim(2 * lockCount)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*lockCount), "ns/lock")
+}

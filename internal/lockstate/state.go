@@ -8,6 +8,7 @@ package lockstate
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
@@ -70,6 +71,12 @@ func (s *State) Counters() Counters { return s.counters }
 
 // MayNeedReclaim is true while ended sessions await a reclaim command.
 func (s *State) MayNeedReclaim() bool { return s.mayNeedReclaim }
+
+// NeedsUrgentReclaim reports whether ended sessions may have elections or
+// contended locks to hand on.
+func (s *State) NeedsUrgentReclaim() bool {
+	return slices.ContainsFunc(s.tables, func(table *Table) bool { return len(table.urgentSessions) > 0 })
+}
 
 // LogsRenewals reports whether renewals must go through the log. Then every
 // replica sees them, and a new leader keeps the expiry times that it has.

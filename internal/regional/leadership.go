@@ -18,8 +18,6 @@ const (
 	// unapplied. Full entries may fill a deeper pipeline.
 	maxPartialEntries = 2
 	maxFullEntries    = 16
-	// reclaimBudget is how many records of ended sessions each entry reclaims.
-	reclaimBudget = 512
 )
 
 // leadership is what a replica keeps only for one term as leader.
@@ -30,6 +28,7 @@ type leadership struct {
 	pendingCommands     []*statepb.Command
 	pendingSize         int
 	unappliedEntryCount int
+	reclaims            reclaimPacer
 	reads, renewals     readQueue
 
 	// queuedDirectoryIndex is the newest directory queued for adoption.
@@ -126,6 +125,9 @@ func (r *Replica) adoptDirectory() {
 }
 
 func (r *Replica) proposeCommands() (hasProposed bool) {
+	if !r.state.MayNeedReclaim() {
+		r.leadership.reclaims = reclaimPacer{}
+	}
 	for leader := r.leadership; ; hasProposed = true {
 		maxEntries := maxPartialEntries
 		switch {
@@ -147,7 +149,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		commands := leader.pendingCommands[:count:count]
 		if r.state.MayNeedReclaim() {
-			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: reclaimBudget}})
+			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
+			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
 		if !r.member.Propose(lockstate.EncodeEntry(commands)) {
 			return hasProposed
