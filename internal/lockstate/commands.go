@@ -198,6 +198,7 @@ func (t *Table) startAcquisition(c *call, sessionIndex slot, isFree bool) {
 		}
 		if isFree {
 			t.setHolder(key, revision, storeBytes(&t.cells, c.request.Value))
+			t.prioritizeElection(key.lock)
 		} else {
 			t.createWaiter(key, revision, c.request.Value, allNames)
 			t.markUrgent(key.lock)
@@ -270,6 +271,7 @@ func (t *Table) replaceValue(c *call, sessionIndex slot) {
 	freeBytes(&t.cells, record.value)
 	record.value = storeBytes(&t.cells, c.request.Value)
 	t.markUrgent(index)
+	t.prioritizeElection(index)
 	t.recordChange(index)
 }
 

@@ -110,7 +110,7 @@ func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Cont
 			if t.checkUnexpiredSession(index, context) && record.waiterCount > 0 && !record.isDisconnected {
 				silent = append(silent, index)
 			}
-		case len(t.listElections(index)) > 0:
+		case t.leadsElection(index):
 			known.isExpiring, expiredLeaders = true, append(expiredLeaders, index)
 		default:
 			known.isExpiring, expired = true, append(expired, index)

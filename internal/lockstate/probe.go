@@ -23,7 +23,7 @@ const (
 )
 
 func (t *Table) probeWaiters(holder slot, context *Context) {
-	for lockIndex := range t.iterateUrgentLocks(holder) {
+	for lockIndex := range iterateList(t.sessions.get(holder).urgentLocks, func(index slot) slot { return t.locks.get(index).holderLinks.next }) {
 		for waiterIndex := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 			index := t.waiters.get(waiterIndex).session
 			known := &t.presences[index]

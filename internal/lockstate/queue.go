@@ -97,6 +97,7 @@ func (t *Table) grantIfFirst(waiterIndex slot) {
 		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
 		t.setHolder(key, token, value)
+		t.prioritizeElection(key.lock)
 	}
 	owner := t.sessions.edit(key.session)
 	owner.notificationCount++

@@ -8,7 +8,6 @@ package lockstate
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 )
 
@@ -21,24 +20,19 @@ func (t *Table) endSession(index slot) {
 	t.advanceRevision()
 	t.sessions.edit(index).hasEnded = true
 	t.urgentSessions = append(t.urgentSessions, index)
-	list := &t.sessions.edit(index).urgentLocks
-	for _, election := range t.listElections(index) {
-		t.holderList.moveToFront(list, election)
+}
+
+// prioritizeElection makes a held lock that has a value the first to be reclaimed.
+// It is not part of setHolder, because loading a snapshot must keep the order.
+func (t *Table) prioritizeElection(index slot) {
+	if record := t.locks.get(index); record.value != 0 {
+		t.holderList.moveToFront(&t.sessions.edit(record.holder).urgentLocks, index)
 	}
 }
 
-func (t *Table) iterateUrgentLocks(sessionIndex slot) iter.Seq[slot] {
-	return iterateList(t.sessions.get(sessionIndex).urgentLocks, func(index slot) slot { return t.locks.get(index).holderLinks.next })
-}
-
-// listElections returns the session's locks that have a value.
-func (t *Table) listElections(sessionIndex slot) (elections []slot) {
-	for index := range t.iterateUrgentLocks(sessionIndex) {
-		if t.locks.get(index).value != 0 {
-			elections = append(elections, index)
-		}
-	}
-	return elections
+func (t *Table) leadsElection(sessionIndex slot) bool {
+	first := t.sessions.get(sessionIndex).urgentLocks
+	return first != 0 && t.locks.get(first).value != 0
 }
 
 // closeSession hands a session's contended locks on in the same command.
