@@ -18,8 +18,13 @@ type synchronizedRenewals struct{ Options }
 func (synchronizedRenewals) prepare(context.Context, *Set) error { return nil }
 
 func (s synchronizedRenewals) run(ctx context.Context, end time.Time) {
-	s.PopulationSockets.fault.Store(&socketFault{writePeriod: s.SessionTTL / renewalsPerTTL})
+	interval := s.SessionTTL / renewalsPerTTL
+	s.PopulationSockets.fault.Store(&socketFault{writePeriod: interval})
 	load.SleepUntil(ctx, end)
+	// A client whose write is delayed suspects its gateway. Reconnects stay blocked
+	// until the last delayed writes are answered.
+	s.PopulationSockets.fault.Store(&socketFault{})
+	load.SleepUntil(ctx, end.Add(2*interval))
 	s.PopulationSockets.fault.Store(nil)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -14,12 +15,14 @@ func runRenewals(ctx context.Context, t *trial) error {
 	const (
 		phaseDuration = 8 * time.Second
 		// settleDuration lets the last synchronized renewals complete.
-		settleDuration = 2 * time.Second
+		settleDuration = 5 * time.Second
 		duration       = 3*phaseDuration + settleDuration
 	)
-	// A leader logs one entry when it has led for the longest session wait.
-	timing := t.cluster.Config().Timing
-	t.earliestStart = time.Now().Add(timing.MaxClockDrift.Stretch(timing.DelegationDuration))
+	initial, err := t.sampleReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	t.finishSetup = func() error { return t.awaitStableLeaders(ctx, initial) }
 	measurePhase := func(name string, end time.Duration, action func() error) error {
 		t.sleepUntil(ctx, end-phaseDuration)
 		usage, err := t.measureServers(ctx, end, action)
@@ -35,7 +38,8 @@ func runRenewals(ctx context.Context, t *trial) error {
 		}
 		return nil
 	}
-	_, err := t.runLoad(ctx, duration, []string{
+	// The last sample must precede the end of the run, when workers close their sessions.
+	_, err = t.runLoad(ctx, duration+2*time.Second, []string{
 		"--rate=0", "--elections=0", "--synchronize-renewals", fmt.Sprint("--cohort-start=", phaseDuration), fmt.Sprint("--cohort-duration=", phaseDuration),
 	}, func() error {
 		if err := measurePhase("steady", phaseDuration, nil); err != nil {
@@ -46,6 +50,20 @@ func runRenewals(ctx context.Context, t *trial) error {
 		}
 		return measurePhase("gateway killed", duration, func() error { return t.killGateway(ctx) })
 	})
+	return err
+}
+
+// awaitStableLeaders waits out the one entry that a leader logs when it has led for
+// the longest session wait. An election since the initial sample restarts the wait.
+func (t *trial) awaitStableLeaders(ctx context.Context, initial clusterSample) error {
+	current, err := t.sampleReplicas(ctx)
+	if (serverUsage{initial, current}).countElections() > 0 {
+		initial = current
+	}
+	timing := t.cluster.Config().Timing
+	for _, sample := range initial {
+		load.SleepUntil(ctx, sample.sampledAt.Add(timing.MaxClockDrift.Stretch(timing.DelegationDuration)))
+	}
 	return err
 }
 

@@ -37,8 +37,8 @@ type trial struct {
 	directory string
 	cluster   *devcluster.Cluster
 	pools     []*cohort.Pool
-	// earliestStart delays the measurement of a load run.
-	earliestStart time.Time
+	// finishSetup, if set, is called once the workers of a load run are ready.
+	finishSetup func() error
 	// startTime is when the measurement of the current load run starts.
 	startTime time.Time
 }

@@ -99,7 +99,12 @@ func (t *trial) startMeasurement(workers []*worker) error {
 		}
 	}
 	t.logProgress("the setup took %.1f s", time.Since(setupStart).Seconds())
-	t.startTime = time.Unix(max(time.Now().Add(warmup).Unix(), t.earliestStart.Unix())+1, 0)
+	if t.finishSetup != nil {
+		if err := t.finishSetup(); err != nil {
+			return err
+		}
+	}
+	t.startTime = time.Unix(time.Now().Add(warmup).Unix()+1, 0)
 	for _, w := range workers {
 		if _, err := fmt.Fprintln(w.input, t.startTime.Unix()); err != nil {
 			return errors.Join(w.waitForResult(), err)
