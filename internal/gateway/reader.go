@@ -12,17 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/routing"
 )
 
-const (
-	readBufferSize = 64 << 10
-	// A reader that has read busyReadCount sockets within busyWindow polls only
-	// once per pollInterval. One wake-up then serves many requests, and their
-	// senders' kernels wake nobody. A lone client is far below that rate.
-	busyReadCount = 40
-	busyWindow    = 10 * time.Millisecond
-	pollInterval  = 250 * time.Microsecond
-	// minSleep is about the cost of a sleep.
-	minSleep = 30 * time.Microsecond
-)
+const readBufferSize = 64 << 10
 
 // reader reads the requests of many connections on one goroutine. Only that
 // goroutine removes a connection, so a descriptor is never reused under it.
@@ -32,9 +22,6 @@ type reader struct {
 	buffer     [readBufferSize]byte
 	submission routing.Submission
 	readable   []*connection
-
-	windowStart              time.Time
-	readCount, previousCount int
 
 	mutex sync.Mutex
 	// connections is keyed by descriptor. It is nil once the reader has stopped.
@@ -104,7 +91,6 @@ func (r *reader) readRequests() {
 		clear(r.readable)
 		r.readable = r.readable[:0]
 		r.submitRequests()
-		r.limitPollRate(now, len(descriptors))
 	}
 }
 
@@ -127,16 +113,6 @@ func (r *reader) readConnection(c *connection, now time.Time) {
 		})
 	} else if r.submission.Size() >= readBufferSize {
 		r.submitRequests()
-	}
-}
-
-func (r *reader) limitPollRate(polledAt time.Time, readCount int) {
-	if elapsed := polledAt.Sub(r.windowStart); elapsed >= busyWindow {
-		r.windowStart, r.previousCount, r.readCount = polledAt, int(time.Duration(r.readCount)*busyWindow/elapsed), 0
-	}
-	r.readCount += readCount
-	if remainder := pollInterval - time.Since(polledAt); r.previousCount >= busyReadCount && remainder > minSleep {
-		r.poller.Sleep(remainder)
 	}
 }
 

@@ -2,13 +2,12 @@ package nonblocking
 
 import (
 	"errors"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // Poller reports which of many detached sockets have input. One goroutine calls
-// Wait and Sleep; any may call the other methods.
+// Wait; any may call the other methods.
 type Poller struct {
 	queue       waitable
 	events      [maxEventCount]unix.Kevent_t
@@ -49,9 +48,6 @@ func (p *Poller) Wait() (descriptors []int, err error) {
 	})
 	return p.descriptors, errors.Join(waitErr, err)
 }
-
-// Sleep waits for duration.
-func (p *Poller) Sleep(duration time.Duration) { time.Sleep(duration) }
 
 // Interrupt makes Wait fail from now on.
 func (p *Poller) Interrupt() { _ = p.queue.file.Close() }

@@ -2,21 +2,20 @@ package nonblocking
 
 import (
 	"errors"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // Poller reports which of many detached sockets have input. One goroutine calls
-// Wait and Sleep; any may call the other methods.
+// Wait; any may call the other methods.
 type Poller struct {
 	// sockets is an epoll instance. It is a one-shot member of notifier, armed
 	// only in Wait, so input that arrives at other times wakes no thread.
-	sockets         int
-	notifier, timer waitable
-	events          [maxEventCount]unix.EpollEvent
-	descriptors     []int
+	sockets     int
+	notifier    waitable
+	events      [maxEventCount]unix.EpollEvent
+	descriptors []int
 }
 
 // NewPoller returns a Poller with no sockets.
@@ -25,10 +24,9 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	notifier, notifierErr := newWaitable(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
-	timer, timerErr := newWaitable(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC))
-	p := &Poller{sockets: sockets, notifier: notifier, timer: timer}
-	if err = errors.Join(notifierErr, timerErr); err == nil {
+	notifier, err := newWaitable(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	p := &Poller{sockets: sockets, notifier: notifier}
+	if err == nil {
 		err = controlEpoll(notifier.descriptor, unix.EPOLL_CTL_ADD, sockets, unix.EPOLLIN|unix.EPOLLONESHOT)
 	}
 	if err != nil {
@@ -74,27 +72,11 @@ func (p *Poller) Wait() (descriptors []int, err error) {
 	return p.descriptors, errors.Join(waitErr, err)
 }
 
-// Sleep waits for duration, which must be positive. Go's own timers round a wait
-// below a millisecond up to one when the process is idle.
-func (p *Poller) Sleep(duration time.Duration) {
-	setting, isSet := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, false
-	// After an error the sleep is only shorter, and Wait reports Interrupt.
-	_ = p.timer.raw.Read(func(timer uintptr) (isDone bool) {
-		if isSet {
-			return true
-		}
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, timer, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		isSet = errno == 0
-		return !isSet
-	})
-}
-
 // Interrupt makes Wait fail from now on.
 func (p *Poller) Interrupt() { _ = p.notifier.file.Close() }
 
 // Close releases the Poller. No other call may be in progress.
 func (p *Poller) Close() {
 	p.Interrupt()
-	_ = p.timer.file.Close()
 	_ = unix.Close(p.sockets)
 }

@@ -16,7 +16,7 @@ const (
 	fullEntrySize = 128 << 10
 	// Commands wait, and so form larger entries, while maxPartialEntries are
 	// unapplied. Full entries may fill a deeper pipeline.
-	maxPartialEntries = 2
+	maxPartialEntries = 4
 	maxFullEntries    = 16
 )
 

@@ -14,7 +14,7 @@ import (
 const (
 	maxBatchCost = 256 << 10
 	// maxPartialBatches bounds the unanswered batches that Flush sends to a local group.
-	maxPartialBatches = 2
+	maxPartialBatches = 6
 	// A window bounds the cost of one group's unanswered requests of one kind.
 	// At 1M requests/s of 60 bytes, localWindow is 35 ms and remoteWindow is a
 	// round trip of 140 ms.
