@@ -13,8 +13,6 @@ import (
 
 const (
 	maxBatchCost = 256 << 10
-	// maxPartialBatches bounds the unanswered batches that Flush sends to a local group.
-	maxPartialBatches = 6
 	// A window bounds the cost of one group's unanswered requests of one kind.
 	// At 1M requests/s of 60 bytes, localWindow is 35 ms and remoteWindow is a
 	// round trip of 140 ms.
@@ -55,9 +53,8 @@ type batchQueue struct {
 	lastOffset     int
 	lastConnection protocol.ConnectionID
 	// openCost is the cost of segments. pendingCost adds the unanswered batches.
-	openCost        int
-	pendingCost     int
-	unansweredCount int
+	openCost    int
+	pendingCost int
 	// requestCount is the number of requests in segments.
 	requestCount int
 	latencies    LatencyHistogram
@@ -147,20 +144,6 @@ func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, c
 	queue.requestCount += requestCount
 }
 
-// flushBatch seals the open segments, unless a local leader is already busy with
-// this gateway's batches. They then go with its next reply, or at the next tick.
-func (g *group) flushBatch(kind peerpb.BatchKind) {
-	if g.queues[kind].unansweredCount < maxPartialBatches || g.region != g.router.region {
-		g.sealBatch(kind)
-	}
-}
-
-func (g *group) sealAllBatches() {
-	for kind := range g.queues {
-		g.sealBatch(peerpb.BatchKind(kind))
-	}
-}
-
 // sealBatch turns the open segments into a batch, and sends it if a leader is known.
 func (g *group) sealBatch(kind peerpb.BatchKind) {
 	queue, router := &g.queues[kind], g.router
@@ -174,7 +157,6 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 		Segments: slices.Clone(queue.segments),
 	}}
 	queue.segments, queue.openCost, queue.requestCount = queue.segments[:0], 0, 0
-	queue.unansweredCount++
 	g.batches = append(g.batches, sealed)
 	router.batches[sealed.message.Id] = sealed
 	router.counters.batchCount++
@@ -243,7 +225,6 @@ func (g *group) checkBatches() {
 
 func (g *group) finishBatch(batch *batch) {
 	g.queues[batch.message.Kind].pendingCost -= batch.cost
-	g.queues[batch.message.Kind].unansweredCount--
 	delete(g.router.batches, batch.message.Id)
 	batch.message = nil
 }
@@ -264,7 +245,9 @@ func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string)
 // refuseAllBatches answers every pending request, and later ones, with UNAVAILABLE.
 func (g *group) refuseAllBatches() {
 	g.leader, g.isUnreachable = "", true
-	g.sealAllBatches()
+	for kind := range g.queues {
+		g.sealBatch(peerpb.BatchKind(kind))
+	}
 	for _, batch := range g.batches {
 		if batch.message != nil {
 			g.refuseBatch(batch, g.describeUnreachable)
