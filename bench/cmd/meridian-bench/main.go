@@ -21,7 +21,7 @@ func main() {
 		debug.SetGCPercent(defaultGCPercent)
 	}
 	root := &cobra.Command{Use: "meridian-bench", Short: "Load generator and benchmarks for Meridian", SilenceUsage: true}
-	root.AddCommand(newLoadCommand(), newReportCommand(), newFloorCommand(), newCompareCommand(), newScenarioCommand())
+	root.AddCommand(newLoadCommand(), newReportCommand(), newFloorCommand(), newCompareCommand(), newScenarioCommand(), newPathsCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if root.ExecuteContext(ctx) != nil {

@@ -18,21 +18,21 @@ func runPeak(ctx context.Context, t *trial) error {
 	o, total := t.outcome, t.outcome.Load.Total
 	local := total.GetLatency(result.LocalAcquire)
 	o.expectAtLeast("completed share of the offered rate", total.OperationsPerSecond/load.NewPeakWorkload(nil).Scale(t.Scale).Traffic.Rate, 0.98)
-	o.recordValue("local acquire p50, ms", local.P50)
-	o.expectAtMost("local acquire p99, ms", local.P99, 5)
-	o.recordValue("local acquire p99.9, ms", local.P999)
-	o.recordValue("local acquire maximum, ms", local.Max)
-	o.recordValue("remote acquire p99, ms", total.GetLatency(result.RemoteAcquire).P99)
-	o.recordValue("generator scheduling lag p99, ms", o.Load.SchedulingLag.P99)
-	o.recordValue("server cores, all regions", usage.sumCores(t.cluster.ListRegions()...))
+	o.RecordValue("local acquire p50, ms", local.P50)
+	o.ExpectAtMost("local acquire p99, ms", local.P99, 5)
+	o.RecordValue("local acquire p99.9, ms", local.P999)
+	o.RecordValue("local acquire maximum, ms", local.Max)
+	o.RecordValue("remote acquire p99, ms", total.GetLatency(result.RemoteAcquire).P99)
+	o.RecordValue("generator scheduling lag p99, ms", o.Load.SchedulingLag.P99)
+	o.RecordValue("server cores, all regions", usage.sumCores(t.cluster.ListRegions()...))
 	t.recordHealthyUsage(usage)
 	return nil
 }
 
 // recordHealthyUsage describes servers that had no fault.
 func (t *trial) recordHealthyUsage(usage serverUsage) {
-	t.outcome.recordValue("server cores, hot region", usage.sumCores(hotRegion))
-	t.outcome.recordValue("greatest replica RSS, MiB", usage.after.getPeakRSS())
+	t.outcome.RecordValue("server cores, hot region", usage.sumCores(hotRegion))
+	t.outcome.RecordValue("greatest replica RSS, MiB", usage.after.getPeakRSS())
 	t.outcome.expectZero("Raft elections", usage.countElections())
 }
 
@@ -51,8 +51,8 @@ func runSaturation(ctx context.Context, t *trial) error {
 		return err
 	}
 	summary := measured.SummarizeRun(hotRegion)
-	t.outcome.recordValue("local acquire p99, ms", summary.GetLatency(result.LocalAcquire).P99)
-	t.outcome.recordValue("longest gap, ms", float64(summary.LocalGap.Length))
+	t.outcome.RecordValue("local acquire p99, ms", summary.GetLatency(result.LocalAcquire).P99)
+	t.outcome.RecordValue("longest gap, ms", float64(summary.LocalGap.Length))
 	t.recordHealthyUsage(usage)
 	return nil
 }
@@ -83,16 +83,16 @@ func runOverload(ctx context.Context, t *trial) error {
 	getCapacityShare := func(counter string) float64 {
 		return (float64(report.CohortCounts[counter])/overloadDuration.Seconds() + backgroundRate) / capacity
 	}
-	o.recordValue("capacity, operations/s", capacity)
+	o.RecordValue("capacity, operations/s", capacity)
 	o.expectAtLeast("offered load without retries and polls / capacity", getCapacityShare(cohort.OverloadOfferedOperations), 2)
 	o.expectAtLeast("goodput / capacity", getCapacityShare(cohort.OverloadCompletedOperations), 0.8)
-	o.recordValue("refusals", float64(report.CohortLatencies[cohort.OverloadRefusalLatency].Count))
-	o.recordValue("refusal p50, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P50)
-	o.expectAtMost("refusal p99, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P99, 100)
-	o.recordValue("other traffic's p99 during the overload, ms", getLocalP99(measured, baseline, overloadEnd, hotRegion))
-	o.expectAtMost("its p99 from 1 to 2 s afterwards, ms",
+	o.RecordValue("refusals", float64(report.CohortLatencies[cohort.OverloadRefusalLatency].Count))
+	o.RecordValue("refusal p50, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P50)
+	o.ExpectAtMost("refusal p99, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P99, 100)
+	o.RecordValue("other traffic's p99 during the overload, ms", getLocalP99(measured, baseline, overloadEnd, hotRegion))
+	o.ExpectAtMost("its p99 from 1 to 2 s afterwards, ms",
 		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))
-	o.recordValue("greatest replica RSS at capacity, MiB", saturatedUsage.after.getPeakRSS())
+	o.RecordValue("greatest replica RSS at capacity, MiB", saturatedUsage.after.getPeakRSS())
 	t.recordHealthyUsage(usage)
 	return nil
 }

@@ -47,21 +47,21 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	}
 	o, report := t.outcome, t.outcome.Load
 	locks, elections := report.CohortLatencies[cohort.LockRegrantDelay], report.CohortLatencies[cohort.ElectionRegrantDelay]
-	o.recordValue("lock regrant after TTL + drift, p50, ms", locks.P50)
-	o.recordValue("lock regrant after TTL + drift, p99, ms", locks.P99)
-	o.expectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(delayLimit))
-	o.recordValue("election regrant, p50, ms", elections.P50)
-	o.expectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(delayLimit))
+	o.RecordValue("lock regrant after TTL + drift, p50, ms", locks.P50)
+	o.RecordValue("lock regrant after TTL + drift, p99, ms", locks.P99)
+	o.ExpectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(delayLimit))
+	o.RecordValue("election regrant, p50, ms", elections.P50)
+	o.ExpectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(delayLimit))
 	o.expectZero("locks not regranted", report.CohortCounts[cohort.MissingRegrants])
 	o.expectZero("grants to dead waiters", report.CohortCounts[cohort.DeadWaiterGrants])
 	otherP99 := getLocalP99(measured, firstExpiry, lastExpiry+maxRegrantDelay, hotRegion)
 	if v.killsLeader {
-		o.recordValue("other traffic's p99, ms", otherP99)
-		o.expectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(maxFailoverGap))
+		o.RecordValue("other traffic's p99, ms", otherP99)
+		o.ExpectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(maxFailoverGap))
 		return nil
 	}
 	o.expectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(lockCount))
-	o.expectAtMost("other traffic's p99, ms", otherP99, 2*getLocalP99(measured, 0, baseline, hotRegion))
+	o.ExpectAtMost("other traffic's p99, ms", otherP99, 2*getLocalP99(measured, 0, baseline, hotRegion))
 	t.recordHealthyUsage(usage)
 	return nil
 }

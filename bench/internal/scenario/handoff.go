@@ -63,8 +63,8 @@ func (t *trial) measureResignations(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.outcome.recordValue(step.name+": p50, ms", delays.P50)
-		t.outcome.expectAtMost(step.name+": p99, ms", delays.P99, toMilliseconds(maxHandoverGap))
+		t.outcome.RecordValue(step.name+": p50, ms", delays.P50)
+		t.outcome.ExpectAtMost(step.name+": p99, ms", delays.P99, toMilliseconds(maxHandoverGap))
 		t.outcome.expectZero(step.name+": wrong successors", misorderedCount)
 	}
 	return nil
@@ -115,7 +115,7 @@ func (t *trial) measureCleanClose(ctx context.Context) error {
 	}
 	delays, _, err := queues.awaitHandoffs(ctx, 0, 1)
 	if err == nil {
-		t.outcome.expectAtMost("clean close: last regrant, ms", delays.Max, toMilliseconds(maxRegrantDelay))
+		t.outcome.ExpectAtMost("clean close: last regrant, ms", delays.Max, toMilliseconds(maxRegrantDelay))
 	}
 	return err
 }

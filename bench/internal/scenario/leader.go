@@ -84,8 +84,8 @@ func (t *trial) runLeaderFaults(ctx context.Context, maxGap time.Duration, fault
 	}
 	for index := range leaderFaultCount {
 		summary := measured.SummarizePhase(getOffset(index), getOffset(index+1), hotRegion)
-		t.outcome.expectAtMost(fmt.Sprintf("fault %d: gap, ms", index+1), float64(summary.LocalGap.Length), toMilliseconds(maxGap))
-		t.outcome.recordValue(fmt.Sprintf("fault %d: slowest local acquire, ms", index+1), summary.GetLatency(result.LocalAcquire).Max)
+		t.outcome.ExpectAtMost(fmt.Sprintf("fault %d: gap, ms", index+1), float64(summary.LocalGap.Length), toMilliseconds(maxGap))
+		t.outcome.RecordValue(fmt.Sprintf("fault %d: slowest local acquire, ms", index+1), summary.GetLatency(result.LocalAcquire).Max)
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (t *trial) injectLeaderFault(ctx context.Context, fault leaderFault) error 
 	if err := t.cluster.StartNodes(ctx, leader); err != nil {
 		return err
 	}
-	return waitUntil(ctx, "node "+leader+" votes", func(ctx context.Context) (bool, error) {
+	return WaitUntil(ctx, "node "+leader+" votes", func(ctx context.Context) (bool, error) {
 		status, err := t.cluster.GetNodeStatus(ctx, leader, meridianv1.Role_ROLE_REPLICA)
 		state := status.GetConsensus().GetState()
 		return state == "follower" || state == "leader", err

@@ -92,22 +92,22 @@ func (t *trial) measureMove(ctx context.Context, pool *cohort.Pool, step moveSte
 		return err
 	}
 	var namespace *meridianv1.Namespace
-	if err := waitUntil(ctx, "namespace "+movedNamespace+" has moved", func(ctx context.Context) (bool, error) {
+	if err := WaitUntil(ctx, "namespace "+movedNamespace+" has moved", func(ctx context.Context) (bool, error) {
 		response, err := operator.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}})
 		namespace = directory.FindNamespace(response.GetDirectory(), movedNamespace)
 		return step.isDone(namespace), err
 	}); err != nil {
 		return err
 	}
-	if err := waitUntil(ctx, "group "+namespace.Group+" serves", func(ctx context.Context) (bool, error) {
+	if err := WaitUntil(ctx, "group "+namespace.Group+" serves", func(ctx context.Context) (bool, error) {
 		_, err := operator.Get(ctx, movedNamespace+"/probe")
 		return true, err
 	}); err != nil {
 		return err
 	}
-	t.outcome.recordValue(fmt.Sprintf("%s (owner: %s): total, ms", step.name, namespace.Group), toMilliseconds(time.Since(startedAt)))
+	t.outcome.RecordValue(fmt.Sprintf("%s (owner: %s): total, ms", step.name, namespace.Group), toMilliseconds(time.Since(startedAt)))
 	load.SleepUntil(ctx, time.Now().Add(maxMovePause))
-	t.outcome.expectAtMost(step.name+": pause, ms", toMilliseconds(stopProbe()), toMilliseconds(maxMovePause))
+	t.outcome.ExpectAtMost(step.name+": pause, ms", toMilliseconds(stopProbe()), toMilliseconds(maxMovePause))
 	return nil
 }
 

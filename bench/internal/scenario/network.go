@@ -33,13 +33,13 @@ func runSlowLink(ctx context.Context, t *trial) error {
 	o, total := t.outcome, t.outcome.Load.Total
 	for _, phase := range phases {
 		summary := measured.SummarizePhase(phase.start, phase.start+phaseDuration, hotRegion)
-		o.expectAtMost(phase.name+": local p99, ms", summary.GetLatency(result.LocalAcquire).P99, unchangedFactor*getLocalP99(measured, 0, baseline, hotRegion))
-		o.recordValue(phase.name+": longest local gap, ms", float64(summary.LocalGap.Length))
-		o.recordValue(phase.name+": remote p99, ms", summary.GetLatency(result.RemoteAcquire).P99)
+		o.ExpectAtMost(phase.name+": local p99, ms", summary.GetLatency(result.LocalAcquire).P99, unchangedFactor*getLocalP99(measured, 0, baseline, hotRegion))
+		o.RecordValue(phase.name+": longest local gap, ms", float64(summary.LocalGap.Length))
+		o.RecordValue(phase.name+": remote p99, ms", summary.GetLatency(result.RemoteAcquire).P99)
 	}
 	o.expectZero("changes of ownership", usage.countNewEpochs())
 	o.expectZero("local grants lost", total.LostLocalGrants)
-	o.recordValue("remote grants lost", float64(total.LostGrants-total.LostLocalGrants))
+	o.RecordValue("remote grants lost", float64(total.LostGrants-total.LostLocalGrants))
 	return nil
 }
 
@@ -61,8 +61,8 @@ func runRegionLoss(ctx context.Context, t *trial) error {
 	}
 	others := slices.DeleteFunc(t.cluster.ListRegions(), func(region string) bool { return region == hotRegion })
 	o := t.outcome
-	o.expectAtMost("takeover, ms", float64(measured.SummarizeRun(hotRegion).RemoteGap.Length), toMilliseconds(takeoverLimit))
-	o.expectAtMost("other regions' p99, ms", getLocalP99(measured, baseline, duration, others...), unchangedFactor*getLocalP99(measured, 0, baseline, others...))
-	o.recordValue("other regions' longest gap, ms", float64(measured.SummarizeRun(others...).LocalGap.Length))
+	o.ExpectAtMost("takeover, ms", float64(measured.SummarizeRun(hotRegion).RemoteGap.Length), toMilliseconds(takeoverLimit))
+	o.ExpectAtMost("other regions' p99, ms", getLocalP99(measured, baseline, duration, others...), unchangedFactor*getLocalP99(measured, 0, baseline, others...))
+	o.RecordValue("other regions' longest gap, ms", float64(measured.SummarizeRun(others...).LocalGap.Length))
 	return nil
 }

@@ -30,11 +30,13 @@ type Outcome struct {
 	Load *result.Report `json:"load,omitempty"`
 }
 
-func (o *Outcome) recordValue(name string, value float64) {
+// RecordValue adds a measurement without a target.
+func (o *Outcome) RecordValue(name string, value float64) {
 	o.Measurements = append(o.Measurements, Measurement{Name: name, Value: value})
 }
 
-func (o *Outcome) expectAtMost(name string, value, limit float64) {
+// ExpectAtMost adds a measurement whose target is an upper limit.
+func (o *Outcome) ExpectAtMost(name string, value, limit float64) {
 	o.Measurements = append(o.Measurements, Measurement{name, value, "<= " + formatValue(limit), value > limit})
 }
 

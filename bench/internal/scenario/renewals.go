@@ -32,9 +32,9 @@ func runRenewals(ctx context.Context, t *trial) error {
 		t.outcome.expectZero(name+": log entries", usage.sumCounter("log_entries"))
 		t.outcome.expectZero(name+": log bytes", usage.sumCounter("log_bytes"))
 		if regions := t.cluster.ListRegions(); action == nil {
-			t.outcome.expectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.5)
+			t.outcome.ExpectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.5)
 		} else {
-			t.outcome.recordValue(name+": server cores of its region", usage.sumCores(hotRegion))
+			t.outcome.RecordValue(name+": server cores of its region", usage.sumCores(hotRegion))
 		}
 		return nil
 	}
@@ -88,12 +88,12 @@ func (t *trial) killGateway(ctx context.Context) error {
 	if err := t.cluster.Kill(follower.Name); err != nil {
 		return err
 	}
-	err = waitUntil(ctx, fmt.Sprintf("%d clients have reconnected", movedCount), func(ctx context.Context) (bool, error) {
+	err = WaitUntil(ctx, fmt.Sprintf("%d clients have reconnected", movedCount), func(ctx context.Context) (bool, error) {
 		count, err := t.countConnections(ctx, t.listRunningReplicas(hotRegion)...)
 		return count >= expectedCount, err
 	})
-	t.outcome.recordValue("gateway killed: clients that reconnect", float64(movedCount))
-	t.outcome.recordValue("gateway killed: time until all have, ms", toMilliseconds(time.Since(killedAt)))
+	t.outcome.RecordValue("gateway killed: clients that reconnect", float64(movedCount))
+	t.outcome.RecordValue("gateway killed: time until all have, ms", toMilliseconds(time.Since(killedAt)))
 	return err
 }
 

@@ -55,11 +55,7 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 	t.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount,
 		Timing: scenario.timing, SeparateGateways: scenario.separateGateways,
-		ConfigureProcess: func(node devcluster.NodeSpec) devcluster.ProcessOptions {
-			return devcluster.ProcessOptions{Environment: []string{
-				fmt.Sprint("GOMAXPROCS=", t.ServerCores), "MERIDIAN_CPU_PROFILE=" + filepath.Join(t.directory, node.Name+".pprof"),
-			}}
-		},
+		ConfigureProcess: ConfigureServers(t.ServerCores, t.directory),
 	})
 	if err != nil {
 		return err
@@ -72,6 +68,15 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 		pool.Close()
 	}
 	return errors.Join(err, t.cluster.CheckProcesses())
+}
+
+// ConfigureServers sets the GOMAXPROCS of each server, and the file of its CPU profile.
+func ConfigureServers(coreCount int, profileDirectory string) func(devcluster.NodeSpec) devcluster.ProcessOptions {
+	return func(node devcluster.NodeSpec) devcluster.ProcessOptions {
+		return devcluster.ProcessOptions{Environment: []string{
+			fmt.Sprint("GOMAXPROCS=", coreCount), "MERIDIAN_CPU_PROFILE=" + filepath.Join(profileDirectory, node.Name+".pprof"),
+		}}
+	}
 }
 
 func (t *trial) logProgress(format string, arguments ...any) {
@@ -98,8 +103,8 @@ func (t *trial) openPool(ctx context.Context, connectionCount, sessionCount int,
 	return pool, err
 }
 
-// waitUntil polls isDone. It returns the last error of isDone after pollTimeout.
-func waitUntil(ctx context.Context, description string, isDone func(context.Context) (bool, error)) error {
+// WaitUntil polls isDone. It returns the last error of isDone after pollTimeout.
+func WaitUntil(ctx context.Context, description string, isDone func(context.Context) (bool, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	for {

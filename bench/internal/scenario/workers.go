@@ -145,8 +145,8 @@ func (t *trial) collectResults(workers []*worker) (*result.Result, error) {
 // recordChecks adds the measurements that every scenario has, for its last load run.
 func (t *trial) recordChecks() {
 	report := t.outcome.Load
-	t.outcome.recordValue("load, operations/s", report.Total.OperationsPerSecond)
-	t.outcome.recordValue("failed requests", float64(report.Total.CountErrors()))
+	t.outcome.RecordValue("load, operations/s", report.Total.OperationsPerSecond)
+	t.outcome.RecordValue("failed requests", float64(report.Total.CountErrors()))
 	t.outcome.expectZero("grants lost unexpectedly", report.Total.UnexpectedLosses)
 	t.outcome.expectZero("safety violations", report.Violations.Count)
 }
