@@ -15,7 +15,7 @@ type call struct {
 	*Context
 	route    Route
 	identity protocol.IdentityID
-	request  meridianv1.Request
+	request  *meridianv1.Request
 	response meridianv1.Response
 	// leaseMilliseconds is how long the namespace's lease covers a client.
 	leaseMilliseconds uint32
@@ -64,7 +64,7 @@ func (t *Table) applySessionCommand(c *call) {
 	if index == 0 {
 		return
 	}
-	request, owner := &c.request, t.sessions.edit(index)
+	request, owner := c.request, t.sessions.edit(index)
 	if request.Id <= owner.lastRequestID {
 		c.refuse(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
 		c.response.LastRequestId = owner.lastRequestID
@@ -99,7 +99,7 @@ func (t *Table) applySessionCommand(c *call) {
 // resolveSession finds or attaches the request's session. It returns 0 after
 // refusing the request.
 func (t *Table) resolveSession(c *call) slot {
-	request := &c.request
+	request := c.request
 	isAttaching := request.Incarnation == 0 && request.Attach != nil
 	index := t.findSession(request.SessionId)
 	if index == 0 {

@@ -37,6 +37,14 @@ func (h *hashIndex) find(hash uint32, matches func(slot) bool) slot {
 	}
 }
 
+// getFirstProbe returns the record, if any, where the search for hash starts.
+func (h *hashIndex) getFirstProbe(hash uint32) slot {
+	if entries := h.getShard(hash).entries; len(entries) > 0 {
+		return entries[hash&uint32(len(entries)-1)].record
+	}
+	return 0
+}
+
 func (h *hashIndex) insert(hash uint32, record slot) {
 	shard := h.getShard(hash)
 	if shard.count++; shard.count*3 > len(shard.entries)*2 {

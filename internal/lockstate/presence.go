@@ -57,7 +57,7 @@ func (t *Table) cancelExpiry(index slot) {
 }
 
 func (t *Table) renewSessions(c *call) {
-	request := &c.request
+	request := c.request
 	c.response.ValidityMs = c.leaseMilliseconds
 	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
 	for i := range c.response.Renewals {

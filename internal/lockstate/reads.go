@@ -7,7 +7,7 @@ import (
 
 // answerRead executes a request that changes no replicated state.
 func (t *Table) answerRead(c *call) {
-	switch request := &c.request; request.Operation {
+	switch request := c.request; request.Operation {
 	case meridianv1.Operation_OPERATION_RENEW:
 		t.renewSessions(c)
 	case meridianv1.Operation_OPERATION_GET:

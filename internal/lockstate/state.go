@@ -40,6 +40,8 @@ type State struct {
 
 	// The fields below are local to this replica.
 	mayNeedReclaim bool
+	window         [prefetchWindow]decodedRequest
+	prefetchSum    slot
 	call           call
 	counters       Counters
 }
@@ -163,24 +165,38 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func
 	c.route.Gateway = context.GetGatewayID(batch.Gateway)
 
 	var table *Table
+	count := 0
 	for segment, segments, err := protocol.CutSegment(batch.Segments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
-		c.route.Connection, c.identity = segment.Connection, segment.Identity
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
-			c.request = meridianv1.Request{}
-			if c.request.UnmarshalVTUnsafe(item) != nil {
+			decoded := &s.window[count]
+			*decoded = decodedRequest{}
+			if decoded.request.UnmarshalVTUnsafe(item) != nil {
 				break
 			}
-			if table == nil || table.namespace.Name != c.request.Namespace {
-				table = s.tablesByName[c.request.Namespace]
+			if table == nil || table.namespace.Name != decoded.request.Namespace {
+				table = s.tablesByName[decoded.request.Namespace]
 			}
-			s.executeRequest(table, execute)
-			requestCount++
+			decoded.connection, decoded.identity, decoded.table = segment.Connection, segment.Identity, table
+			if count, requestCount = count+1, requestCount+1; count == prefetchWindow {
+				s.executeWindow(count, execute)
+				count = 0
+			}
 		}
 	}
+	s.executeWindow(count, execute)
 	if context.Output != nil {
 		context.Output.CompleteBatch(c.route.Gateway, batch.Id)
 	}
 	return requestCount
+}
+
+func (s *State) executeWindow(count int, execute func(*Table, *call)) {
+	s.prefetchSum = prefetchRecords(s.window[:count])
+	for i := range count {
+		decoded := &s.window[i]
+		s.call.request, s.call.route.Connection, s.call.identity = &decoded.request, decoded.connection, decoded.identity
+		s.executeRequest(decoded.table, execute)
+	}
 }
 
 func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
