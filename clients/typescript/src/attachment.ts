@@ -52,6 +52,8 @@ export class Attachment {
   readonly waiters = new Map<bigint, Waiter>();
   /** The cleanups that found the owner unavailable. Only the first retries. */
   readonly deferredCleanups = new Set<Call>();
+  /** The cleanups to send again after a successful renewal, which would otherwise keep their locks held. */
+  readonly refusedCleanups = new Set<Call>();
   readonly #nonce = randomBytes(8).readBigUInt64BE();
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
   #endsAt = Infinity;
@@ -103,6 +105,8 @@ export class Attachment {
     if (this.checkDeadline() === 0) return;
     this.#extendDeadline(sentAt, validityMs);
     this.#recordNotifications(renewal - 1n, 0n);
+    for (const cleanup of this.refusedCleanups) cleanup.transmit();
+    this.refusedCleanups.clear();
   }
 
   handleGrantEvent(event: Response): void {

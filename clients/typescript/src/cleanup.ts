@@ -1,10 +1,13 @@
 import type { Attachment } from "./attachment.js";
 import { createResponseError, type MeridianError } from "./errors.js";
-import { type RequestFields, Status } from "./wire.js";
+import { Operation, type RequestFields, Status } from "./wire.js";
+
+/** These refusals have causes that may pass while the attachment lives, such as a gateway's stale directory. */
+const UNEXECUTED_STATUSES = [Status.NOT_FOUND, Status.PERMISSION_DENIED, Status.INVALID_ARGUMENT];
 
 /**
  * Sends a RELEASE, CANCEL or CLOSE_SESSION until it is answered or the attachment ends. The retries continue after a
- * rejection with UNAVAILABLE or RESOURCE_EXHAUSTED.
+ * rejection with UNAVAILABLE or RESOURCE_EXHAUSTED and, except for CLOSE_SESSION, with UNEXECUTED_STATUSES.
  *
  * During an outage every failed acquisition adds a cleanup, so one of them retries for all.
  */
@@ -16,6 +19,7 @@ export function runCleanup(attachment: Attachment, request: RequestFields): Prom
 
     function finishCleanup(error: MeridianError | undefined): void {
       call.finish();
+      attachment.refusedCleanups.delete(call);
       attachment.dependents.delete(dependent);
       if (error) reject(error);
       else resolve();
@@ -30,6 +34,10 @@ export function runCleanup(attachment: Attachment, request: RequestFields): Prom
         }
         if (response.status === Status.OK) {
           finishCleanup(successorError);
+        } else if (request.operation !== Operation.CLOSE_SESSION && UNEXECUTED_STATUSES.includes(response.status)) {
+          reject(createResponseError(response));
+          call.park();
+          attachment.refusedCleanups.add(call);
         } else if (request.successor) {
           // The lock is still held, but its grant cannot become valid again.
           successorError = createResponseError(response);

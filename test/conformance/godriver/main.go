@@ -23,6 +23,7 @@ var errorNames = map[error]string{
 	client.ErrUnavailable:        "UNAVAILABLE",
 	client.ErrInvalidArgument:    "INVALID_ARGUMENT",
 	client.ErrNotFound:           "NOT_FOUND",
+	client.ErrPermissionDenied:   "PERMISSION_DENIED",
 	client.ErrFailedPrecondition: "FAILED_PRECONDITION",
 	client.ErrClosed:             "CLOSED",
 	context.Canceled:             "CANCELED",

@@ -1,0 +1,124 @@
+package conformance_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// interceptor relays plaintext frames to a gateway, except for the requests that a
+// scenario answers itself, with responses that servers give only in rare races.
+type interceptor struct {
+	t *testing.T
+	// expectedRequests maps an operation to the *interceptedRequest of its next request.
+	expectedRequests sync.Map
+}
+
+// interceptedRequest never reaches the gateway. id and socket are set once hasArrived is.
+type interceptedRequest struct {
+	t          *testing.T
+	hasArrived atomic.Bool
+	id         uint64
+	socket     net.Conn
+}
+
+// startInterceptor replaces the client under test with one that connects through the result.
+func (f *fixture) startInterceptor() *interceptor {
+	config, err := f.cluster.GetClientConfig(region)
+	require.NoError(f.t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(f.t.Context()))
+	f.t.Cleanup(cancel) // It runs after the driver has closed its client.
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	i := &interceptor{t: f.t}
+	go func() {
+		for {
+			clientSocket, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			gatewaySocket, err := (&tls.Dialer{Config: config.TLS}).DialContext(ctx, "tcp", config.Endpoints[0])
+			if err != nil {
+				clientSocket.Close()
+				continue
+			}
+			go relayItems(clientSocket, gatewaySocket, func([]byte) bool { return false })
+			go relayItems(gatewaySocket, clientSocket, func(item []byte) bool { return i.consumeRequest(clientSocket, item) })
+		}
+	}()
+	settings := devcluster.ClientSettings{Endpoints: []string{listener.Addr().String()}}
+	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
+	return i
+}
+
+func (i *interceptor) interceptNextRequest(operation meridianv1.Operation) *interceptedRequest {
+	request := &interceptedRequest{t: i.t}
+	i.expectedRequests.Store(operation, request)
+	return request
+}
+
+func (i *interceptor) consumeRequest(clientSocket net.Conn, item []byte) (isConsumed bool) {
+	request := &meridianv1.Request{}
+	if request.UnmarshalVT(item) != nil {
+		return false
+	}
+	value, found := i.expectedRequests.LoadAndDelete(request.Operation)
+	if found {
+		intercepted := value.(*interceptedRequest)
+		intercepted.id, intercepted.socket = request.Id, clientSocket
+		intercepted.hasArrived.Store(true)
+	}
+	return found
+}
+
+func (r *interceptedRequest) waitForArrival() {
+	r.t.Helper()
+	waitUntil(r.t, "the client has sent the request", r.hasArrived.Load)
+}
+
+func (r *interceptedRequest) sendResponse(response *meridianv1.Response) {
+	r.t.Helper()
+	r.waitForArrival()
+	response.Id = r.id
+	writeFrame(r.socket, protocol.AppendItem(nil, response))
+}
+
+// relayItems copies the items that consumeItem declines, until source ends.
+func relayItems(destination, source net.Conn, consumeItem func(item []byte) bool) {
+	defer destination.Close()
+	if protocol.ReadPreface(source, protocol.ClientMagic) != nil || protocol.WritePreface(destination, protocol.ClientMagic) != nil {
+		return
+	}
+	for frames := protocol.NewFrameReader(source, protocol.MaxFrameSize); ; {
+		items, err := frames.ReadFrame()
+		if err != nil {
+			return
+		}
+		for len(items) > 0 {
+			item, rest, err := protocol.CutItem(items)
+			if err != nil {
+				return
+			}
+			if !consumeItem(item) {
+				writeFrame(destination, items[:len(items)-len(rest)])
+			}
+			items = rest
+		}
+	}
+}
+
+// writeFrame uses one Write, so that concurrent frames do not interleave.
+func writeFrame(socket net.Conn, items []byte) {
+	_, _ = socket.Write(protocol.AppendFrame(nil, items)) // The socket's reader detects a closed connection.
+}

@@ -1,0 +1,71 @@
+package conformance_test
+
+import (
+	"math"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+// unexecutedStatuses refuse a cleanup for a cause that may pass while its session lives.
+var unexecutedStatuses = []meridianv1.Status{
+	meridianv1.Status_STATUS_NOT_FOUND, meridianv1.Status_STATUS_PERMISSION_DENIED, meridianv1.Status_STATUS_INVALID_ARGUMENT,
+}
+
+// Two acquisitions attach one session. A former owner answers the first only after
+// the current owner has granted the second.
+func checkEarlierIncarnationIsIgnored(f *fixture) {
+	const earlierIncarnation = 1
+	gateway := f.startInterceptor()
+	f.releaseAsCompetitor(f.acquireAsCompetitor()) // Later incarnations exceed earlierIncarnation.
+	for _, response := range []*meridianv1.Response{
+		{Incarnation: earlierIncarnation, Token: math.MaxInt64, ValidityMs: math.MaxUint32},
+		{Incarnation: earlierIncarnation, Status: meridianv1.Status_STATUS_LOCKED},
+		{Status: meridianv1.Status_STATUS_SESSION_EXPIRED},
+	} {
+		session := f.createSession(longTTL, "")
+		request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+		first := session.callMethod(command.TryAcquire, f.path)
+		request.waitForArrival()
+		second := session.callMethod(command.TryAcquire, f.otherPath).requireSuccess()
+		request.sendResponse(response)
+		require.Equal(f.t, first.requireToken(), f.readState().Token, response.Status)
+		require.Positive(f.t, second.getRemaining(), response.Status)
+		session.callMethod(command.CloseSession).requireSuccess()
+	}
+}
+
+// Another grant keeps the session alive, so only a second RELEASE can free the lock.
+func checkRefusedReleaseIsRetried(f *fixture) {
+	gateway := f.startInterceptor()
+	session := f.createSession(longTTL, "")
+	other := session.callMethod(command.Acquire, f.otherPath).requireSuccess()
+	for _, status := range unexecutedStatuses {
+		grant := session.callMethod(command.Acquire, f.path).requireSuccess()
+		request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RELEASE)
+		release := grant.callMethod(command.Release)
+		request.sendResponse(&meridianv1.Response{Status: status})
+		release.requireError(strings.TrimPrefix(status.String(), "STATUS_"))
+		f.releaseAsCompetitor(f.acquireAsCompetitor())
+		require.Positive(f.t, other.getRemaining(), status)
+	}
+}
+
+func checkRefusedCancelIsRetried(f *fixture) {
+	gateway := f.startInterceptor()
+	session := f.createSession(longTTL, "")
+	other := session.callMethod(command.Acquire, f.otherPath).requireSuccess()
+	for _, status := range unexecutedStatuses {
+		holder, acquisition := f.queueBehindCompetitor(session)
+		request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_CANCEL)
+		acquisition.callMethod(command.Cancel)
+		acquisition.requireError("CANCELED")
+		request.sendResponse(&meridianv1.Response{Status: status})
+		f.releaseAsCompetitor(holder)
+		f.releaseAsCompetitor(f.acquireAsCompetitor())
+		require.Positive(f.t, other.getRemaining(), status)
+	}
+}
