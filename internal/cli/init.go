@@ -21,7 +21,7 @@ Never run it on a node that joins or returns to an existing group: start that no
 To restore a cluster, stop all of its old nodes, raise "generation" in the configuration file above every value
 that it has had, and run this command with --from-backup on every node.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(*cobra.Command, []string) error {
 			cfg, err := config.Load(flags.configPath)
 			if err != nil {
 				return err

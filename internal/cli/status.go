@@ -1,12 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"strings"
-	"sync"
+	"iter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/clusterstatus"
 )
 
@@ -27,21 +28,11 @@ should test "healthy" in the JSON form.`,
 	}
 	asJSON := addJSONFlag(command)
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
-		// In a partition both the report and the lock's reads wait for timeouts.
-		var observed clusterstatus.LockObservation
-		var reads sync.WaitGroup
-		if len(call.args) > 0 {
-			reads.Go(func() { observed.Err = observeLock(ctx, call, call.args[0], &observed) })
-		}
-		report, err := clusterstatus.BuildReport(ctx, call)
-		reads.Wait()
+		report, diagnosis, err := clusterstatus.BuildReportWithLock(ctx, lockSource{call}, cmp.Or(call.args...))
 		if err != nil {
 			return err
 		}
-		status := statusOutput{Report: report}
-		if len(call.args) > 0 {
-			status.Lock = report.DiagnoseLock(observed)
-		}
+		status := statusOutput{Report: report, Lock: diagnosis}
 		if *asJSON {
 			return printJSON(call.stdout, status)
 		}
@@ -49,30 +40,17 @@ should test "healthy" in the JSON form.`,
 	})
 }
 
-// observeLock fills observed up to the first read that fails.
-func observeLock(ctx context.Context, call *invocation, path string, observed *clusterstatus.LockObservation) (err error) {
-	namespace, name, _ := strings.Cut(path, "/")
-	observed.Namespace = namespace
-	if observed.State, err = call.Get(ctx, path); err != nil {
-		return err
-	}
-	if observed.State.GetWaiterCount() > 0 {
-		for waiter, err := range call.ListWaiters(ctx, namespace, name) {
-			if err != nil {
-				return err
-			}
-			if waiter.Name == name {
-				observed.Waiters = append(observed.Waiters, waiter)
-			}
-		}
-	}
-	if observed.State.GetHeld() {
-		for session, err := range call.ListSessions(ctx, namespace, observed.State.Label) {
-			if err != nil || session.SessionId == observed.State.SessionId {
-				observed.Holder = session
-				return err
-			}
-		}
-	}
-	return nil
+// lockSource adapts an invocation to clusterstatus.LockSource.
+type lockSource struct{ *invocation }
+
+func (s lockSource) GetLock(ctx context.Context, path string) (*client.LockState, error) {
+	return s.Get(ctx, path)
+}
+
+func (s lockSource) ListWaiters(ctx context.Context, namespace, prefix string) iter.Seq2[*client.WaiterState, error] {
+	return s.invocation.ListWaiters(ctx, namespace, prefix)
+}
+
+func (s lockSource) ListSessions(ctx context.Context, namespace, prefix string) iter.Seq2[*client.SessionState, error] {
+	return s.invocation.ListSessions(ctx, namespace, prefix)
 }

@@ -19,7 +19,8 @@ const (
 	minTimeout = 100 * time.Millisecond
 	// minDelegationDuration admits the shortest session.
 	minDelegationDuration = protocol.MinSessionTTL
-	maxDuration           = 24 * time.Hour
+	// MaxDuration bounds every configured duration.
+	MaxDuration = 24 * time.Hour
 	// maxClockDrift makes a grantor wait for three times a lease's duration.
 	maxClockDrift = 0.5
 )
@@ -60,8 +61,8 @@ func (t Timing) validate() error {
 		return fmt.Errorf("timing.max_clock_drift (%v) must be above 0 and at most %v; 0.1 means 10%%", t.MaxClockDrift, maxClockDrift)
 	}
 	for _, field := range listDurationFields(&t, &timingTable{}) {
-		if *field.value < field.minimum || *field.value > maxDuration {
-			return fmt.Errorf("timing.%s (%s) must be from %s to %s", field.key, *field.value, field.minimum, maxDuration)
+		if *field.value < field.minimum || *field.value > MaxDuration {
+			return fmt.Errorf("timing.%s (%s) must be from %s to %s", field.key, *field.value, field.minimum, MaxDuration)
 		}
 	}
 	if t.UnreachableTimeout <= t.RegionalElectionTimeout {

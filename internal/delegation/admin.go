@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
-	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
@@ -14,12 +13,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// maxCallHashCount bounds the successful admin calls whose repetition is recognized.
-	maxCallHashCount = 4096
-	// maxDuration equals the limit on durations in a configuration file.
-	maxDuration = 24 * time.Hour
-)
+// maxCallHashCount bounds the successful admin calls whose repetition is recognized.
+const maxCallHashCount = 4096
 
 // NewAdminCommand validates an operator's call and returns its command. What
 // depends on the directory is checked when the command is applied.
@@ -64,8 +59,8 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 }
 
 func validateDuration(milliseconds uint32) error {
-	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > maxDuration {
-		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, maxDuration)
+	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > config.MaxDuration {
+		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, config.MaxDuration)
 	}
 	return nil
 }

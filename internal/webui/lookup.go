@@ -2,44 +2,29 @@ package webui
 
 import (
 	"context"
-	"slices"
-	"strings"
+	"iter"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-func lookUpLock(ctx context.Context, source Source, path string) clusterstatus.LockObservation {
-	namespace, name, _ := strings.Cut(path, "/")
-	observed := clusterstatus.LockObservation{Namespace: namespace}
-	observed.State, observed.Err = source.Get(ctx, &meridianv1.GetRequest{Lock: path})
+// lockSource adapts a Source to clusterstatus.LockSource.
+type lockSource struct{ Source }
 
-	visitPages := func(kind meridianv1.ListKind, prefix string, visit func(*meridianv1.ListPage) (needsMore bool)) {
-		request := &meridianv1.ListRequest{Namespace: namespace, Kind: kind, Prefix: prefix, PageSize: protocol.MaxPageSize}
-		for needsMore := true; needsMore && observed.Err == nil; {
-			var page *meridianv1.ListPage
-			page, observed.Err = source.List(ctx, request)
-			request.PageToken = page.GetNextPageToken()
-			needsMore = visit(page) && request.PageToken != ""
-		}
+func (s lockSource) GetLock(ctx context.Context, path string) (*meridianv1.LockState, error) {
+	return s.Get(ctx, &meridianv1.GetRequest{Lock: path})
+}
+
+func (s lockSource) ListWaiters(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.WaiterState, error] {
+	return protocol.FlattenPages(s.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_WAITERS, namespace, prefix), (*meridianv1.ListPage).GetWaiters)
+}
+
+func (s lockSource) ListSessions(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.SessionState, error] {
+	return protocol.FlattenPages(s.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_SESSIONS, namespace, prefix), (*meridianv1.ListPage).GetSessions)
+}
+
+func (s lockSource) newPageReader(ctx context.Context, kind meridianv1.ListKind, namespace, prefix string) protocol.PageReader {
+	return func(pageToken string) (*meridianv1.ListPage, error) {
+		return s.List(ctx, &meridianv1.ListRequest{Namespace: namespace, Kind: kind, Prefix: prefix, PageSize: protocol.MaxPageSize, PageToken: pageToken})
 	}
-	if observed.State.GetWaiterCount() > 0 {
-		visitPages(meridianv1.ListKind_LIST_KIND_WAITERS, name, func(page *meridianv1.ListPage) bool {
-			waiters := slices.DeleteFunc(page.GetWaiters(), func(waiter *meridianv1.WaiterState) bool { return waiter.Name != name })
-			observed.Waiters = append(observed.Waiters, waiters...)
-			return true
-		})
-	}
-	if observed.State.GetHeld() {
-		visitPages(meridianv1.ListKind_LIST_KIND_SESSIONS, observed.State.Label, func(page *meridianv1.ListPage) bool {
-			for _, session := range page.GetSessions() {
-				if session.SessionId == observed.State.SessionId {
-					observed.Holder = session
-				}
-			}
-			return observed.Holder == nil
-		})
-	}
-	return observed
 }

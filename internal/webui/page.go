@@ -7,7 +7,6 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -85,20 +84,11 @@ func (p *page) buildView(ctx context.Context, lockPath string) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	var observed clusterstatus.LockObservation
-	var lookup sync.WaitGroup
-	if lockPath != "" {
-		lookup.Go(func() { observed = lookUpLock(ctx, p.source, lockPath) })
-	}
-	report, err := clusterstatus.BuildReport(ctx, p.source)
-	lookup.Wait()
+	report, diagnosis, err := clusterstatus.BuildReportWithLock(ctx, lockSource{p.source}, lockPath)
 	if err != nil {
 		return nil, err
 	}
-	content := &view{Report: report, Time: startedAt.UTC(), LockPath: lockPath}
+	content := &view{Report: report, Time: startedAt.UTC(), LockPath: lockPath, Lock: diagnosis}
 	content.Traffic = p.history.measureTraffic(&trafficSample{takenAt: startedAt, groups: report.Groups, latencies: sample.Latencies})
-	if lockPath != "" {
-		content.Lock = report.DiagnoseLock(observed)
-	}
 	return content, nil
 }
