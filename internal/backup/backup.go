@@ -9,13 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/atomicfile"
 )
 
 const (
@@ -40,15 +39,10 @@ func Write(path string, directory *meridianv1.Directory) error {
 	if err != nil {
 		return fmt.Errorf("encode backup: %w", err)
 	}
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
+	if err := atomicfile.Write(path, append(data, '\n')); err != nil {
 		return fmt.Errorf("write backup %s: %w", path, err)
 	}
-	defer parent.Close()
-	if err := renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithTempDir(parent.Name())); err != nil {
-		return fmt.Errorf("write backup %s: %w", path, err)
-	}
-	return parent.Sync() // renameio syncs the file, but not its directory entry.
+	return nil
 }
 
 // Read returns the directory in the backup at path.

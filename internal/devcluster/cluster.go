@@ -36,7 +36,7 @@ type Cluster struct {
 	stopOnce sync.Once
 
 	mutex sync.Mutex
-	ports portAllocator
+	ports PortAllocator
 	nodes []*node
 	// config has every node's real peer address.
 	config  *config.Config
@@ -58,7 +58,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{options: options, paths: paths, lockFile: lockFile, network: wanproxy.NewNetwork(getOneWayDelay), ports: portAllocator{basePort: options.BasePort}}
+	c := &Cluster{options: options, paths: paths, lockFile: lockFile, network: wanproxy.NewNetwork(getOneWayDelay), ports: PortAllocator{basePort: options.BasePort}}
 	err = c.prepareDirectory(ctx)
 	if err == nil {
 		err = c.startNodes(ctx, c.nodes)
@@ -83,7 +83,7 @@ func (c *Cluster) Stop() {
 		c.mutex.Unlock()
 		c.stopNodes(nodes, syscall.SIGTERM, clusterStopTimeout)
 		c.network.Close()
-		c.ports.releaseBlocks()
+		c.ports.ReleaseBlocks()
 		c.lockFile.Close()
 	})
 }

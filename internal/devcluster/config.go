@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cinderholt/meridian/internal/atomicfile"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/wanproxy"
 )
@@ -31,7 +32,7 @@ func (c *Cluster) writeConfigs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := replaceFile(c.paths.configPath(site), data); err != nil {
+		if err := atomicfile.Write(c.paths.configPath(site), data); err != nil {
 			return err
 		}
 	}
@@ -86,7 +87,7 @@ func (c *Cluster) routeRemoteNodes(ctx context.Context, cfg config.Config, site 
 			continue
 		}
 		if node.proxyAddresses[site] == "" {
-			address, err := c.ports.allocateAddress(ctx)
+			address, err := c.ports.AllocateAddress(ctx)
 			if err != nil {
 				return nil, err
 			}

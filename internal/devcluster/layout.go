@@ -63,24 +63,3 @@ func (l layout) acquireLock(ctx context.Context) (*os.File, error) {
 	}
 	return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
 }
-
-// replaceFile writes path atomically, so that a concurrent reader or a crash
-// sees either the old or the new data.
-func replaceFile(path string, data []byte) error {
-	file, err := os.OpenFile(path+".tmp", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"reflect"
+
+	"github.com/cinderholt/meridian/internal/atomicfile"
 )
 
 const manifestVersion = 1
@@ -68,5 +70,5 @@ func (c *Cluster) saveManifest(initialized bool) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(c.paths.manifestPath(), data)
+	return atomicfile.Write(c.paths.manifestPath(), data)
 }

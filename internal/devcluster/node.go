@@ -146,7 +146,7 @@ func (c *Cluster) allocateNodes(ctx context.Context, specs []NodeSpec) (nodes []
 			addresses = []*string{&info.ClientAddress, &info.HTTPAddress, &info.PeerAddress}
 		}
 		for _, address := range addresses {
-			if *address, err = c.ports.allocateAddress(ctx); err != nil {
+			if *address, err = c.ports.AllocateAddress(ctx); err != nil {
 				return nil, err
 			}
 		}

@@ -23,17 +23,18 @@ const (
 	portBlockCount     = (32768 - firstAutomaticPort) / portBlockSize
 )
 
-// portAllocator assigns consecutive ports from basePort. If basePort is 0, it
+// PortAllocator assigns consecutive ports from basePort. If basePort is 0, it
 // reserves blocks of ports instead, by listening on the first port of each: the
 // kernel makes that exclusive across processes, and ends it with the process.
-type portAllocator struct {
+type PortAllocator struct {
 	basePort     int
 	nextPort     int
 	blockEnd     int
 	reservations []net.Listener
 }
 
-func (a *portAllocator) allocateAddress(ctx context.Context) (string, error) {
+// AllocateAddress returns a loopback address that a server can listen on.
+func (a *PortAllocator) AllocateAddress(ctx context.Context) (string, error) {
 	if a.basePort == 0 {
 		return a.allocateAutomaticAddress()
 	}
@@ -48,7 +49,7 @@ func (a *portAllocator) allocateAddress(ctx context.Context) (string, error) {
 	return formatAddress(port), nil
 }
 
-func (a *portAllocator) allocateAutomaticAddress() (string, error) {
+func (a *PortAllocator) allocateAutomaticAddress() (string, error) {
 	for {
 		if a.nextPort == a.blockEnd {
 			if err := a.reserveBlock(); err != nil {
@@ -63,7 +64,7 @@ func (a *portAllocator) allocateAutomaticAddress() (string, error) {
 	}
 }
 
-func (a *portAllocator) reserveBlock() (err error) {
+func (a *PortAllocator) reserveBlock() (err error) {
 	for _, block := range rand.Perm(portBlockCount) {
 		port := firstAutomaticPort + block*portBlockSize
 		var listener net.Listener
@@ -76,7 +77,8 @@ func (a *portAllocator) reserveBlock() (err error) {
 	return fmt.Errorf("none of the %d port blocks from port %d is free: %w", portBlockCount, firstAutomaticPort, err)
 }
 
-func (a *portAllocator) releaseBlocks() {
+// ReleaseBlocks lets other allocators use the reserved ports.
+func (a *PortAllocator) ReleaseBlocks() {
 	for _, listener := range a.reservations {
 		listener.Close()
 	}

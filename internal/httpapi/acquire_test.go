@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/polltest"
 )
 
 func TestAbandonedWaitLeavesNoGrant(t *testing.T) {
@@ -56,7 +57,7 @@ func TestWaitAndCancellationOutlastOutage(t *testing.T) {
 	cancel()
 	c.startNode(1)
 	c.startNode(2)
-	waitUntil(t, isAvailable)
+	polltest.WaitUntil(t, testTimeout, isAvailable)
 
 	api.waitForWaiterCount(1)
 	api.releaseLock(release)

@@ -21,6 +21,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/internal/polltest"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -146,7 +147,7 @@ func TestRightsLimitsAndAuditLogApply(t *testing.T) {
 	require.NoError(t, startWatch(watchCtx))
 	requireStatus(t, startWatch(ctx), connect.CodeResourceExhausted, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED)
 	cancel()
-	waitUntil(t, func() bool { return startWatch(ctx) == nil })
+	polltest.WaitUntil(t, testTimeout, func() bool { return startWatch(ctx) == nil })
 }
 
 // A native request with a very high ID has the effect of a gateway whose wall clock is far ahead.
@@ -183,7 +184,7 @@ func (c *cluster) proclaimWithRequestID(api *caller, release *meridianv1.Release
 	require.NoError(t, protocol.WritePreface(conn, protocol.ClientMagic))
 	_, err = conn.Write(frame)
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return string(api.getState().Value) == "native" })
+	polltest.WaitUntil(t, testTimeout, func() bool { return string(api.getState().Value) == "native" })
 }
 
 func TestReflectionDescribesService(t *testing.T) {

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +18,9 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/polltest"
 	"github.com/cinderholt/meridian/internal/server"
 )
 
@@ -42,19 +41,6 @@ type cluster struct {
 	servers [voterIndex + 1]*server.Server
 }
 
-var allocatedPortCount atomic.Int32
-
-// allocateAddress stays below the ephemeral ports, which an outgoing connection
-// could take before the server listens.
-func allocateAddress() string {
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 2000+(os.Getpid()*499+int(allocatedPortCount.Add(1)))%5000)
-		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
-			return address
-		}
-	}
-}
-
 func startCluster(t testing.TB, edits ...func(*config.Config)) *cluster {
 	directory := t.TempDir()
 	c := &cluster{t: t, config: &config.Config{
@@ -70,6 +56,13 @@ func startCluster(t testing.TB, edits ...func(*config.Config)) *cluster {
 	require.NoError(t, pki.CreateAuthority(directory))
 	for _, identity := range []string{"operator", "worker", "unlisted"} {
 		require.NoError(t, pki.IssueClientCertificate(directory, identity, time.Hour))
+	}
+	var ports devcluster.PortAllocator
+	t.Cleanup(ports.ReleaseBlocks)
+	allocateAddress := func() string {
+		address, err := ports.AllocateAddress(t.Context())
+		require.NoError(t, err)
+		return address
 	}
 	for index := range voterIndex + 1 {
 		name, peerAddress := fmt.Sprintf("east-%d", index), allocateAddress()
@@ -94,7 +87,7 @@ func startCluster(t testing.TB, edits ...func(*config.Config)) *cluster {
 	}
 	for index := range voterIndex {
 		probe := c.connect("operator", index)
-		waitUntil(t, func() bool {
+		polltest.WaitUntil(t, testTimeout, func() bool {
 			_, err := probe.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
 			status, _ := probe.sendRequest("/readyz", "")
 			return err == nil && status == http.StatusOK
@@ -201,7 +194,7 @@ func (c *caller) getState() *meridianv1.LockState {
 }
 
 func (c *caller) waitForWaiterCount(expected uint32) {
-	waitUntil(c.t, func() bool { return c.getState().WaiterCount == expected })
+	polltest.WaitUntil(c.t, testTimeout, func() bool { return c.getState().WaiterCount == expected })
 }
 
 // startWait starts a waiting Acquire of lockPath, and returns a function that awaits its result.
@@ -216,13 +209,6 @@ func (c *caller) startWait(ctx context.Context, session string, acquireID uint64
 	return func() (*meridianv1.AcquireResponse, error) {
 		err := <-result
 		return grant, err
-	}
-}
-
-func waitUntil(t testing.TB, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the condition did not hold within %s", testTimeout)
 	}
 }
 

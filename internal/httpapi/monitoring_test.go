@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/polltest"
 )
 
 func TestMetricsCoverAlertRulesAndDocumentation(t *testing.T) {
@@ -46,7 +48,7 @@ func TestReplicaWithoutQuorumIsLiveButNotReady(t *testing.T) {
 
 	c.stopNode(1)
 	c.stopNode(2)
-	waitUntil(t, func() bool {
+	polltest.WaitUntil(t, testTimeout, func() bool {
 		status, _ := probe.sendRequest("/readyz", "")
 		return status == http.StatusServiceUnavailable
 	})

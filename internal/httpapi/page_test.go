@@ -10,6 +10,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/polltest"
 )
 
 func TestPageEscapesTextAndAppliesRights(t *testing.T) {
@@ -37,7 +38,7 @@ func TestPageShowsRatesAndLatency(t *testing.T) {
 	t.Parallel()
 	worker := startCluster(t).connect("worker", 0)
 	traffic := regexp.MustCompile(`>[1-9]\d*</td><td class="number">\d+</td>\s+<td class="number">≤ [\d.]+ ms`)
-	waitUntil(t, func() bool {
+	polltest.WaitUntil(t, testTimeout, func() bool {
 		worker.releaseLock(worker.holdLock())
 		_, body := worker.sendRequest("/", "")
 		return traffic.MatchString(body)

@@ -38,6 +38,7 @@ func parseCertificates(path string, data []byte) ([]*x509.Certificate, error) {
 }
 
 // writePEM replaces path atomically. The file never has wider permissions than mode.
+// Package atomicfile would keep the old mode, and add a dependency to the client.
 func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {

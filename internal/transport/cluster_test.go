@@ -13,6 +13,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/polltest"
 )
 
 const (
@@ -124,14 +125,7 @@ func (n *testNode) hasReceived(expected *peerpb.Envelope) bool {
 func (n *testNode) waitForEnvelopes(t testing.TB, envelopes ...*peerpb.Envelope) {
 	t.Helper()
 	for _, envelope := range envelopes {
-		waitUntil(t, func() bool { return n.hasReceived(envelope) })
-	}
-}
-
-func waitUntil(t testing.TB, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(pollInterval) {
-		require.True(t, time.Now().Before(deadline), "the condition is false after %s", testTimeout)
+		polltest.WaitUntil(t, testTimeout, func() bool { return n.hasReceived(envelope) })
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/polltest"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -23,7 +24,7 @@ func retryUntilDelivered(t *testing.T, from, to *testNode, lane peerpb.Lane) {
 	t.Helper()
 	startedAt := time.Now()
 	var sent []*peerpb.Envelope
-	waitUntil(t, func() bool {
+	polltest.WaitUntil(t, testTimeout, func() bool {
 		sent = append(sent, from.sendData(to, lane, nil))
 		return slices.ContainsFunc(sent, to.hasReceived)
 	})
@@ -54,7 +55,7 @@ func TestAnyLaneOpensTheDataLane(t *testing.T) {
 	nodes := startCluster(t, "a1", "b1")
 	retryUntilDelivered(t, nodes[0], nodes[1], controlLane)
 	link := nodes[0].findPeer("b1").links[dataLane]
-	waitUntil(t, func() bool {
+	polltest.WaitUntil(t, testTimeout, func() bool {
 		link.mutex.Lock()
 		defer link.mutex.Unlock()
 		return link.connection != nil
@@ -103,7 +104,7 @@ func TestInvalidEnvelopesAreDropped(t *testing.T) {
 		frames = protocol.AppendMessageFrame(frames, &m, m.size)
 	}
 	require.NoError(t, stream.writeAll(protocol.AppendFrame(frames, []byte{byte(kindEnvelope), 0xff})))
-	waitUntil(t, func() bool {
+	polltest.WaitUntil(t, testTimeout, func() bool {
 		_, err := stream.frames.ReadFrame()
 		return err != nil // The malformed frame closes the connection.
 	})
@@ -119,7 +120,7 @@ func TestSetConfigRemovesAndAddsPeers(t *testing.T) {
 	retryUntilDelivered(t, nodes[0], nodes[1], dataLane)
 	complete := nodes[1].options.Config
 	nodes[1].SetConfig(&config.Config{Nodes: complete.Nodes[1:]})
-	waitUntil(t, func() bool { return nodes[1].counters.rejectedIncoming.Load() > 0 })
+	polltest.WaitUntil(t, testTimeout, func() bool { return nodes[1].counters.rejectedIncoming.Load() > 0 })
 	nodes[1].SetConfig(complete)
 	retryUntilDelivered(t, nodes[0], nodes[1], dataLane)
 }
@@ -133,7 +134,7 @@ func TestQueueDropsWhenFullOrStale(t *testing.T) {
 		nodes[0].sendData(nodes[1], controlLane, data)
 	}
 	require.EqualValues(t, 6, nodes[0].counters.droppedFull.Load())
-	waitUntil(t, func() bool { return nodes[0].counters.droppedStale.Load() == 4 })
+	polltest.WaitUntil(t, testTimeout, func() bool { return nodes[0].counters.droppedStale.Load() == 4 })
 	startNodes(t, nodes[1])
 	retryUntilDelivered(t, nodes[0], nodes[1], controlLane)
 }
@@ -143,7 +144,7 @@ func TestTrafficResumesAfterRestart(t *testing.T) {
 	nodes := startCluster(t, "a1", "a2")
 	retryUntilDelivered(t, nodes[0], nodes[1], dataLane)
 	nodes[1].stopTransport()
-	waitUntil(t, func() bool { return nodes[0].counters.dialFailures.Load() >= 5 })
+	polltest.WaitUntil(t, testTimeout, func() bool { return nodes[0].counters.dialFailures.Load() >= 5 })
 	startNodes(t, nodes[1])
 	retryUntilDelivered(t, nodes[0], nodes[1], dataLane)
 }
@@ -153,7 +154,7 @@ func TestTrafficResumesAfterBlackholeWithinRegion(t *testing.T) {
 	nodes := startCluster(t, "a1", "a2", "b1")
 	retryUntilDelivered(t, nodes[0], nodes[1], dataLane)
 	setCut(nodes[0], nodes[1], true)
-	waitUntil(t, func() bool {
+	polltest.WaitUntil(t, testTimeout, func() bool {
 		nodes[0].sendData(nodes[1], dataLane, nil)
 		return nodes[0].counters.dialFailures.Load() > 0
 	})
@@ -214,7 +215,7 @@ func TestRelayBypassesCutUntilItHeals(t *testing.T) {
 			require.NotZero(t, relay.counters.forwarded.Load())
 
 			setCut(a, b, false)
-			waitUntil(t, func() bool {
+			polltest.WaitUntil(t, testTimeout, func() bool {
 				link := a.findPeer("b1").links[dataLane]
 				link.mutex.Lock()
 				defer link.mutex.Unlock()

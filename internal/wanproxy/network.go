@@ -33,6 +33,8 @@ type Network struct {
 
 	mutex sync.Mutex
 	links map[[2]string]*Link
+	// connections maps each accepted socket to a function that ends its forwarding and waits for that.
+	connections sync.Map
 }
 
 // NewNetwork returns a network whose links start with the one-way delay that
@@ -86,11 +88,23 @@ func (n *Network) Close() {
 	n.goroutines.Wait()
 }
 
+// DropConnections closes the open connections. None of their bytes in transit
+// is delivered after it returns.
+func (n *Network) DropConnections() {
+	for _, stopForwarding := range n.connections.Range {
+		stopForwarding.(func())()
+	}
+}
+
 // forwardConnection closes the sockets only once both directions have ended,
 // so that the failure of one end does not become visible through a cut.
 func (n *Network) forwardConnection(route Route, source *net.TCPConn) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
+	stopped := make(chan struct{})
+	defer close(stopped)
+	n.connections.Store(source, func() { cancel(); <-stopped })
+	defer n.connections.Delete(source)
 	context.AfterFunc(ctx, func() { source.Close() })
 	outbound, inbound := newStream(n.Link(route.From, route.To)), newStream(n.Link(route.To, route.From))
 

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/polltest"
+	"github.com/cinderholt/meridian/internal/wanproxy"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -36,8 +38,10 @@ func newFixture(t *testing.T, cluster *devcluster.Cluster, driverArguments []str
 	settings, err := cluster.GetClientSettings(region)
 	require.NoError(t, err)
 	for index, endpoint := range settings.Endpoints {
-		f.proxies = append(f.proxies, startProxy(t, endpoint))
-		settings.Endpoints[index] = f.proxies[index].route.ListenAddress
+		proxy, err := wanproxy.StartClientProxy(endpoint)
+		require.NoError(t, err)
+		t.Cleanup(proxy.Close)
+		f.proxies, settings.Endpoints[index] = append(f.proxies, proxy), proxy.Endpoints[0]
 	}
 	f.driver = startDriver(t, driverArguments, settings.FormatEnvironment())
 	t.Cleanup(f.restoreLinks)
@@ -48,13 +52,6 @@ func newFixture(t *testing.T, cluster *devcluster.Cluster, driverArguments []str
 	f.competitor, err = f.observer.NewSession()
 	require.NoError(t, err)
 	return f
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(stepTimeout); !condition(); time.Sleep(pollInterval) {
-		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)
-	}
 }
 
 // acquireAsCompetitor waits until the competitor holds f.path.
@@ -83,7 +80,7 @@ func (f *fixture) readState() *client.LockState {
 // waitForTokenAbove returns the token of the first holder seen after the one with previous.
 func (f *fixture) waitForTokenAbove(previous int64) (token int64) {
 	f.t.Helper()
-	waitUntil(f.t, "the lock has a new holder", func() bool {
+	polltest.WaitUntil(f.t, stepTimeout, func() bool {
 		token = f.readState().Token
 		return token > previous
 	})
@@ -92,7 +89,7 @@ func (f *fixture) waitForTokenAbove(previous int64) (token int64) {
 
 func (f *fixture) waitForWaiterCount(expected uint32) {
 	f.t.Helper()
-	waitUntil(f.t, "the lock has the expected waiter count", func() bool { return f.readState().WaiterCount == expected })
+	polltest.WaitUntil(f.t, stepTimeout, func() bool { return f.readState().WaiterCount == expected })
 }
 
 // queueBehindCompetitor returns the competitor's grant, and session's queued acquisition.

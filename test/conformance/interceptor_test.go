@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/polltest"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -84,7 +85,7 @@ func (i *interceptor) consumeRequest(clientSocket net.Conn, item []byte) (isCons
 
 func (r *interceptedRequest) waitForArrival() {
 	r.t.Helper()
-	waitUntil(r.t, "the client has sent the request", r.hasArrived.Load)
+	polltest.WaitUntil(r.t, stepTimeout, r.hasArrived.Load)
 }
 
 func (r *interceptedRequest) sendResponse(response *meridianv1.Response) {

@@ -15,7 +15,7 @@ func checkRetryReturnsSameToken(f *fixture) {
 		f.stallResponses()
 		grant := session.callMethod(command.TryAcquire, f.path)
 		expected := f.waitForTokenAbove(0)
-		f.dropConnections(f.t)
+		f.dropConnections()
 		require.Equal(f.t, expected, grant.requireToken())
 		grant.callMethod(command.Release).requireSuccess()
 	}
@@ -26,7 +26,7 @@ func checkLostEventIsRecovered(f *fixture) {
 	f.stallResponses()
 	f.releaseAsCompetitor(holder)
 	expected := f.waitForTokenAbove(holder.Token())
-	f.dropConnections(f.t)
+	f.dropConnections()
 	require.Equal(f.t, expected, acquisition.requireToken())
 }
 
@@ -40,7 +40,7 @@ func checkRetriedReleaseKeepsNextHolder(f *fixture) {
 	expected := f.waitForTokenAbove(first.requireToken())
 	require.Zero(f.t, first.getRemaining(), "a grant must end before its release is sent")
 
-	f.dropConnections(f.t)
+	f.dropConnections()
 	release.requireSuccess()
 	require.Equal(f.t, expected, second.requireToken())
 	require.Equal(f.t, expected, f.readState().Token)
@@ -59,7 +59,7 @@ func checkCancelRacesGrant(f *fixture) {
 	acquisition.callMethod(command.Cancel)
 	acquisition.requireError("CANCELED")
 
-	f.dropConnections(f.t)
+	f.dropConnections()
 	require.Greater(f.t, f.acquireAsCompetitor().Token(), token)
 	require.Positive(f.t, other.getRemaining())
 }
@@ -73,7 +73,7 @@ func checkReconnectKeepsState(f *fixture) {
 	require.Equal(f.t, grant.requireToken(), watch.callMethod(command.ReadWatch).requireToken())
 	change := watch.callMethod(command.ReadWatch)
 
-	f.dropConnections(f.t)
+	f.dropConnections()
 	f.requireRenewals(grant, longTTL)
 	require.Equal(f.t, grant.requireToken(), f.readState().Token)
 	grant.callMethod(command.Release).requireSuccess()
@@ -100,6 +100,6 @@ func checkOutageIsReported(f *fixture) {
 	read := f.sendQuery(command.Get, f.path)
 	session.callMethod(command.TryAcquire, f.path).requireError("UNAVAILABLE")
 	read.requireError("UNAVAILABLE")
-	f.dropConnections(f.t)
+	f.dropConnections()
 	session.callMethod(command.TryAcquire, f.path).requireSuccess()
 }

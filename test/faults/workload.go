@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/test/faults/workload"
 	"github.com/cinderholt/meridian/test/history"
 )
@@ -43,7 +44,7 @@ func newWorkloadCommand() *cobra.Command {
 		}
 		return recordHistory(command.Context(), *config, *outputPath, func(*workload.Workload, *history.Writer) error {
 			command.Printf("workload %s is running for %s\n", config.Name, *duration)
-			workload.Sleep(command.Context(), *duration)
+			poll.Sleep(command.Context(), *duration)
 			return command.Context().Err()
 		})
 	}

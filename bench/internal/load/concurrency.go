@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cinderholt/meridian/internal/poll"
 )
 
 // RunConcurrently calls task for each index below count on at most limit
@@ -44,11 +46,5 @@ func awaitCallback(ctx context.Context, start func(done func(error))) error {
 
 // SleepUntil waits for deadline or the end of ctx, and reports whether ctx is still active.
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return poll.Sleep(ctx, time.Until(deadline))
 }

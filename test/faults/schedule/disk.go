@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
@@ -66,6 +67,6 @@ func (i *injection) restoreOldDisks(ctx context.Context, members []string) error
 	if err := i.crashNodes(ctx, targets, func() error { return copyDisks(i.Cluster.SaveDisk) }); err != nil {
 		return err
 	}
-	workload.Sleep(ctx, age)
+	poll.Sleep(ctx, age)
 	return i.crashNodes(ctx, restarted, func() error { return copyDisks(i.Cluster.RestoreDisk) })
 }

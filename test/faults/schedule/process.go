@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
@@ -56,7 +57,7 @@ func (i *injection) crashNodes(ctx context.Context, targets []string, whileStopp
 func (i *injection) killNodesFor(ctx context.Context, targets []string, outage time.Duration) error {
 	i.logFault("kill %v for %s", targets, outage)
 	return i.crashNodes(ctx, targets, func() error {
-		workload.Sleep(ctx, outage)
+		poll.Sleep(ctx, outage)
 		return nil
 	})
 }
@@ -83,7 +84,7 @@ func (i *injection) killLeadersRepeatedly(ctx context.Context) error {
 		if err := killLeader(i, ctx); err != nil {
 			return err
 		}
-		workload.Sleep(ctx, workload.DrawDuration(i.random, 0, time.Second))
+		poll.Sleep(ctx, workload.DrawDuration(i.random, 0, time.Second))
 	}
 	return nil
 }
@@ -102,7 +103,7 @@ func (i *injection) pauseNodes(ctx context.Context, targets []string) error {
 	if err := i.Cluster.Pause(targets...); err != nil {
 		return err
 	}
-	workload.Sleep(ctx, outage)
+	poll.Sleep(ctx, outage)
 	return i.Cluster.Resume(targets...)
 }
 
@@ -127,7 +128,7 @@ func (i *injection) pauseLeader(ctx context.Context) error {
 		Resume: func() error {
 			defer inbound.Restore()
 			err := i.Cluster.Resume(leader.Name)
-			workload.Sleep(ctx, 2*i.Cluster.Config().Timing.RegionalElectionTimeout)
+			poll.Sleep(ctx, 2*i.Cluster.Config().Timing.RegionalElectionTimeout)
 			return err
 		},
 	}))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -39,7 +40,7 @@ func (r *reader) startHolding(grant *client.Grant, acquisitionID string, paths [
 	go func() {
 		defer close(stopped)
 		for ctx.Err() == nil {
-			Sleep(ctx, sampleInterval)
+			poll.Sleep(ctx, sampleInterval)
 			h.sampleValidity()
 		}
 	}()

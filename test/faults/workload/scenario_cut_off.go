@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -13,13 +14,13 @@ func (s *scenario) cutOffHolder(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer proxied.close()
+	defer proxied.Close()
 	holder, waiter := s.openSession(proxied.connection, "holder"), s.openSession(s.connection, "waiter")
 	return s.runWithContention(ctx, holder, waiter, func(c contention) error {
 		// Reading an expired grant's validity ends its context, which would hide
 		// a client whose own timer fails to.
 		c.held.stopSampling()
-		proxied.cutLinks()
+		proxied.CutLinks()
 		c.held.sampleValidity()
 		record := holder.startRecord(history.LossNotice, c.held.grant.Token(), s.path)
 		noticeCtx, cancel := context.WithTimeout(c.held.grant.Context(), 3*holder.ttl)
@@ -34,7 +35,7 @@ func (s *scenario) cutOffHolder(ctx context.Context) error {
 // measureStall returns the longest delay of a timer in this process before ctx ends.
 func measureStall(ctx context.Context) (stall time.Duration) {
 	for previous := time.Now(); ctx.Err() == nil; {
-		Sleep(ctx, sampleInterval)
+		poll.Sleep(ctx, sampleInterval)
 		now := time.Now()
 		stall, previous = max(stall, now.Sub(previous)-sampleInterval), now
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cinderholt/meridian/internal/poll"
 )
 
 // PausedLeaderScenario is the name under which ReadFromPausedLeader is recorded.
@@ -55,7 +57,7 @@ func (w *Workload) ReadFromPausedLeader(ctx context.Context, leader Leader) erro
 			_ = staleReader.validateToken(ctx, path, first.grant.Token()) // ErrNotHeld is the correct answer.
 			return nil
 		})
-		Sleep(ctx, retryInterval) // Lets the client write the requests.
+		poll.Sleep(ctx, retryInterval) // Lets the client write the requests.
 		return errors.Join(pauseErr, err, leader.Resume(), reads.Wait())
 	})
 }

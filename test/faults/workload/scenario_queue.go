@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/poll"
 )
 
 // raceCancelWithGrant cancels a waiter at about the time of its grant. The lock
@@ -18,7 +20,7 @@ func (s *scenario) raceCancelWithGrant(ctx context.Context) error {
 	roundTrip := time.Since(start)
 	err := s.runWithContention(ctx, holder, waiter, func(c contention) error {
 		time.AfterFunc(DrawDuration(s.random, 0, 3*roundTrip/2), c.cancelWaiter)
-		Sleep(ctx, roundTrip/4)
+		poll.Sleep(ctx, roundTrip/4)
 		return c.held.release(ctx)
 	})
 	if err != nil {
@@ -41,12 +43,12 @@ func (s *scenario) expireWaiter(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer proxied.close()
+	defer proxied.Close()
 	holder, waiter := s.openSession(s.connection, "holder"), s.openSession(proxied.connection, "waiter")
 	return s.runWithContention(ctx, holder, waiter, func(c contention) error {
-		proxied.cutLinks()
+		proxied.CutLinks()
 		if s.random.IntN(2) == 0 {
-			Sleep(ctx, DrawDuration(s.random, waiter.ttl/2, 3*waiter.ttl/2))
+			poll.Sleep(ctx, DrawDuration(s.random, waiter.ttl/2, 3*waiter.ttl/2))
 		} else if err := s.waitUntilQueued(ctx, waiter, false); err != nil {
 			return err
 		}
@@ -54,8 +56,8 @@ func (s *scenario) expireWaiter(ctx context.Context) error {
 			return err
 		}
 		return s.acquireAndRead(ctx, holder, func() {
-			proxied.restoreLinks()
-			Sleep(ctx, waiter.ttl/3)
+			proxied.RestoreLinks()
+			poll.Sleep(ctx, waiter.ttl/3)
 		})
 	})
 }
@@ -67,14 +69,15 @@ func (s *scenario) retryRelease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer proxied.close()
+	defer proxied.Close()
 	holder, waiter := s.openSession(proxied.connection, "holder"), s.openSession(s.connection, "waiter")
 	return s.runWithContention(ctx, holder, waiter, func(c contention) error {
-		proxied.responses.Cut()
+		proxied.Responses.Cut()
 		released := make(chan error)
 		go func() { released <- c.held.release(ctx) }()
 		_, err := c.awaitWaiter()
-		if err := errors.Join(err, proxied.dropConnections(), <-released); err != nil {
+		proxied.DropConnections()
+		if err := errors.Join(err, <-released); err != nil {
 			return err
 		}
 		_, err = s.getToken(ctx, s.path)

@@ -4,29 +4,15 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/poll"
 )
 
 const retryInterval = 100 * time.Millisecond
 
-// Sleep returns after duration, or when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-}
-
-// RetryUntilSuccess calls attempt until it succeeds. If ctx ends first, it
-// returns the last error that the end of ctx did not cause.
+// RetryUntilSuccess is poll.RetryUntilSuccess with the workload's retry interval.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
-	err := attempt()
-	for err != nil && ctx.Err() == nil {
-		Sleep(ctx, retryInterval)
-		if next := attempt(); next == nil || ctx.Err() == nil {
-			err = next
-		}
-	}
-	return err
+	return poll.RetryUntilSuccess(ctx, retryInterval, attempt)
 }
 
 // DrawDuration returns a uniformly distributed duration from low to high.

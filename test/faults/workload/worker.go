@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -54,9 +55,9 @@ func (w *worker) run(ctx, loadCtx context.Context) {
 	watches.Go(func() { w.watchElections(loadCtx) })
 	for loadCtx.Err() == nil {
 		if err := w.runAction(loadCtx); errors.Is(err, client.ErrUnavailable) {
-			Sleep(loadCtx, retryInterval)
+			poll.Sleep(loadCtx, retryInterval)
 		}
-		Sleep(loadCtx, DrawDuration(w.random, 0, maxThinkTime))
+		poll.Sleep(loadCtx, DrawDuration(w.random, 0, maxThinkTime))
 	}
 	w.checkLiveness(ctx)
 	w.releaseSentinel(ctx)
@@ -94,7 +95,7 @@ func (w *worker) simulateWork(ctx context.Context) {
 	if w.random.IntN(200) == 0 {
 		limit = w.ttl
 	}
-	Sleep(ctx, DrawDuration(w.random, 0, limit))
+	poll.Sleep(ctx, DrawDuration(w.random, 0, limit))
 }
 
 // waitWithRandomTimeout abandons some acquisitions in flight, and some in the queue.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/history"
 )
@@ -97,7 +98,7 @@ func (w *Workload) Run(ctx, loadCtx context.Context) {
 	recoveryCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(loadCtx, func() {
-		Sleep(recoveryCtx, w.config.RecoveryTimeout)
+		poll.Sleep(recoveryCtx, w.config.RecoveryTimeout)
 		cancel()
 	})
 	var tasks sync.WaitGroup

@@ -1,0 +1,17 @@
+package devcluster
+
+import (
+	"context"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/poll"
+)
+
+const retryInterval = 50 * time.Millisecond
+
+// retryUntilSuccess is poll.RetryUntilSuccess with a timeout for all attempts.
+func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return poll.RetryUntilSuccess(ctx, retryInterval, func() error { return attempt(ctx) })
+}
