@@ -56,7 +56,7 @@ func TestWaitMissesNoInput(t *testing.T) {
 		_, err = f.socket.TryWrite([]byte("ab"))
 		require.NoError(t, err)
 		if round%2 == 0 {
-			f.poller.Sleep(time.Microsecond)
+			time.Sleep(time.Microsecond)
 		}
 		for _, expected := range []string{"a", "b"} {
 			f.waitUntilReadable(t)
