@@ -1,0 +1,52 @@
+# Mass expiry: probes, reclaim rate, elections first
+
+Figures are from the `mass-expiry` scenarios on 32 shared cores with a load average of 60 to 410. "Full wave" is 30,000
+sessions and 300,000 locks beside 5% of the hot region's load.
+
+## Grants to dead waiters
+
+A waiter was passed over once it had been silent for TTL/2. When holders and waiters died silently within the same 10 s,
+280 of 15,000 locks went to a dead waiter, and were blocked for up to 11 s more.
+
+| Option | Dead waiters that still get a grant | Result |
+|---|---|---|
+| Silent for TTL/2 | last heard under 5 s ago | 1.9% of the locks |
+| Silent for one renewal interval plus 0.5 s | under 2.5 s ago | about 0.2%, calculated |
+| Revoke a grant that is not acknowledged | none | unsafe: the client may have received it |
+| Offer, then grant on acceptance | none before the offer | a round trip and a commit more for every handoff; not built |
+| **Probe waiters 0.5 s before the holder expires** | under 0.75 s ago | 0 of 30,000; 3 and 2 of 300,000 |
+
+The probe is the existing `EVENT_RESYNC`, so clients did not change, and a healthy cluster sends none. With closed
+connections the full wave had no such grant. The remainder are waiters that died just before the grant, which nothing
+can exclude. The price: a live waiter that stalls for 440 ms at that moment loses its queue position.
+
+## Reclaim rate
+
+Each entry reclaimed 512 records, so the rate fell as the commit latency rose. The full wave needs about 51,000 records/s.
+With slow commits, beside 18,000 operations/s, regrants were 3.1 s late at the median and 120,000 were missing at the end.
+Runs at a tenth of the scale had not shown this. The budget now follows the time since the last reclaim command. A regrant
+takes 560 to 650 ns on a follower (`BenchmarkRegrant`).
+
+One session with 100,000 locks; each pair of rows ran at the same time:
+
+| Budget | Last regrant, ms | Other traffic's p99, ms |
+|---|---|---|
+| 512 | 1,044, 837, 955 | 63, 74, 66 |
+| by time, at most 16,384 | 674, 412, 611 | 205, 172, 295 |
+| 512 | 987, 411, 636 | 55, 32, 37 |
+| **by time, at most 4,096** | 524, 263, 279 | 107, 32, 35 |
+
+The first cap was a mistake: on a slow CPU a large entry lengthens the interval that sizes the next one.
+
+## Elections first
+
+Elections had the same priority as contended locks, so a large holder's election could come last. Finding them at expiry
+walked the holder's locks twice, and the election was regranted after 101 to 118 ms. Moving an election to the front when
+it is granted gave 34, 43 and 59 ms, and 230, 221 and 249 ms for the last lock. Two runs of that build beside a much larger
+experiment gave 72 and 51 ms, and 796 and 1,182 ms. Sessions that expire in one tick are ordered too, but an election does
+not overtake an earlier tick's backlog. The full wave's last regrant was 115 ms late.
+
+## A leader change during the wave
+
+A new leader gives every session a full TTL, so the remaining locks are regranted up to 12.7 s late. Avoiding that needs a
+quorum to see every renewal, which was not built. The scenario's target for this case includes the extra TTL.
