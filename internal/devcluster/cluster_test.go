@@ -33,7 +33,7 @@ func TestOnlyRemotePeersGoThroughEmulator(t *testing.T) {
 		}
 	}
 	delete(addresses, "")
-	require.Len(t, addresses, 162, "the documented port count")
+	require.Len(t, addresses, 169, "the documented port count")
 }
 
 func TestRestartDoesNotInitializeWipedDisk(t *testing.T) {

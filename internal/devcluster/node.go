@@ -27,9 +27,9 @@ type NodeInfo struct {
 	PID int `json:"pid"`
 	// PeerAddress is the node's own listener, not that of the WAN emulator.
 	PeerAddress string `json:"peer_address"`
-	// ClientAddress and HTTPAddress are set for gateways.
+	// ClientAddress is set only for gateways.
 	ClientAddress string `json:"client_address,omitempty"`
-	HTTPAddress   string `json:"http_address,omitempty"`
+	HTTPAddress   string `json:"http_address"`
 	DataDirectory string `json:"data_directory"`
 	ConfigPath    string `json:"config_path"`
 	LogPath       string `json:"log_path"`
@@ -141,7 +141,7 @@ func (c *Cluster) allocateNodes(ctx context.Context, specs []NodeSpec) (nodes []
 			ConfigPath:    c.paths.configPath(spec.Region),
 			LogPath:       c.paths.logPath(spec.Name),
 		}
-		addresses := []*string{&info.PeerAddress}
+		addresses := []*string{&info.HTTPAddress, &info.PeerAddress}
 		if spec.Gateway {
 			addresses = []*string{&info.ClientAddress, &info.HTTPAddress, &info.PeerAddress}
 		}
