@@ -101,8 +101,8 @@ func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connect
 // process is running and has accepted the client.
 func (c *connection) performHandshake() error {
 	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING}
-	greeting := protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), protocol.AppendItem(nil, ping))
-	if _, err := c.stream.Write(greeting); err != nil {
+	handshake := protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), protocol.AppendItem(nil, ping))
+	if _, err := c.stream.Write(handshake); err != nil {
 		return err
 	}
 	sentAt := time.Now()

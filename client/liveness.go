@@ -30,7 +30,7 @@ const (
 )
 
 // liveness detects a frozen gateway. Each timeout starts when the previous one
-// is handled, so a pause of the client itself does not condemn the gateway.
+// is handled, so a pause of the client itself does not cause a failover.
 type liveness struct {
 	state livenessState
 	// deadline ends state, unless that is livenessIdle.

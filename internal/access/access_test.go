@@ -95,7 +95,7 @@ func exhaustQuota(quota Quota) (requestCount int) {
 	}
 }
 
-func TestQuotaRefillsAndRepaysAnOverdraft(t *testing.T) {
+func TestQuotaRefillsAndCarriesItsDeficit(t *testing.T) {
 	identity := NewController(testConfig, true).GetIdentity("worker")
 	now := time.Now().Add(time.Hour)
 	require.Equal(t, 10, exhaustQuota(identity.OpenQuota(now)))

@@ -7,7 +7,7 @@ import (
 
 // Quota is the number of requests that an identity may send in one frame. The
 // identity's shared token bucket is read and updated once per frame, not once
-// per request. Concurrent frames can overdraw it; later quotas repay the excess.
+// per request. Concurrent frames can exceed it; the deficit reduces later quotas.
 type Quota struct {
 	identity  *Identity
 	now       int64

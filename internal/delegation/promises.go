@@ -17,7 +17,7 @@ import (
 const renewingIntervalCount = 4
 
 // PromiseTable is a voter's applied state and its in-memory promises. A promise
-// is the voter's undertaking not to confirm the expiry of a lease before a
+// is the voter's guarantee not to confirm the expiry of a lease before a
 // deadline. The state changes only through the table, so that no entry is applied
 // without the promises that it implies.
 type PromiseTable struct {

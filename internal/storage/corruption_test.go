@@ -170,7 +170,7 @@ func TestIdentityAndVersionAreChecked(t *testing.T) {
 	}
 }
 
-func TestTornRecordNeverResurfaces(t *testing.T) {
+func TestTornRecordIsNeverRecovered(t *testing.T) {
 	image := readGoldenImage(t)
 	segment := image[goldenLastSegment]
 	tornOffset := len(segment) - 30

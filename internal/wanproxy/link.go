@@ -60,14 +60,14 @@ func (l *Link) waitUntilRestored(ctx context.Context) bool {
 		if restored == nil {
 			return true
 		}
-		if !receive(ctx, restored) {
+		if !waitForChannel(ctx, restored) {
 			return false
 		}
 	}
 }
 
-// receive waits for channel, and returns false if ctx ends first.
-func receive[T any](ctx context.Context, channel <-chan T) bool {
+// waitForChannel waits for channel, and returns false if ctx ends first.
+func waitForChannel[T any](ctx context.Context, channel <-chan T) bool {
 	select {
 	case <-channel:
 		return true

@@ -107,7 +107,7 @@ func (s *stream) waitUntilDue(ctx context.Context, timer *time.Timer) bool {
 	s.mutex.Lock()
 	for len(s.chunks) == 0 {
 		s.mutex.Unlock()
-		if !receive(ctx, s.enqueued) {
+		if !waitForChannel(ctx, s.enqueued) {
 			return false
 		}
 		s.mutex.Lock()
@@ -118,7 +118,7 @@ func (s *stream) waitUntilDue(ctx context.Context, timer *time.Timer) bool {
 		return true
 	}
 	timer.Reset(remaining)
-	return receive(ctx, timer.C)
+	return waitForChannel(ctx, timer.C)
 }
 
 func (s *stream) dequeueDueChunks() (buffers net.Buffers, cost int64) {

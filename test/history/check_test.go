@@ -181,7 +181,7 @@ func TestCheckRejectsIllegalHistories(t *testing.T) {
 	}
 }
 
-func TestClockToleranceExcusesOnlySmallerOverlaps(t *testing.T) {
+func TestClockTolerancePermitsOnlySmallerOverlaps(t *testing.T) {
 	overlap := slices.Concat(newReleasedGrant(1, 10, 50), newReleasedGrant(2, 44, 70))
 	require.Empty(t, listViolatedRules(Options{ClockTolerance: 5}, overlap))
 	require.Equal(t, []Rule{RuleMutualExclusion, RuleLinearizability}, listViolatedRules(Options{ClockTolerance: 4}, overlap))

@@ -6,7 +6,7 @@ import (
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
-// kindSet is a set of kinds of message, which a fault can be limited to or aimed at.
+// kindSet is a set of kinds of message, which a fault can be limited to or triggered by.
 type kindSet uint32
 
 const (

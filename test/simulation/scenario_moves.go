@@ -83,7 +83,7 @@ func (s *simulation) runRevokedDestination() {
 	s.runFor(exchangeTime)
 	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
 	quorumCut, reports := s.dropMessages(voters, voters, allKinds), s.holdMessages(voters, voters, kindVoterReport)
-	s.outlastPromises()
+	s.waitForPromiseExpiry()
 
 	s.removeRules(quorumCut)
 	s.waitUntil(s.checkMembersVote)

@@ -6,12 +6,12 @@ import (
 )
 
 const (
-	diskImageInterval = 200 * time.Millisecond
-	maxAimedFaults    = 8
+	diskImageInterval  = 200 * time.Millisecond
+	maxTriggeredFaults = 8
 )
 
-// aimedKinds are the messages that mark a step of an election, a recovery, a move or a takeover.
-var aimedKinds = []kindSet{
+// triggerKinds are the messages that mark a step of an election, a recovery, a move or a takeover.
+var triggerKinds = []kindSet{
 	kindVote, kindVoteReply, kindSnapshot, kindHandover, kindJoin, kindRecovery,
 	kindImportChunk, kindImportReply, kindNamespaceReport, kindDirectory,
 }
@@ -36,7 +36,7 @@ func (s *simulation) runRandomFaults() {
 	for _, kind := range drawSubset(s.random, faults, drawItem(s.random, 0.1, 0.25, 0.5)) {
 		enabled = append(enabled, slices.Repeat([]fault{kind}, kind.weight)...)
 	}
-	s.aimFaults(enabled)
+	s.addTriggeredFaults(enabled)
 	meanInterval := s.random.drawLogDuration(125*time.Millisecond, time.Second)
 	for s.now < s.faultsEndAt {
 		s.injectFault(drawItem(s.random, enabled...), s.drawTarget())
@@ -63,14 +63,14 @@ func (s *simulation) injectFault(kind fault, target *node) {
 	}
 }
 
-// aimFaults strikes the sender or the receiver of some kinds of message, just
-// before or after the message arrives.
-func (s *simulation) aimFaults(enabled []fault) {
+// addTriggeredFaults injects faults into the sender or the receiver of some
+// kinds of message, just before or after the message arrives.
+func (s *simulation) addTriggeredFaults(enabled []fault) {
 	var kinds kindSet
-	for _, kind := range drawSubset(s.random, aimedKinds, 0.25) {
+	for _, kind := range drawSubset(s.random, triggerKinds, 0.25) {
 		kinds |= kind
 	}
-	remainingCount, probability := maxAimedFaults, drawItem(s.random, 0.05, 0.3)
+	remainingCount, probability := maxTriggeredFaults, drawItem(s.random, 0.05, 0.3)
 	s.network.observeMessage = func(from, to *node, kind kindSet) {
 		if kind&kinds == 0 || remainingCount == 0 || !s.random.drawBool(probability) {
 			return

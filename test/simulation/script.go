@@ -38,10 +38,10 @@ func (s *simulation) startScript() {
 	s.faultsEndAt = time.Hour
 	s.startCluster()
 	s.waitUntil(s.checkLocksFree)
-	s.outlastPromises()
+	s.waitForPromiseExpiry()
 }
 
-func (s *simulation) outlastPromises() {
+func (s *simulation) waitForPromiseExpiry() {
 	drift := s.timing.MaxClockDrift
 	s.runFor(drift.Stretch(drift.Stretch(scriptDuration)) + time.Second/2)
 }
