@@ -36,10 +36,11 @@ func (t *Table) listRecords(c *call) {
 	switch query.GetKind() {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
 		page.Locks, next = scanPage(t.locks.pages, slot(start), query, func(index slot, _ *lock) (*meridianv1.LockState, bool) {
-			if !bytes.HasPrefix(t.getLockName(index), prefix) {
+			name := t.getLockName(index)
+			if !bytes.HasPrefix(name, prefix) {
 				return nil, false
 			}
-			state := t.describeLock(string(t.getLockName(index)), c.Region)
+			state := t.describeSlot(index, string(name), c.Region)
 			return state, state.Held
 		})
 	case meridianv1.ListKind_LIST_KIND_WAITERS:

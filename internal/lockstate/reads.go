@@ -39,8 +39,12 @@ func (t *Table) validateToken(c *call) {
 }
 
 func (t *Table) describeLock(name, region string) *meridianv1.LockState {
+	return t.describeSlot(t.findLock(name), name, region)
+}
+
+// describeSlot describes the lock at index, or a free one if index is 0.
+func (t *Table) describeSlot(index slot, name, region string) *meridianv1.LockState {
 	state := &meridianv1.LockState{Name: name, Region: region, Revision: t.revision}
-	index := t.findLock(name)
 	if index == 0 {
 		return state
 	}
