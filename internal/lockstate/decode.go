@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
@@ -18,7 +20,7 @@ func Restore(snapshot []byte, now clock.Instant) (*State, error) {
 	s := New()
 	var table *Table
 	hasHeader := false
-	err := readRecords(snapshot, func(record *statepb.Record) (err error) {
+	err := readRecords(snapshot, func() *Table { return table }, func(record *statepb.Record) (err error) {
 		switch {
 		case !hasHeader:
 			if version := record.Header.GetVersion(); version != formatVersion {
@@ -62,23 +64,71 @@ func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
 	return table, nil
 }
 
-// readRecords passes load records that alias data.
-func readRecords(data []byte, load func(*statepb.Record) error) error {
-	record := &statepb.Record{}
-	for len(data) > 0 {
-		item, rest, err := protocol.CutItem(data)
-		if err != nil {
-			return err
+// lockRecordTag is the first byte of a Record that has a Lock.
+const lockRecordTag = 4<<3 | byte(protowire.BytesType)
+
+// recordWindow holds consecutive decoded records. locks[i] is the storage of
+// records[i].Lock, which the decoder would otherwise allocate.
+type recordWindow struct {
+	records [prefetchWindow]statepb.Record
+	locks   [prefetchWindow]statepb.Lock
+	count   int
+}
+
+func (w *recordWindow) decodeRecords(data []byte) (rest []byte, err error) {
+	for w.count = 0; w.count < len(w.records) && len(data) > 0; w.count++ {
+		var item []byte
+		if item, data, err = protocol.CutItem(data); err != nil {
+			return nil, err
 		}
-		*record, data = statepb.Record{}, rest
+		record, lock := &w.records[w.count], &w.locks[w.count]
+		*record, *lock = statepb.Record{}, statepb.Lock{}
+		if len(item) > 0 && item[0] == lockRecordTag {
+			record.Lock = lock
+		}
 		if err := record.UnmarshalVTUnsafe(item); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// prefetchIndex is prefetchRecords for the locks that will be added to table.
+//
+//go:noinline
+func (w *recordWindow) prefetchIndex(table *Table) (sum slot) {
+	var hashes [prefetchWindow]uint32
+	for i := range w.count {
+		hashes[i] = hashNameBytes(w.locks[i].Name)
+	}
+	for _, hash := range hashes[:w.count] {
+		sum += table.lockIndex.getFirstProbe(hash)
+	}
+	return sum
+}
+
+// readRecords passes load records that alias data. load must not retain a record or
+// its Lock. getTable returns the table that load is filling, or nil.
+func readRecords(data []byte, getTable func() *Table, load func(*statepb.Record) error) (err error) {
+	var window recordWindow
+	for len(data) > 0 {
+		if data, err = window.decodeRecords(data); err != nil {
 			return err
 		}
-		if err := load(record); err != nil {
-			return err
+		if table := getTable(); table != nil {
+			window.prefetchIndex(table)
+		}
+		for i := range window.count {
+			if err := load(&window.records[i]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (t *Table) loadRecords(data []byte) error {
+	return readRecords(data, func() *Table { return t }, t.loadRecord)
 }
 
 func (t *Table) loadRecord(record *statepb.Record) error {

@@ -155,17 +155,40 @@ func (c *TableCapture) writeLocks(writer *recordWriter, base *TableCapture) {
 		}
 	}
 
-	getNext := func(index slot) slot { return c.locks.get(index).holderLinks.next }
-	for _, holder := range c.sessions.iterate(0, c.sessions.getCapacity()) {
-		for _, first := range [...]slot{holder.urgentLocks, holder.otherLocks} {
-			for index := range iterateList(first, getNext) {
-				writeLock(index)
-			}
-		}
-	}
-	for index, record := range c.locks.iterate(0, c.locks.getCapacity()) {
-		if record.holder == 0 {
+	for window := range slices.Chunk(c.listLocksByHolder(), prefetchWindow) {
+		c.prefetchLocks(window)
+		for _, index := range window {
 			writeLock(index)
 		}
 	}
+}
+
+// listLocksByHolder returns each session's lists, and then the locks without a holder.
+// It follows a compact copy of the links, because each record would be a cache miss.
+func (c *TableCapture) listLocksByHolder() []slot {
+	var unheld []slot
+	nextSlots := make([]slot, c.locks.getCapacity())
+	for index, record := range c.locks.iterate(0, c.locks.getCapacity()) {
+		if nextSlots[index] = record.holderLinks.next; record.holder == 0 {
+			unheld = append(unheld, index)
+		}
+	}
+	ordered := make([]slot, 0, len(nextSlots))
+	for _, holder := range c.sessions.iterate(0, c.sessions.getCapacity()) {
+		for _, first := range [...]slot{holder.urgentLocks, holder.otherLocks} {
+			ordered = slices.AppendSeq(ordered, iterateList(first, func(index slot) slot { return nextSlots[index] }))
+		}
+	}
+	return append(ordered, unheld...)
+}
+
+// prefetchLocks is prefetchRecords for the locks that are encoded next.
+//
+//go:noinline
+func (c *TableCapture) prefetchLocks(indexes []slot) (sum slot) {
+	for _, index := range indexes {
+		record := c.locks.get(index)
+		sum += record.name.overflow + slot(record.version)
+	}
+	return sum
 }

@@ -61,7 +61,7 @@ func dumpTable(t *testing.T, table *Table) []string {
 	var buffer bytes.Buffer
 	require.NoError(t, table.Capture().WriteChanges(&buffer, &TableCapture{}))
 	var records []string
-	require.NoError(t, readRecords(buffer.Bytes(), func(record *statepb.Record) error {
+	require.NoError(t, readRecords(buffer.Bytes(), func() *Table { return nil }, func(record *statepb.Record) error {
 		if record.Waiter == nil {
 			records = append(records, "")
 		}

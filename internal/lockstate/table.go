@@ -160,6 +160,8 @@ func (t *Table) deleteSession(index slot) {
 
 func hashName(name string) uint32 { return uint32(maphash.String(hashSeed, name)) }
 
+func hashNameBytes(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
+
 func (t *Table) findLock(name string) slot {
 	return t.lockIndex.find(hashName(name), func(index slot) bool { return t.locks.get(index).name.equals(t.cells.pages, name) })
 }
@@ -173,7 +175,7 @@ func (t *Table) createLock(name string) slot {
 
 // deleteLock requires that the lock has no holder and no waiters.
 func (t *Table) deleteLock(index slot) {
-	t.lockIndex.remove(uint32(maphash.Bytes(hashSeed, t.getLockName(index))), index)
+	t.lockIndex.remove(hashNameBytes(t.getLockName(index)), index)
 	freeBytes(&t.cells, t.locks.get(index).name.overflow)
 	t.locks.free(index)
 }
