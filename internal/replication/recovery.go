@@ -16,6 +16,7 @@ package replication
 // it. So the members that keep their IDs always include a quorum.
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -43,15 +44,15 @@ const (
 )
 
 type recoveryState struct {
-	isActive  bool
-	startedAt clock.Instant
+	isActive bool
 	// voteFloor is the least log position that this member may support.
 	voteFloor        storage.Position
 	newestMembership *peerpb.Membership
 
-	nonce       uint64
-	replies     map[string]*peerpb.RecoveryReply
-	lastQueryAt clock.Instant
+	nonce   uint64
+	replies map[string]*peerpb.RecoveryReply
+	// firstQueryAt follows the load of the snapshot, which can take seconds.
+	firstQueryAt, lastQueryAt clock.Instant
 
 	// requestedID is the new member ID that the node has asked for, or 0.
 	requestedID uint64
@@ -64,7 +65,6 @@ type recoveryState struct {
 }
 
 func (m *Member) startRecovery() {
-	m.recovery.startedAt = m.environment.Now()
 	m.recovery.newestMembership = &peerpb.Membership{}
 	m.startRecoveryRound()
 }
@@ -81,7 +81,7 @@ func (m *Member) tickRecovery(now clock.Instant) {
 	if state.isActive && now.Sub(m.election.lastLeaderContactAt) < 2*timeout || now.Sub(state.lastQueryAt) < m.getHeartbeatInterval() {
 		return
 	}
-	state.lastQueryAt = now
+	state.firstQueryAt, state.lastQueryAt = cmp.Or(state.firstQueryAt, now), now
 	m.completeRecoveryRound()
 
 	nodes := m.environment.Config().ListReplicas(m.options.Group)
@@ -161,8 +161,8 @@ func (m *Member) hasAbandonedTerm() bool {
 }
 
 func (m *Member) needsNewID() bool {
-	hasTimedOut := m.environment.Now().Sub(m.recovery.startedAt) > m.options.ElectionTimeout+rejoinDelay
-	return !m.hasCurrentID() || m.hasAbandonedTerm() || !m.recovery.isActive && hasTimedOut
+	hasTimedOut := m.environment.Now().Sub(m.recovery.firstQueryAt) > m.options.ElectionTimeout+rejoinDelay
+	return !m.hasCurrentID() || m.hasAbandonedTerm() || !m.recovery.isActive && hasTimedOut && len(m.listAwaitedNodes()) != 0
 }
 
 func (m *Member) listAwaitedNodes() []string {
