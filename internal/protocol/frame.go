@@ -162,7 +162,8 @@ func (r *FrameReader) ReadOwnedFrame() ([]byte, error) {
 		if len(payload) == size {
 			return payload, nil
 		}
-		grown := make([]byte, min(size, 4*len(payload)))
+		// One step, because the runtime cannot preempt the copy of a larger prefix.
+		grown := make([]byte, size)
 		received = copy(grown, payload)
 		payload = grown
 	}

@@ -33,7 +33,7 @@ type StateMachine interface {
 	// Apply applies a committed entry. data may be retained but not modified.
 	Apply(index uint64, data []byte)
 	// CaptureSnapshot returns a function that writes the current state. That
-	// function runs in the background while later entries are applied.
+	// function runs in the background, possibly twice, while later entries are applied.
 	CaptureSnapshot() func(io.Writer) error
 	// RestoreSnapshot replaces the state.
 	RestoreSnapshot(data []byte) error

@@ -37,6 +37,25 @@ func (c *capture) write(writer io.Writer) error {
 	return c.writeState(writer)
 }
 
+type byteCounter int
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
+}
+
+// encode measures the snapshot first. Growing a large buffer is one copy that the
+// runtime cannot preempt, so a garbage collection would stop the process until it ends.
+func (c *capture) encode() ([]byte, error) {
+	var size byteCounter
+	if err := c.write(&size); err != nil {
+		return nil, err
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, size))
+	err := c.write(buffer)
+	return buffer.Bytes(), err
+}
+
 type snapshotState struct {
 	savedIndex     uint64
 	savedSize      int
@@ -116,10 +135,13 @@ func (m *Member) buildOutgoingSnapshot() {
 	}
 	captured := m.captureState()
 	state.outgoingIndex, state.outgoingDeadline = captured.position.Index, clock.Never
-	var buffer bytes.Buffer
-	m.runDiskWork("encode a snapshot", func() error { return captured.write(&buffer) }, func() {
+	var data []byte
+	m.runDiskWork("encode a snapshot", func() (err error) {
+		data, err = captured.encode()
+		return err
+	}, func() {
 		m.log.isSnapshotRequested = false
-		m.log.outgoingSnapshot = buildSnapshot(captured.position, captured.membership, buffer.Bytes())
+		m.log.outgoingSnapshot = buildSnapshot(captured.position, captured.membership, data)
 		state.outgoingDeadline = m.environment.Now().Add(4 * m.options.ElectionTimeout)
 	})
 }

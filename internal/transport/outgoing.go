@@ -78,6 +78,9 @@ func (c *outgoingConnection) writeInline(m message) {
 func (c *outgoingConnection) encodeBatch(batch []message, includesPing bool) *[]byte {
 	frames := acquireBuffer()
 	for i := range batch {
+		if batch[i].size > maxPooledBufferSize {
+			*frames = append(allocateResidentBuffer(len(*frames)+batch[i].size+2*protocol.FrameHeaderSize), *frames...)
+		}
 		*frames = protocol.AppendMessageFrame(*frames, &batch[i], batch[i].size)
 	}
 	// The ping is last, so that writing its acknowledgement delays no delivery.

@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"sync"
 
 	"github.com/cinderholt/meridian/internal/nonblocking"
@@ -33,6 +35,17 @@ func releaseBuffer(buffer *[]byte) {
 		*buffer = (*buffer)[:0]
 		bufferPool.Put(buffer)
 	}
+}
+
+// allocateResidentBuffer returns an empty buffer whose pages are mapped. Otherwise
+// their page faults happen inside one copy, which the runtime cannot preempt, and a
+// garbage collection stops the process until it ends.
+func allocateResidentBuffer(capacity int) []byte {
+	buffer := make([]byte, capacity)
+	for page := range slices.Chunk(buffer, os.Getpagesize()) {
+		page[0] = 0
+	}
+	return buffer[:0]
 }
 
 // stream is a TCP connection with optional TLS. It allows one reader and one writer.
