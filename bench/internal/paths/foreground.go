@@ -29,7 +29,7 @@ func (s *suite) measureForeground(ctx context.Context, name string, session *cli
 			// Go's timers are up to 1 ms late, so latency counts from the actual send time.
 			sendTime := time.Now()
 			tasks.Go(func() error {
-				grant, err := session.TryAcquire(ctx, fmt.Sprint(localRegion, "/foreground-", index))
+				grant, err := session.TryAcquire(ctx, fmt.Sprint(localRegion, "/", name, index))
 				if err != nil {
 					return err
 				}

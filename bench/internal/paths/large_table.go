@@ -91,7 +91,7 @@ func (t *largeTable) measureRestart(ctx context.Context, name string, wipesDisk 
 		err = t.cluster.WipeDisk(t.follower)
 	}
 	if err == nil {
-		err = t.measureForeground(ctx, name, t.foreground, func() error { return t.startFollower(ctx) })
+		err = t.measureForeground(ctx, name, t.foreground, func() error { return t.startFollower(ctx, name) })
 	}
 	if err != nil {
 		return err
@@ -100,15 +100,29 @@ func (t *largeTable) measureRestart(ctx context.Context, name string, wipesDisk 
 	leaderRSS, leaderErr := t.readPeakRSS(t.leader)
 	t.report.RecordValue(name+": follower's peak RSS, MiB", followerRSS)
 	t.report.RecordValue(name+": leader's peak RSS, MiB", leaderRSS)
-	return errors.Join(followerErr, leaderErr)
+	status, err := t.cluster.GetNodeStatus(ctx, t.follower, meridianv1.Role_ROLE_REPLICA)
+	if !wipesDisk {
+		t.report.ExpectAtMost(name+": changes of member ID", float64(status.GetCounters()["rejoins"]), 0)
+	}
+	return errors.Join(followerErr, leaderErr, err)
 }
 
-// startFollower returns once the follower votes, and has applied what the leader
-// had applied at the previous poll.
-func (t *largeTable) startFollower(ctx context.Context) error {
+// startFollower also measures a client of the follower's own gateway during the catch-up.
+func (t *largeTable) startFollower(ctx context.Context, name string) error {
 	if err := t.cluster.StartNodes(ctx, t.follower); err != nil {
 		return err
 	}
+	pool, err := t.openPool(ctx, t.follower, 1, 1)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	return t.measureForeground(ctx, name+": its gateway", pool.Sessions[0], func() error { return t.waitForCatchUp(ctx) })
+}
+
+// waitForCatchUp returns once the follower votes, and has applied what the leader
+// had applied at the previous poll.
+func (t *largeTable) waitForCatchUp(ctx context.Context) error {
 	var leader *meridianv1.ConsensusStatus
 	return scenario.WaitUntil(ctx, t.follower+" has caught up", func(ctx context.Context) (bool, error) {
 		follower, err := t.getConsensusStatus(ctx, t.follower)

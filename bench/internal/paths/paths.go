@@ -16,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/scenario"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	// Duration is the length of each latency or throughput phase of a local request.
 	Duration    time.Duration
 	ServerCores int
+	// Timing takes its zero fields from config.DefaultTiming.
+	Timing config.Timing
 	// ProfilesServers keeps the data, with a CPU profile of each local replica.
 	ProfilesServers bool
 	Progress        io.Writer
@@ -75,7 +78,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	s.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: s.MeridianBinary, DataDirectory: filepath.Join(directory, "cluster"), Regions: []string{localRegion, remoteRegion},
-		ConfigureProcess: scenario.ConfigureServers(s.ServerCores, directory),
+		Timing: s.Timing, ConfigureProcess: scenario.ConfigureServers(s.ServerCores, directory),
 	})
 	if err != nil {
 		return nil, err
