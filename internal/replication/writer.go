@@ -60,6 +60,10 @@ func (m *Member) queueWrite(message *raftpb.Message) {
 		write.needsSync = true
 	}
 	for _, response := range message.GetResponses() {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			m.stepRaft(response)
+			continue
+		}
 		write.responses = slices.DeleteFunc(write.responses, func(earlier *raftpb.Message) bool {
 			return supersedesResponse(response, earlier)
 		})
