@@ -25,6 +25,11 @@ const (
 	lightWindowFactor = 2
 	lightCostPerTick  = 512
 
+	// A local group is congested while its last batch took congestedLatency or
+	// more. Flush then keeps at most maxCongestedBatches of that kind unanswered.
+	congestedLatency    = 5 * time.Millisecond
+	maxCongestedBatches = 2
+
 	// batchTimeout exceeds the round trip of a link with 2 s delay spikes.
 	batchTimeout = 5 * time.Second
 	// maxBatchAge ends the retransmissions to a leader that answers only queries.
@@ -53,8 +58,10 @@ type batchQueue struct {
 	lastOffset     int
 	lastConnection protocol.ConnectionID
 	// openCost is the cost of segments. pendingCost adds the unanswered batches.
-	openCost    int
-	pendingCost int
+	openCost        int
+	pendingCost     int
+	unansweredCount int
+	isCongested     bool
 	// requestCount is the number of requests in segments.
 	requestCount int
 	latencies    LatencyHistogram
@@ -144,6 +151,21 @@ func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, c
 	queue.requestCount += requestCount
 }
 
+// flushBatch seals the open segments, or leaves them for a congested group's next
+// reply or the next tick. Otherwise many gateways send one packet per request, and
+// saturate the leader's network long before its CPU (journal/separate-machines.md).
+func (g *group) flushBatch(kind peerpb.BatchKind) {
+	if queue := &g.queues[kind]; !queue.isCongested || queue.unansweredCount < maxCongestedBatches {
+		g.sealBatch(kind)
+	}
+}
+
+func (g *group) sealAllBatches() {
+	for kind := range g.queues {
+		g.sealBatch(peerpb.BatchKind(kind))
+	}
+}
+
 // sealBatch turns the open segments into a batch, and sends it if a leader is known.
 func (g *group) sealBatch(kind peerpb.BatchKind) {
 	queue, router := &g.queues[kind], g.router
@@ -157,6 +179,7 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 		Segments: slices.Clone(queue.segments),
 	}}
 	queue.segments, queue.openCost, queue.requestCount = queue.segments[:0], 0, 0
+	queue.unansweredCount++
 	g.batches = append(g.batches, sealed)
 	router.batches[sealed.message.Id] = sealed
 	router.counters.batchCount++
@@ -195,7 +218,9 @@ func (g *group) sendAllBatches() {
 func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOutcome) {
 	switch {
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
-		g.queues[batch.message.Kind].latencies.addRequests(g.router.environment.Now().Sub(batch.createdAt), batch.requestCount)
+		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
+		queue.latencies.addRequests(latency, batch.requestCount)
+		queue.isCongested = latency >= congestedLatency && g.region == g.router.region
 		g.finishBatch(batch)
 		if from == g.leader {
 			g.heardAt = max(g.heardAt, g.router.now)
@@ -225,6 +250,7 @@ func (g *group) checkBatches() {
 
 func (g *group) finishBatch(batch *batch) {
 	g.queues[batch.message.Kind].pendingCost -= batch.cost
+	g.queues[batch.message.Kind].unansweredCount--
 	delete(g.router.batches, batch.message.Id)
 	batch.message = nil
 }
@@ -245,9 +271,7 @@ func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string)
 // refuseAllBatches answers every pending request, and later ones, with UNAVAILABLE.
 func (g *group) refuseAllBatches() {
 	g.leader, g.isUnreachable = "", true
-	for kind := range g.queues {
-		g.sealBatch(peerpb.BatchKind(kind))
-	}
+	g.sealAllBatches()
 	for _, batch := range g.batches {
 		if batch.message != nil {
 			g.refuseBatch(batch, g.describeUnreachable)

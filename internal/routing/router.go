@@ -147,7 +147,7 @@ func (r *Router) Tick() {
 		group.checkLeader()
 		group.checkBatches()
 		// The leader answers renewals once per tick, so smaller batches would gain little.
-		group.sealBatch(peerpb.BatchKind_BATCH_KIND_RENEW)
+		group.sealAllBatches()
 	}
 	r.watches.tick()
 	r.admin.tick()
@@ -158,8 +158,8 @@ func (r *Router) Tick() {
 func (r *Router) Flush() {
 	r.watches.sendReads()
 	for _, group := range r.groups {
-		group.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
-		group.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
+		group.flushBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
+		group.flushBatch(peerpb.BatchKind_BATCH_KIND_READ)
 	}
 }
 

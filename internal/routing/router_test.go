@@ -43,6 +43,33 @@ func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 	require.Empty(t, client.takeResponses())
 }
 
+func TestOnlyCongestedLocalGroupLimitsUnansweredBatches(t *testing.T) {
+	const requestCount = 5
+	for _, test := range []struct {
+		namespace          string
+		latency            time.Duration
+		expectedBatchCount int
+	}{
+		{"east", congestedLatency - 1, requestCount},
+		{"east", congestedLatency, maxCongestedBatches},
+		{"west", congestedLatency, requestCount},
+	} {
+		f := newFixture(t)
+		client := f.connect()
+		client.send(newAcquire(test.namespace))
+		f.now = f.now.Add(test.latency)
+		f.answerBatches(f.takeBatches(), nil)
+
+		for range requestCount {
+			client.send(newAcquire(test.namespace))
+		}
+		batches := f.takeBatches()
+		require.Len(t, batches, test.expectedBatchCount, test)
+		f.answerBatches(batches[:1], nil)
+		require.Len(t, f.decodeBatches(f.takeBatches()), requestCount-test.expectedBatchCount, test)
+	}
+}
+
 func TestNewLeaderGetsUnansweredBatchesInOrder(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
@@ -132,6 +159,7 @@ func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 
 	f.sendOutcome(batches[0], peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
 	client.send(newAcquire("east"))
+	f.advanceClock(actor.TickInterval)
 	require.Empty(t, client.takeResponses())
 	f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "overloaded")
