@@ -25,7 +25,7 @@ func (v *Voter) requestCatchUp() {
 }
 
 func (v *Voter) answerLeaseRequest(envelope *peerpb.Envelope, request *peerpb.LeaseRequest) {
-	reply := &peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt, Probe: request.Probe, DirectoryIndex: v.Directory().GetIndex()}
+	reply := &peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt, DirectoryIndex: v.Directory().GetIndex()}
 	if v.isFromReplica(envelope, request.Group) {
 		var resumed bool
 		if reply.Leases, resumed = v.promises.Acknowledge(v.environment.Node().Name, request, v.environment.Now(), v.getDrift()); resumed {

@@ -1030,7 +1030,6 @@ type LeaseReply struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	BootId         uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SentAt         int64                  `protobuf:"varint,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	Probe          bool                   `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	Leases         []*LeaseGrant          `protobuf:"bytes,4,rep,name=leases,proto3" json:"leases,omitempty"`
 	DirectoryIndex uint64                 `protobuf:"varint,5,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1079,13 +1078,6 @@ func (x *LeaseReply) GetSentAt() int64 {
 		return x.SentAt
 	}
 	return 0
-}
-
-func (x *LeaseReply) GetProbe() bool {
-	if x != nil {
-		return x.Probe
-	}
-	return false
 }
 
 func (x *LeaseReply) GetLeases() []*LeaseGrant {
@@ -1807,14 +1799,13 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\asent_at\x18\x03 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x04 \x01(\bR\x05probe\x121\n" +
-	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\"\xb0\x01\n" +
+	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\"\xa0\x01\n" +
 	"\n" +
 	"LeaseReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12\x14\n" +
-	"\x05probe\x18\x03 \x01(\bR\x05probe\x121\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x121\n" +
 	"\x06leases\x18\x04 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12'\n" +
-	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\"p\n" +
+	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndexJ\x04\b\x03\x10\x04\"p\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +

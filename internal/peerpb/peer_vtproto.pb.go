@@ -366,7 +366,6 @@ func (m *LeaseReply) CloneVT() *LeaseReply {
 	r := new(LeaseReply)
 	r.BootId = m.BootId
 	r.SentAt = m.SentAt
-	r.Probe = m.Probe
 	r.DirectoryIndex = m.DirectoryIndex
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseGrant, len(rhs))
@@ -1257,9 +1256,6 @@ func (this *LeaseReply) EqualVT(that *LeaseReply) bool {
 		return false
 	}
 	if this.SentAt != that.SentAt {
-		return false
-	}
-	if this.Probe != that.Probe {
 		return false
 	}
 	if len(this.Leases) != len(that.Leases) {
@@ -2493,16 +2489,6 @@ func (m *LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.Probe {
-		i--
-		if m.Probe {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.SentAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAt))
 		i--
@@ -3523,9 +3509,6 @@ func (m *LeaseReply) SizeVT() (n int) {
 	}
 	if m.SentAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAt))
-	}
-	if m.Probe {
-		n += 2
 	}
 	if len(m.Leases) > 0 {
 		for _, e := range m.Leases {
@@ -5624,26 +5607,6 @@ func (m *LeaseReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Probe = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leases", wireType)
@@ -8933,26 +8896,6 @@ func (m *LeaseReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Probe = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leases", wireType)
