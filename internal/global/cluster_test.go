@@ -218,7 +218,12 @@ func (c *testCluster) findNamespace(region, name string) *meridianv1.Namespace {
 // returns the last reply.
 func (c *testCluster) callAdmin(request *meridianv1.AdminRequest) *meridianv1.Response {
 	c.t.Helper()
-	gateway, call := c.nodes["e"], &peerpb.AdminCall{Id: c.random.Uint64(), Gateway: "e", Request: request}
+	return c.sendAdminCall(&peerpb.AdminCall{Id: c.random.Uint64(), Gateway: "e", Request: request})
+}
+
+func (c *testCluster) sendAdminCall(call *peerpb.AdminCall) *meridianv1.Response {
+	c.t.Helper()
+	gateway, request := c.nodes["e"], call.Request
 	for _, voter := range c.config.ListVoters() {
 		if request.Node == "" || request.Node == voter {
 			gateway.Send(&peerpb.Envelope{To: voter, Body: &peerpb.Envelope_AdminCall{AdminCall: call}})
@@ -226,6 +231,9 @@ func (c *testCluster) callAdmin(request *meridianv1.AdminRequest) *meridianv1.Re
 	}
 	c.runFor(time.Second)
 	require.Equal(c.t, call.Id, gateway.adminReply.GetId(), "the call was not answered")
+	if call.Precondition = gateway.adminReply.Precondition; call.Precondition != 0 {
+		return c.sendAdminCall(call)
+	}
 	return gateway.adminReply.Response
 }
 

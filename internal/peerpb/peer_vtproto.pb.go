@@ -546,6 +546,7 @@ func (m *AdminCall) CloneVT() *AdminCall {
 	r.Id = m.Id
 	r.Gateway = m.Gateway
 	r.Forwarded = m.Forwarded
+	r.Precondition = m.Precondition
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AdminRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -570,6 +571,7 @@ func (m *AdminReply) CloneVT() *AdminReply {
 	}
 	r := new(AdminReply)
 	r.Id = m.Id
+	r.Precondition = m.Precondition
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
 			r.Response = vtpb.CloneVT()
@@ -1529,6 +1531,9 @@ func (this *AdminCall) EqualVT(that *AdminCall) bool {
 	if this.Forwarded != that.Forwarded {
 		return false
 	}
+	if this.Precondition != that.Precondition {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1553,6 +1558,9 @@ func (this *AdminReply) EqualVT(that *AdminReply) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Response, that.Response) {
+		return false
+	}
+	if this.Precondition != that.Precondition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2974,6 +2982,12 @@ func (m *AdminCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Precondition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Precondition))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Forwarded {
 		i--
 		if m.Forwarded {
@@ -3050,6 +3064,12 @@ func (m *AdminReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Precondition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Precondition))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Response != nil {
 		if vtmsg, ok := interface{}(m.Response).(interface {
@@ -3723,6 +3743,9 @@ func (m *AdminCall) SizeVT() (n int) {
 	if m.Forwarded {
 		n += 2
 	}
+	if m.Precondition != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3745,6 +3768,9 @@ func (m *AdminReply) SizeVT() (n int) {
 			l = proto.Size(m.Response)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Precondition != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6881,6 +6907,16 @@ func (m *AdminCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forwarded = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+			}
+			m.Precondition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6995,6 +7031,16 @@ func (m *AdminReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+			}
+			m.Precondition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10199,6 +10245,16 @@ func (m *AdminCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Forwarded = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+			}
+			m.Precondition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10313,6 +10369,16 @@ func (m *AdminReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+			}
+			m.Precondition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

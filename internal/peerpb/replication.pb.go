@@ -603,7 +603,9 @@ type Membership struct {
 	// The nodes that may hold a member ID.
 	Nodes []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// A hash of the group's first snapshot: its founding nodes and initial state.
-	FoundingHash  uint64 `protobuf:"fixed64,4,opt,name=founding_hash,json=foundingHash,proto3" json:"founding_hash,omitempty"`
+	FoundingHash uint64 `protobuf:"fixed64,4,opt,name=founding_hash,json=foundingHash,proto3" json:"founding_hash,omitempty"`
+	// The number of committed AddMember and RemoveMember calls.
+	NodesVersion  uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,13 @@ func (x *Membership) GetNodes() []string {
 func (x *Membership) GetFoundingHash() uint64 {
 	if x != nil {
 		return x.FoundingHash
+	}
+	return 0
+}
+
+func (x *Membership) GetNodesVersion() uint64 {
+	if x != nil {
+		return x.NodesVersion
 	}
 	return 0
 }
@@ -776,13 +785,14 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\"U\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
-	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\x8e\x01\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\xb3\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12/\n" +
 	"\amembers\x18\x02 \x03(\v2\x15.meridian.peer.MemberR\amembers\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
-	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\"F\n" +
+	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\x12#\n" +
+	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\"F\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +

@@ -228,6 +228,7 @@ func (m *Membership) CloneVT() *Membership {
 	r := new(Membership)
 	r.Index = m.Index
 	r.FoundingHash = m.FoundingHash
+	r.NodesVersion = m.NodesVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -631,6 +632,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 		}
 	}
 	if this.FoundingHash != that.FoundingHash {
+		return false
+	}
+	if this.NodesVersion != that.NodesVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1212,6 +1216,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodesVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FoundingHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingHash))
@@ -1550,6 +1559,9 @@ func (m *Membership) SizeVT() (n int) {
 	}
 	if m.FoundingHash != 0 {
 		n += 9
+	}
+	if m.NodesVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodesVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2862,6 +2874,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoundingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesVersion", wireType)
+			}
+			m.NodesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodesVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4292,6 +4323,25 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FoundingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesVersion", wireType)
+			}
+			m.NodesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodesVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,9 +21,14 @@ var errUnknownNode = errors.New("unknown node")
 func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 	if call.Request.GetNode() == "" && !m.isLeader {
 		if leader := m.Leader(); leader != "" && !call.Forwarded {
-			forwarded := &peerpb.AdminCall{Id: call.Id, Gateway: call.Gateway, Request: call.Request, Forwarded: true}
+			forwarded := call.CloneVT()
+			forwarded.Forwarded = true
 			m.environment.Send(&peerpb.Envelope{To: leader, ToRole: m.options.Role, Body: &peerpb.Envelope_AdminCall{AdminCall: forwarded}})
 		}
+		return true
+	}
+	if precondition := m.getPrecondition(call.Request); precondition != 0 && call.Precondition == 0 {
+		m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Precondition: precondition})
 		return true
 	}
 
@@ -52,9 +57,13 @@ func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 
 // ReplyToAdminCall sends response to the gateway of call.
 func (m *Member) ReplyToAdminCall(call *peerpb.AdminCall, response *meridianv1.Response) {
+	m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Response: response})
+}
+
+func (m *Member) sendAdminReply(gateway string, reply *peerpb.AdminReply) {
 	m.environment.Send(&peerpb.Envelope{
-		To: call.Gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: peerpb.Lane_LANE_DATA,
-		Body: &peerpb.Envelope_AdminReply{AdminReply: &peerpb.AdminReply{Id: call.Id, Response: response}},
+		To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: peerpb.Lane_LANE_DATA,
+		Body: &peerpb.Envelope_AdminReply{AdminReply: reply},
 	})
 }
 
@@ -96,12 +105,17 @@ func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
 	if !m.isLeader {
 		return fmt.Errorf("%s does not lead group %s", m.environment.Node().Name, m.options.Group)
 	}
-	if slices.Equal(nodes, m.membership.Nodes) {
+	if m.isStale(call) {
+		if !slices.Equal(nodes, m.membership.Nodes) {
+			return fmt.Errorf("another request changed the members of group %s during this one; they are now %v", m.options.Group, m.membership.Nodes)
+		}
 		m.ReplyToAdminCall(call, &meridianv1.Response{})
 		return nil
 	}
+	// An unchanged set is logged too, which invalidates the delayed calls before it.
 	membership := m.membership.CloneVT()
 	membership.Nodes = nodes
+	membership.NodesVersion++
 	if m.proposeMembershipChange(raftpb.ConfChangeUpdateNode, raft.None, membership) {
 		m.changes.call = call
 	}
@@ -110,6 +124,9 @@ func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
 
 func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error {
 	isDone := m.isLeader && name == m.environment.Node().Name
+	if !isDone && m.isStale(call) {
+		return fmt.Errorf("group %s had an election during this request; its leader is now %q", m.options.Group, m.Leader())
+	}
 	if !isDone && !m.TransferLeadership(func(node string) bool { return name == "" || node == name }) {
 		return fmt.Errorf("group %s has no responsive voter %q to hand leadership to", m.options.Group, name)
 	}
@@ -118,6 +135,9 @@ func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error
 }
 
 func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
+	if m.isStale(call) {
+		return fmt.Errorf("%s restarted during this request, so its present disk is not attested", m.environment.Node().Name)
+	}
 	if !m.hasCurrentID() {
 		return fmt.Errorf("the disk of %s is empty or belongs to a replaced member of group %s; the node can only rejoin through a leader",
 			m.environment.Node().Name, m.options.Group)

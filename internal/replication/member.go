@@ -95,6 +95,8 @@ type Member struct {
 	peers      map[uint64]*peer
 	isLeader   bool
 	hasFailed  bool
+	// startID is random, and identifies this start of the member.
+	startID uint64
 
 	writer    writerState
 	snapshots snapshotState

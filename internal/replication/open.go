@@ -75,8 +75,9 @@ func Open(options Options) (*Member, error) {
 		log:         &memoryLog{},
 		hardState:   recovered.HardState,
 		peers:       map[uint64]*peer{},
+		startID:     environment.Random().Uint64(),
 	}
-	m.reads.lastID = environment.Random().Uint64()
+	m.reads.lastID = m.startID
 	m.startRecovery()
 	m.setMembership(&peerpb.Membership{})
 	if recovered.Snapshot.Index > 0 {

@@ -167,15 +167,31 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 	// The client may use a namespace as soon as it sees the reply that created it.
 	a.router.acceptDirectory(reply.GetResponse().GetAdmin().GetDirectory())
 	index := slices.IndexFunc(a.calls, func(call *adminCall) bool { return call.message.Id == reply.GetId() })
-	if index < 0 || reply.Response == nil {
+	if index < 0 {
 		return
 	}
 	call := a.calls[index]
+	if reply.Response == nil {
+		a.setPrecondition(call, from, reply.Precondition)
+		return
+	}
 	a.calls = slices.Delete(a.calls, index, index+1)
 	if call.role == meridianv1.Role_ROLE_VOTER && call.message.Request.Node == "" {
 		a.lastVoter = from
 	}
 	call.finish(reply.Response)
+}
+
+// setPrecondition sends call again, to the member that reported precondition. It
+// keeps the first value: with a later one, the call could take effect twice.
+func (a *adminRelay) setPrecondition(call *adminCall, member string, precondition uint64) {
+	if call.message.Precondition != 0 || precondition == 0 || call.connection.isClosed {
+		return
+	}
+	call.message = call.message.CloneVT()
+	call.message.Precondition = precondition
+	call.attemptCount = max(0, slices.Index(call.recipients, member))
+	a.sendCall(call)
 }
 
 // handleCall answers a call from another gateway.
