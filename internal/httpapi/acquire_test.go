@@ -116,6 +116,28 @@ func TestAcquireIDKeepsQueuePositionAcrossGateways(t *testing.T) {
 	require.Zero(t, first.getState().WaiterCount)
 }
 
+func TestCancelAtAnotherGatewayEndsWaitingCall(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	first, second := c.connect("worker", 0), c.connect("worker", 1)
+	release, session := first.holdLock(), first.openSession("waiter")
+	awaitGrant := first.startWait(t.Context(), session, 7)
+	first.waitForWaiterCount(1)
+	awaitOther := second.startWait(t.Context(), session, 8)
+	first.waitForWaiterCount(2)
+	_, err := second.Cancel(t.Context(), &meridianv1.CancelRequest{Session: session, Lock: lockPath, AcquireId: 7})
+	require.NoError(t, err)
+
+	// The session's other grant makes the first gateway send its ACQUIRE again.
+	first.releaseLock(release)
+	grant, err := awaitOther()
+	require.NoError(t, err)
+	second.releaseLock(&meridianv1.ReleaseRequest{Session: session, Lock: lockPath, Token: grant.Token})
+	_, err = awaitGrant()
+	require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+	require.False(t, first.getState().Held)
+}
+
 func TestStoppingGatewayCancelsOnlyAcquisitionsWithGeneratedIDs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"connectrpc.com/connect"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -18,7 +20,10 @@ const (
 	pollInterval = protocol.MinSessionTTL / 5
 )
 
-var errWaitElapsed = errors.New("wait_ms has elapsed")
+var (
+	errWaitElapsed      = errors.New("wait_ms has elapsed")
+	errAcquisitionEnded = errors.New("the acquisition was canceled, released or removed from the queue")
+)
 
 // Acquire implements LockService.
 func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) (*meridianv1.AcquireResponse, error) {
@@ -39,7 +44,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	if err != nil {
 		return nil, err
 	}
-	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, request: request, granted: started.granted}, wait)
+	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, request: request, granted: started.granted, hasCallerID: call.AcquireId != 0}, wait)
 
 	// Only an ID that the caller does not know may be canceled. With its own ID,
 	// the caller may have repeated the call elsewhere and be using the grant,
@@ -67,6 +72,8 @@ type waiter struct {
 	connection *connection
 	request    *meridianv1.Request
 	granted    <-chan struct{}
+	// hasCallerID is set if a call at another gateway can end the acquisition.
+	hasCallerID bool
 	// timeout is nil until the acquisition has been queued.
 	timeout <-chan time.Time
 	// notificationCount was read before the latest transmission of request.
@@ -83,6 +90,8 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 		switch {
 		case ctx.Err() != nil:
 			return nil, getContextError(ctx)
+		case err != nil && getStatus(err) == meridianv1.Status_STATUS_NOT_HELD:
+			return nil, connect.NewError(connect.CodeCanceled, errAcquisitionEnded)
 		case err != nil && (w.timeout == nil || !isTransient(err)):
 			return nil, err
 		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
@@ -92,6 +101,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
+			w.request.ExistingOnly = w.hasCallerID
 		}
 		if err := w.waitForChange(ctx, err != nil); err != nil {
 			return nil, err

@@ -169,6 +169,8 @@ func (t *Table) acquireLocks(c *call, sessionIndex slot) {
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
+	case c.request.ExistingOnly:
+		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
 	case int(owner.lockCount+owner.waiterCount)+len(names) > protocol.MaxLocksPerSession,

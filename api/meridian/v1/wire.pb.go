@@ -443,10 +443,13 @@ type Request struct {
 	// RELEASE of one lock: the first waiter whose session has this label is
 	// granted the lock ahead of the queue. If there is none, the lock stays held
 	// and the answer is FAILED_PRECONDITION.
-	Successor     string        `protobuf:"bytes,15,opt,name=successor,proto3" json:"successor,omitempty"`
-	WatchId       uint64        `protobuf:"varint,16,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
-	List          *ListQuery    `protobuf:"bytes,17,opt,name=list,proto3" json:"list,omitempty"`
-	Admin         *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
+	Successor string        `protobuf:"bytes,15,opt,name=successor,proto3" json:"successor,omitempty"`
+	WatchId   uint64        `protobuf:"varint,16,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
+	List      *ListQuery    `protobuf:"bytes,17,opt,name=list,proto3" json:"list,omitempty"`
+	Admin     *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
+	// ACQUIRE: only report the outcome of acquire_id, and answer NOT_HELD if it is
+	// neither queued nor granted. For a session that several senders share.
+	ExistingOnly  bool `protobuf:"varint,20,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +608,13 @@ func (x *Request) GetAdmin() *AdminRequest {
 		return x.Admin
 	}
 	return nil
+}
+
+func (x *Request) GetExistingOnly() bool {
+	if x != nil {
+		return x.ExistingOnly
+	}
+	return false
 }
 
 // Attach creates a session's attachment to a namespace if it does not exist.
@@ -1275,7 +1285,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xda\x04\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xff\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1298,7 +1308,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x0f \x01(\tR\tsuccessor\x12\x19\n" +
 	"\bwatch_id\x18\x10 \x01(\x04R\awatchId\x12*\n" +
 	"\x04list\x18\x11 \x01(\v2\x16.meridian.v1.ListQueryR\x04list\x12/\n" +
-	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05adminJ\x04\b\x13\x10\x14\"K\n" +
+	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05admin\x12#\n" +
+	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnlyJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
