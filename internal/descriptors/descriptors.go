@@ -17,16 +17,30 @@ const (
 	maxReserve     = 8192
 )
 
+func getReserve() (firstDescriptor, size uint64, err error) {
+	var limit syscall.Rlimit
+	err = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	size = min(limit.Cur/reserveDivisor, maxReserve)
+	return limit.Cur - size, size, err
+}
+
 // CheckReserve returns EMFILE if descriptor is reserved for files and peers.
 func CheckReserve(descriptor int) error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return err
-	}
-	if uint64(descriptor) >= limit.Cur-min(limit.Cur/reserveDivisor, maxReserve) {
+	firstReserved, _, err := getReserve()
+	if err == nil && uint64(descriptor) >= firstReserved {
 		return syscall.EMFILE
 	}
-	return nil
+	return err
+}
+
+// checkConnection applies CheckReserve to a TCP connection.
+func checkConnection(conn net.Conn) error {
+	var reserveErr error
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { reserveErr = CheckReserve(int(descriptor)) })
+	}
+	return cmp.Or(err, reserveErr)
 }
 
 // LimitListener makes a TCP listener close a connection that has a reserved
@@ -40,12 +54,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	var reserveErr error
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { reserveErr = CheckReserve(int(descriptor)) })
-	}
-	if err := cmp.Or(err, reserveErr); err != nil {
+	if err := checkConnection(conn); err != nil {
 		_ = conn.Close()
 		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: err}
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/descriptors"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -25,6 +26,7 @@ const (
 
 func (t *Transport) acceptConnections() {
 	handshakeSemaphore := make(chan struct{}, maxPendingHandshakes)
+	var quota descriptors.HandshakeQuota
 	for {
 		socket, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -36,18 +38,23 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		handshakeSemaphore <- struct{}{}
-		if !t.startGoroutine(func() { t.serveConnection(socket, handshakeSemaphore) }) {
+		quota.AddConnection(socket)
+		endHandshake := func() {
+			quota.RemoveConnection(socket)
+			<-handshakeSemaphore
+		}
+		if !t.startGoroutine(func() { t.serveConnection(socket, endHandshake) }) {
 			socket.Close()
 			return
 		}
 	}
 }
 
-func (t *Transport) serveConnection(socket net.Conn, handshakeSemaphore <-chan struct{}) {
+func (t *Transport) serveConnection(socket net.Conn, endHandshake func()) {
 	stream := newStream(t.ctx, socket)
 	defer stream.close()
 	sender, lane, err := t.answerHello(stream)
-	<-handshakeSemaphore
+	endHandshake()
 	if err != nil {
 		if !isDisconnection(err) {
 			t.counters.rejectedIncoming.Add(1)

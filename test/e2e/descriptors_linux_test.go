@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
 	"net"
@@ -37,7 +38,7 @@ func TestConnectionsLeaveDescriptorsForTheLog(t *testing.T) {
 		}
 	}
 	for range descriptorLimit {
-		for _, address := range []string{node.ClientAddress, node.HTTPAddress} {
+		for _, address := range []string{node.ClientAddress, node.HTTPAddress, cmp.Or(node.PeerListenAddress, node.PeerAddress)} {
 			conn, err := net.Dial("tcp", address)
 			require.NoError(t, err)
 			t.Cleanup(func() { _ = conn.Close() })
