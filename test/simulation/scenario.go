@@ -17,6 +17,7 @@ var Directed = []Scenario{
 	{"floor-of-destroyed-member", (*simulation).runFloorOfDestroyedMember},
 	{"floor-of-learner", (*simulation).runFloorOfLearner},
 	{"reinitialized-group", (*simulation).runReinitializedGroup},
+	{"quorum-lost-during-rejoin", (*simulation).runQuorumLostDuringRejoin},
 
 	{"deposed-leader", (*simulation).runDeposedLeader},
 	{"dead-holder", (*simulation).runDeadHolder},

@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
 )
 
@@ -108,13 +111,58 @@ func (s *simulation) runReinitializedGroup() {
 	s.configureScript(3, 1)
 	s.startScript()
 	s.holdLock("a", scriptDuration)
-	g := s.groups[0]
+	s.reinitializeGroup(s.groups[0])
+	s.holdLock("b", scriptDuration)
+	s.finishScript()
+}
+
+func (s *simulation) reinitializeGroup(g *group) {
 	for _, n := range g.nodes {
 		n.kill(s.now + exchangeTime)
 		n.eraseDisk()
 		s.requireNoError(regional.Initialize(n.disk, s.config, n.Node))
 	}
 	g.groupHistory = newGroupHistory()
+}
+
+// runQuorumLostDuringRejoin erases two disks of five while a third node has no
+// vote, and then follows the runbook's "A group has no leader".
+func (s *simulation) runQuorumLostDuringRejoin() {
+	s.configureScript(5, 1)
+	s.startScript()
+	s.holdLock("a", scriptDuration)
+	g := s.groups[0]
+	leader, followers := s.splitMembers(g)
+	s.damageDisk(followers[0], time.Hour, followers[0].eraseDisk)
+	followers[1].kill(s.now)
+	hasLostQuorum := false
+	s.pollUntil(20*time.Microsecond, func() bool {
+		// The old member ID is removed, and the new one is not yet promoted.
+		members := g.membership.GetMembers()
+		if len(members) == len(g.nodes) && slices.ContainsFunc(members, (*peerpb.Member).GetLearner) {
+			s.damageDisk(leader, time.Hour, leader.eraseDisk)
+			hasLostQuorum = true
+		}
+		return hasLostQuorum
+	})
+	s.waitForCondition("the second disk is erased", func() bool { return hasLostQuorum })
+	s.runFor(scriptDuration)
+	s.waitForCondition("the group has no quorum", func() bool { return s.hasLostQuorumDuringRejoin(g) && g.findLeader() == nil })
+
+	for _, n := range g.nodes {
+		n.kill(time.Hour)
+	}
+	s.waitForOwner("b")
 	s.holdLock("b", scriptDuration)
+	s.reinitializeGroup(g)
+	for _, n := range g.nodes {
+		n.start()
+	}
+	s.waitUntil(s.checkMembersVote)
+	s.pollUntil(repairInterval, func() bool {
+		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "a"})
+		return s.getScriptNamespace().GetGroup() == "a"
+	})
+	s.waitForOwner("a")
 	s.finishScript()
 }
