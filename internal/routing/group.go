@@ -44,7 +44,6 @@ type group struct {
 	router *Router
 	name   string
 	region string
-	window int
 	queues [batchKindCount]batchQueue
 	// batches is in order of creation. Each tick removes the finished ones.
 	batches []*batch
@@ -78,13 +77,19 @@ type batch struct {
 }
 
 func newGroup(router *Router, entry *meridianv1.Group) *group {
-	g := &group{router: router, name: entry.Name, region: entry.Region, window: remoteWindow}
-	if g.region == router.region {
-		g.window = localWindow
-	}
+	g := &group{router: router, name: entry.Name, region: entry.Region}
 	g.heardAt = router.now
 	g.queryReplicas()
 	return g
+}
+
+// getWindow gives reads no more room at a remote group, because the leader's
+// queue for their responses is no larger: see stateCost.
+func (g *group) getWindow(kind peerpb.BatchKind) int {
+	if kind == peerpb.BatchKind_BATCH_KIND_READ || g.region == g.router.region {
+		return localWindow
+	}
+	return remoteWindow
 }
 
 // admitSegment adds the requests of segment to the next batch, or refuses them.
@@ -92,7 +97,7 @@ func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, co
 	switch {
 	case g.isUnreachable:
 		g.router.refuseSegment(segment, g.describeUnreachable)
-	case g.queues[kind].pendingCost+cost <= g.window:
+	case g.queues[kind].pendingCost+cost <= g.getWindow(kind):
 		g.appendSegment(kind, segment, cost, requestCount)
 	default:
 		g.shedRequests(kind, segment)
@@ -103,10 +108,14 @@ func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, co
 func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
 	connection := g.router.connections[segment.Connection]
 	g.router.admitOrRefuse(segment, func(request *meridianv1.Request, item []byte) bool {
-		window, cost := g.window, getCost(request, item)
+		window, cost := g.getWindow(kind), getCost(request, item)
+		meteredCost := cost
+		if request.Operation == meridianv1.Operation_OPERATION_GET {
+			meteredCost = len(item) // Otherwise two GETs would make a connection busy.
+		}
 		if protocol.HasPriority(request.Operation) || segment.Connection == 0 {
 			window *= priorityWindowFactor
-		} else if connection != nil && connection.overflow.addCost(cost, g.router.now) <= lightCostPerTick {
+		} else if connection != nil && connection.overflow.addCost(meteredCost, g.router.now) <= lightCostPerTick {
 			window *= lightWindowFactor
 		}
 		if g.queues[kind].pendingCost+cost > window {

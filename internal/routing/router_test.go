@@ -165,6 +165,24 @@ func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "overloaded")
 }
 
+func TestResponsesToPendingGetsFitInTheDataLane(t *testing.T) {
+	// A data lane queues 64 MiB, of which Raft appends use up to 16 MiB.
+	const maxResponseBytes = 48 << 20
+	for _, namespace := range []string{"east", "west"} {
+		f := newFixture(t)
+		get := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: namespace, Name: "x"}
+		f.connect().send(slices.Repeat([]*meridianv1.Request{get}, 50_000)...)
+		busyCount := len(f.decodeBatches(f.takeBatches()))
+		for range 10_000 {
+			f.connect().send(get)
+		}
+		lightCount := len(f.decodeBatches(f.takeBatches()))
+		require.Greater(t, busyCount, 4096)
+		require.Positive(t, lightCount)
+		require.Less(t, (busyCount+lightCount)*(protocol.MaxValueSize+protocol.MaxLabelLength), maxResponseBytes)
+	}
+}
+
 func TestBusyConnectionDoesNotStarveLightOne(t *testing.T) {
 	f := newFixture(t)
 	busy, light := f.connect(), f.connect()

@@ -16,6 +16,10 @@ const (
 	// listCost is charged for a LIST in addition to its size, because its
 	// response is thousands of times as large.
 	listCost = 32 << 10
+	// stateCost is charged likewise for a GET, as a tenth of its largest value. A
+	// full window of reads then has at most 22 MiB of states or 32 MiB of pages as
+	// its responses, which share a lane's queue of 64 MiB with Raft appends.
+	stateCost = protocol.MaxValueSize / 10
 	// maxPaddingSize bounds a request's unknown and repeated fields, which would
 	// be forwarded and logged with it.
 	maxPaddingSize = 128
@@ -198,8 +202,12 @@ func getBatchKind(operation meridianv1.Operation) peerpb.BatchKind {
 
 // getCost returns the share of a group's window that a request uses, in bytes.
 func getCost(request *meridianv1.Request, item []byte) int {
-	if request.Operation == meridianv1.Operation_OPERATION_LIST {
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_LIST:
 		return len(item) + listCost
+	case meridianv1.Operation_OPERATION_GET:
+		return len(item) + stateCost
+	default:
+		return len(item)
 	}
-	return len(item)
 }
