@@ -63,6 +63,14 @@ The price: a session whose last ID was set to 2^63 or more through the native pr
 `TestSessionWorksAfterHigherRequestID` required that for 2^64-1. It now requires it for a clock that is a century ahead,
 and that 2^64-1 affects no other session.
 
+A model that did not write this change checked the replacement. It is weaker for one input, and as strict for supported use.
+Setting that ID needs the session's own identity to decode a handle that the API calls opaque, and use it natively. Over
+HTTP alone, IDs are microseconds of a wall clock, and reach 2^63 after 292,000 years. The century case keeps both original
+assertions (the release succeeds, the lock is free), and retries alone cannot pass it. One gap: "no other session" is
+tested at 2^64-1, which the adapter ignores, and not at 2^63-1, which it adopts. From the code, that value lifts the shared
+connection's IDs above 2^63, so the identity's sessions that use this gateway then fail at the others until it restarts. That
+costs availability, for the identity that did it.
+
 ## 7. Unknown fields in admin requests were unbounded
 
 The padding check skipped `admin` and `list`. A read-only identity could put 1 MiB into each of 2,048 status queries, which
@@ -88,6 +96,5 @@ are retained and sent on the control lane, whose queue of 16 MiB also carries he
 ## Not changed
 
 - Releases and renewals have no rate limit, so an identity with the `lock` right can fill a group's windows.
-- A read is charged its request size. Gets of 4 KiB values can fill a data lane's queue, which then drops appends too.
-- Unauthenticated connections to the peer address can use 4,096 descriptors of the reserve.
-- An admin call has no deduplication, so a delayed copy can repeat an action after its reversal.
+
+Three more findings, on reads, peer descriptors and admin calls, were closed later: see `delayed-calls-and-floods.md`.

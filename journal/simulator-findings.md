@@ -57,6 +57,10 @@ No wrong answer results, but no attestation helps. Keeping the old ID until a jo
 it needs one node to run two IDs. The simulator still injects this, recognizes the state from the disks, and then checks only
 safety. After the fixes above, 30,000 new seeds had no violation, and 7 of them ended in this state.
 
+The runbook offered its way out only for "a majority of disks lost", which this state is not, and no test started from it. It
+now counts a member without a vote as lost. Scenario `quorum-lost-during-rejoin` builds the state in a regional group and
+follows the runbook, with every check. For the global group the way out is a restore, which is tested only from wiped disks.
+
 ## Faults of the simulator itself
 
 Two seeds failed because the final probe gave up on a namespace whose deletion was still in flight, and one because every
