@@ -15,24 +15,25 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
+// listRequestPaths gives large inputs fewer callers: a gateway refuses requests beyond 2 MiB in flight.
 func (s *suite) listRequestPaths() []requestPath {
 	const longName, largeValue, maxLocks = protocol.MaxNameLength, protocol.MaxValueSize, protocol.MaxLocksPerAcquire
 	listedCount, watcherCount := s.scaleCount(10_000), s.scaleCount(4000)
 	return []requestPath{
 		{"lock", prepareLock, 1024, input{count: 1}},
 		{"lock, 512 B name", prepareLock, 1024, input{count: 1, nameLength: longName}},
-		{"lock, 4 KiB value", prepareLock, 1024, input{count: 1, valueSize: largeValue}},
+		{"lock, 4 KiB value", prepareLock, 256, input{count: 1, valueSize: largeValue}},
 		{"read", prepareRead, 1024, input{}},
-		{"read, 512 B name, 4 KiB value", prepareRead, 1024, input{nameLength: longName, valueSize: largeValue}},
+		{"read, 512 B name, 4 KiB value", prepareRead, 256, input{nameLength: longName, valueSize: largeValue}},
 		// A listing scans the table's capacity, so these precede the paths that enlarge it.
 		{"list 10 locks", prepareListing, 64, input{count: 10}},
 		{fmt.Sprintf("list %d locks", listedCount), prepareListing, 4, input{count: listedCount}},
 		{"32 locks", prepareLock, 256, input{count: maxLocks}},
-		{"32 locks, 512 B names", prepareLock, 256, input{count: maxLocks, nameLength: longName}},
+		{"32 locks, 512 B names", prepareLock, 64, input{count: maxLocks, nameLength: longName}},
 		{"connection", s.prepareConnection, 16, input{}},
 		{"session", prepareSession, 1024, input{}},
 		{"election", prepareElection, 1024, input{valueSize: sequenceSize}},
-		{"election, 4 KiB value", prepareElection, 1024, input{valueSize: largeValue}},
+		{"election, 4 KiB value", prepareElection, 256, input{valueSize: largeValue}},
 		{"handoff", prepareHandoff, 1024, input{valueSize: sequenceSize}},
 		{"1 watcher", s.prepareWatch, 256, input{count: 1, valueSize: sequenceSize}},
 		{fmt.Sprintf("%d watchers", watcherCount), s.prepareWatch, 1, input{count: watcherCount, valueSize: sequenceSize}},
