@@ -22,12 +22,12 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	// A session dies up to one renewal interval after its last renewal.
 	expiryWait := t.cluster.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
 	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
-	delayLimit := maxRegrantDelay
 	var script func() error
 	if v.killsLeader {
-		// A new leader gives every session a full TTL.
+		// A new leader gives every session a full TTL. That lengthens the run, but
+		// not the target.
 		killOffset := (firstExpiry + lastExpiry) / 2
-		lastExpiry, delayLimit = killOffset+maxFailoverGap+expiryWait, delayLimit+maxFailoverGap+expiryWait
+		lastExpiry = killOffset + maxFailoverGap + expiryWait
 		script = func() error {
 			t.sleepUntil(ctx, killOffset)
 			leader, err := t.cluster.FindLeader(ctx, hotRegion)
@@ -49,9 +49,9 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	locks, elections := report.CohortLatencies[cohort.LockRegrantDelay], report.CohortLatencies[cohort.ElectionRegrantDelay]
 	o.RecordValue("lock regrant after TTL + drift, p50, ms", locks.P50)
 	o.RecordValue("lock regrant after TTL + drift, p99, ms", locks.P99)
-	o.ExpectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(delayLimit))
+	o.ExpectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(maxRegrantDelay))
 	o.RecordValue("election regrant, p50, ms", elections.P50)
-	o.ExpectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(delayLimit))
+	o.ExpectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(maxRegrantDelay))
 	o.expectZero("locks not regranted", report.CohortCounts[cohort.MissingRegrants])
 	o.expectZero("grants to dead waiters", report.CohortCounts[cohort.DeadWaiterGrants])
 	otherP99 := getLocalP99(measured, firstExpiry, lastExpiry+maxRegrantDelay, hotRegion)
