@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -73,12 +74,16 @@ func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connect
 		return nil, err
 	}
 	connection := &connection{endpoint: endpoint, socket: socket, stream: socket}
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		connection.batcher = nonblocking.NewBatchingConn(tcp)
+		connection.stream = connection.batcher
+	}
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		if tlsConfig.ServerName == "" {
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(endpoint)
 		}
-		connection.stream = tls.Client(socket, tlsConfig)
+		connection.stream = tls.Client(connection.stream, tlsConfig)
 	}
 	connection.frames = protocol.NewFrameReader(connection.stream, protocol.MaxFrameSize)
 
@@ -93,6 +98,9 @@ func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connect
 			err = fmt.Errorf("%w (this client has no TLS configuration)", err)
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", endpoint, err)
+	}
+	if connection.batcher != nil {
+		connection.batcher.StartBatching()
 	}
 	return connection, nil
 }
