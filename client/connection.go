@@ -5,9 +5,11 @@ import (
 	"sync"
 
 	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
+
+// maxRetainedBufferSize bounds each write buffer that is kept after a burst.
+const maxRetainedBufferSize = 256 << 10
 
 // connection is one connection to a gateway, with a reader and a writer goroutine.
 type connection struct {
@@ -17,15 +19,10 @@ type connection struct {
 	socket net.Conn
 	stream net.Conn
 	frames *protocol.FrameReader
-	// batcher is below stream. It is nil unless socket is a *net.TCPConn.
-	batcher *nonblocking.BatchingConn
 
 	// Client.mutex guards the fields below.
 	liveness    liveness
 	outputReady sync.Cond
-	// While isWriterActive, the writer goroutine owns the buffers and all writes.
-	isWriterActive          bool
-	itemBuffer, frameBuffer []byte
 }
 
 // adoptConnection makes next the client's connection. The caller holds the mutex.
@@ -78,4 +75,48 @@ func (c *Client) readResponses(connection *connection) {
 		}
 		c.mutex.Unlock()
 	}
+}
+
+// writeRequests sends, in each write, all that was queued during the previous one.
+func (c *Client) writeRequests(connection *connection) {
+	var items, frames []byte
+	c.mutex.Lock()
+	defer c.endUpdate()
+	for c.connection == connection {
+		if !c.core.HasOutput() {
+			connection.outputReady.Wait()
+			continue
+		}
+		items = c.core.TakeOutput(items)
+		connection.liveness.recordSend(c.core.Now())
+		c.mutex.Unlock()
+
+		frames = appendFrames(frames[:0], items)
+		_, err := connection.stream.Write(frames)
+		if cap(items) > maxRetainedBufferSize {
+			items, frames = nil, nil
+		}
+
+		c.mutex.Lock()
+		if err != nil && c.connection == connection {
+			c.dropConnection(err)
+		}
+	}
+}
+
+// appendFrames appends items as the fewest frames that MaxFrameSize allows. The
+// core outputs only well-formed items that are far smaller than a frame.
+func appendFrames(frames, items []byte) []byte {
+	for len(items) > protocol.MaxFrameSize {
+		size := 0
+		for {
+			_, rest, _ := protocol.CutItem(items[size:])
+			if len(items)-len(rest) > protocol.MaxFrameSize {
+				break
+			}
+			size = len(items) - len(rest)
+		}
+		frames, items = protocol.AppendFrame(frames, items[:size]), items[size:]
+	}
+	return protocol.AppendFrame(frames, items)
 }

@@ -73,11 +73,7 @@ func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connect
 	if err != nil {
 		return nil, err
 	}
-	connection := &connection{endpoint: endpoint, socket: socket, stream: socket}
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
-		connection.batcher = nonblocking.NewBatchingConn(tcp)
-		connection.stream = connection.batcher
-	}
+	connection := &connection{endpoint: endpoint, socket: socket, stream: nonblocking.WrapConn(socket)}
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		if tlsConfig.ServerName == "" {
@@ -98,9 +94,6 @@ func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connect
 			err = fmt.Errorf("%w (this client has no TLS configuration)", err)
 		}
 		return nil, fmt.Errorf("handshake with %s: %w", endpoint, err)
-	}
-	if connection.batcher != nil {
-		connection.batcher.StartBatching()
 	}
 	return connection, nil
 }

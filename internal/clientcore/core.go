@@ -169,9 +169,6 @@ func (c *Core) dispatchResponse(response *meridianv1.Response) {
 // HasOutput reports whether TakeOutput would return requests.
 func (c *Core) HasOutput() bool { return len(c.output) > 0 }
 
-// OutputSize returns the number of bytes that TakeOutput would return.
-func (c *Core) OutputSize() int { return len(c.output) }
-
 // TakeOutput returns the encoded Request items to send, in order. They may exceed
 // one frame. The core takes ownership of spare, which may be nil, as its next buffer.
 func (c *Core) TakeOutput(spare []byte) []byte {
@@ -182,9 +179,6 @@ func (c *Core) TakeOutput(spare []byte) []byte {
 
 // IsAwaitingResponse reports whether a call's request is unanswered.
 func (c *Core) IsAwaitingResponse() bool { return c.awaiting.head != nil }
-
-// AwaitingCallCount returns the number of calls whose request is unanswered.
-func (c *Core) AwaitingCallCount() int { return c.awaiting.length }
 
 // SendPing sends a PING, whose response the core ignores.
 func (c *Core) SendPing() {

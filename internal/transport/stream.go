@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -15,6 +17,10 @@ import (
 const (
 	// targetWriteSize is the size at which a batch of messages is complete.
 	targetWriteSize = 256 << 10
+	// maxSocketBatchSize bounds the TLS records that wait for one system call.
+	maxSocketBatchSize = 2 * targetWriteSize
+	// readAheadSize is the buffer below TLS on incoming data and bulk connections.
+	readAheadSize = 128 << 10
 	// maxPooledBufferSize keeps the buffers of snapshots out of bufferPool.
 	maxPooledBufferSize = 8 << 20
 )
@@ -44,7 +50,7 @@ func allocateResidentBuffer(capacity int) []byte {
 
 // stream is a TCP connection with optional TLS. It allows one reader and one writer.
 type stream struct {
-	socket *nonblocking.BatchingConn
+	socket *batchingSocket
 	// tls is nil for plaintext.
 	tls *tls.Conn
 	// frames reads from the stream.
@@ -56,7 +62,11 @@ type stream struct {
 
 // newStream returns a stream that closes when ctx ends.
 func newStream(ctx context.Context, socket net.Conn) *stream {
-	s := &stream{socket: nonblocking.NewBatchingConn(socket.(*net.TCPConn))}
+	direct, err := nonblocking.NewSocket(socket.(*net.TCPConn))
+	if err != nil {
+		panic(err) // SyscallConn fails only for a nil connection.
+	}
+	s := &stream{socket: &batchingSocket{Conn: socket, direct: direct, reader: direct}}
 	s.frames = protocol.NewFrameReader(s, maxHandshakeFrameSize)
 	s.setContext(ctx)
 	return s
@@ -80,7 +90,7 @@ func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, conf
 // enableReadAhead lets one system call read many TLS records.
 func (s *stream) enableReadAhead() {
 	if s.tls != nil {
-		s.socket.EnableReadAhead()
+		s.socket.reader = bufio.NewReaderSize(s.socket.direct, readAheadSize)
 	}
 }
 
@@ -96,22 +106,22 @@ func (s *stream) Read(buffer []byte) (count int, err error) {
 	return count, err
 }
 
-// writeAll makes one system call for many TLS records.
+// writeAll makes one system call for each maxSocketBatchSize bytes.
 func (s *stream) writeAll(data []byte) error {
 	if err := s.addToBatch(data); err != nil {
 		return err
 	}
-	return s.socket.Flush()
+	return s.socket.endBatch()
 }
 
-// tryWrite never blocks, if data is smaller than targetWriteSize. If it
+// tryWrite never blocks, if data is much smaller than maxSocketBatchSize. If it
 // reports false, the next write must be writeAll, which also reports any error.
 func (s *stream) tryWrite(data []byte) (isComplete bool) {
-	return s.addToBatch(data) == nil && s.socket.TryFlush()
+	return s.addToBatch(data) == nil && s.socket.tryEndBatch()
 }
 
 func (s *stream) addToBatch(data []byte) (err error) {
-	s.socket.StartBatching()
+	s.socket.beginBatch()
 	if s.tls != nil {
 		_, err = s.tls.Write(data)
 	} else {
@@ -124,4 +134,65 @@ func (s *stream) addToBatch(data []byte) (err error) {
 func (s *stream) close() {
 	s.releaseContext()
 	s.socket.Close()
+}
+
+// batchingSocket joins the writes of crypto/tls, which makes one for each 16 KiB record.
+type batchingSocket struct {
+	net.Conn
+	direct *nonblocking.Socket
+	reader io.Reader
+	// mutex guards batch, because crypto/tls also writes alerts while it reads.
+	mutex sync.Mutex
+	// batch is nil outside beginBatch and endBatch.
+	batch *[]byte
+}
+
+func (s *batchingSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
+
+func (s *batchingSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(data)
+	}
+	if *s.batch = append(*s.batch, data...); len(*s.batch) < maxSocketBatchSize {
+		return len(data), nil
+	}
+	return len(data), s.flushLocked()
+}
+
+func (s *batchingSocket) beginBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch == nil {
+		s.batch = acquireBuffer()
+	}
+}
+
+// tryEndBatch leaves in the batch what the socket does not accept at once.
+func (s *batchingSocket) tryEndBatch() (isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if rest, _ := s.direct.TryWrite(*s.batch); len(rest) > 0 {
+		*s.batch = append((*s.batch)[:0], rest...)
+		return false
+	}
+	releaseBuffer(s.batch)
+	s.batch = nil
+	return true
+}
+
+func (s *batchingSocket) endBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.flushLocked()
+	releaseBuffer(s.batch)
+	s.batch = nil
+	return err
+}
+
+func (s *batchingSocket) flushLocked() error {
+	_, err := s.Conn.Write(*s.batch)
+	*s.batch = (*s.batch)[:0]
+	return err
 }

@@ -1,0 +1,44 @@
+package nonblocking
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWrapConnCompletesPartialWrite(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	receiver, err := listener.Accept()
+	require.NoError(t, err)
+	defer receiver.Close()
+	require.NoError(t, sender.(*net.TCPConn).SetWriteBuffer(64<<10))
+
+	expected := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	writtenCount := make(chan int, 1)
+	go func() {
+		defer sender.Close()
+		count, _ := WrapConn(sender).Write(expected)
+		writtenCount <- count
+	}()
+	actual, err := io.ReadAll(WrapConn(receiver))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
+	require.Equal(t, len(expected), <-writtenCount)
+
+	_, err = WrapConn(sender).Write(expected)
+	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestWrapConnKeepsCustomConn(t *testing.T) {
+	custom := &struct{ *net.TCPConn }{}
+	require.Same(t, custom, WrapConn(custom))
+}
