@@ -9,6 +9,10 @@ import (
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 )
 
+// scanInterval is the time between scans of a table whose sessions all renew on
+// time. Check times are rounded down to a multiple of it, so no timeout is delayed.
+const scanInterval = 250 * time.Millisecond
+
 // presence is what one replica knows about a session's client. It is not
 // replicated, and affects only responses and what the leader proposes.
 type presence struct {
@@ -32,7 +36,8 @@ func (t *Table) resetPresence(index slot) {
 	for int(index) >= len(t.presences) {
 		t.presences, t.checkTimes = append(t.presences, presence{}), append(t.checkTimes, 0)
 	}
-	t.presences[index], t.checkTimes[index] = presence{}, 0
+	t.presences[index] = presence{}
+	t.scheduleCheck(index, 0)
 }
 
 // renewPresence reports whether the client may be told that it is renewed.
@@ -53,7 +58,13 @@ func (t *Table) renewAllPresences(now clock.Instant) {
 
 // cancelExpiry is for a session whose proposed expiry cannot take effect any more.
 func (t *Table) cancelExpiry(index slot) {
-	t.presences[index].isExpiring, t.checkTimes[index] = false, 0
+	t.presences[index].isExpiring = false
+	t.scheduleCheck(index, 0)
+}
+
+// scheduleCheck makes AppendTimeoutCommands check a session no later than checkTime.
+func (t *Table) scheduleCheck(index slot, checkTime clock.Instant) {
+	t.checkTimes[index], t.nextScanTime = min(t.checkTimes[index], checkTime), min(t.nextScanTime, checkTime)
 }
 
 func (t *Table) renewSessions(c *call) {
@@ -93,12 +104,14 @@ func (t *Table) getSilenceTime(index slot) clock.Instant {
 // A renewal does not update checkTimes, which is only a lower bound on each
 // session's next timeout. The scan reads 8 bytes for most sessions.
 func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
-	if t.IsFrozen() {
+	if t.IsFrozen() || context.Now < t.nextScanTime {
 		return commands
 	}
+	t.nextScanTime = clock.Never
 	var expiredLeaders, expired, silent []slot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
+			t.nextScanTime = min(t.nextScanTime, checkTime)
 			continue
 		}
 		index := slot(i)
@@ -140,7 +153,10 @@ func (t *Table) checkUnexpiredSession(index slot, context *Context) (isSilent bo
 	if context.Now < silenceTime {
 		nextCheckTime = min(nextCheckTime, silenceTime)
 	}
-	t.checkTimes[index] = nextCheckTime
+	if rounded := nextCheckTime.Add(-time.Duration(nextCheckTime) % scanInterval); rounded > context.Now {
+		nextCheckTime = rounded
+	}
+	t.scheduleCheck(index, nextCheckTime)
 	return context.Now >= silenceTime
 }
 

@@ -31,7 +31,7 @@ func (t *Table) probeWaiters(holder slot, context *Context) {
 				continue
 			}
 			known.probeDeadline = context.Now.Add(probeTimeout)
-			t.checkTimes[index] = min(t.checkTimes[index], known.probeDeadline)
+			t.scheduleCheck(index, known.probeDeadline)
 			t.requestRenewal(index, context)
 		}
 	}

@@ -92,7 +92,9 @@ type Table struct {
 	// presences and checkTimes are indexed by session slot.
 	presences  []presence
 	checkTimes []clock.Instant
-	watchers   map[string][]watcher
+	// Invariant: nextScanTime <= every element of checkTimes.
+	nextScanTime clock.Instant
+	watchers     map[string][]watcher
 
 	// These are empty between commands.
 	unsettledLocks []slot
