@@ -11,12 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cinderholt/meridian/bench/internal/compare"
 	"github.com/cinderholt/meridian/bench/internal/scenario"
 )
 
 type scenarioFlags struct {
-	options           scenario.Options
-	isJSON, isVerbose bool
+	options            scenario.Options
+	isJSON, isVerbose  bool
+	hotCPUs, otherCPUs string
 }
 
 func newScenarioCommand() *cobra.Command {
@@ -41,6 +43,8 @@ func newScenarioCommand() *cobra.Command {
 	flags.StringArrayVar(&options.LoadFlags, "load-flag", nil, "a further `FLAG` for the workers, as in --load-flag=--rate=30000; repeatable")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas per region: 3 or 5")
 	flags.IntVar(&options.ServerCores, "server-cores", 4, "GOMAXPROCS of each server")
+	flags.StringVar(&f.hotCPUs, "hot-cpus", "", "`LIST` such as 0-11 for the hot region's servers (default: the workers' CPUs)")
+	flags.StringVar(&f.otherCPUs, "other-cpus", "", "`LIST` for all other servers (default: the workers' CPUs)")
 	flags.BoolVar(&f.isJSON, "json", false, "print one line of JSON per scenario")
 	flags.BoolVar(&f.isVerbose, "verbose", false, "include the load's report and timeline")
 	flags.StringVar(&options.MeridianBinary, "meridian-binary", "bin/meridian", "meridian executable")
@@ -52,7 +56,10 @@ func newScenarioCommand() *cobra.Command {
 
 func (f *scenarioFlags) runScenarios(command *cobra.Command, names []string) error {
 	selected, err := scenario.SelectScenarios(names)
-	if err := errors.Join(err, f.options.Validate()); err != nil {
+	var hotErr, otherErr error
+	f.options.HotCPUs, hotErr = compare.ParseCPUList(f.hotCPUs)
+	f.options.OtherCPUs, otherErr = compare.ParseCPUList(f.otherCPUs)
+	if err := errors.Join(err, hotErr, otherErr, f.options.Validate()); err != nil {
 		return err
 	}
 	if f.options.BenchBinary, err = os.Executable(); err != nil {

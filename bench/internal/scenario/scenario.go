@@ -29,6 +29,11 @@ type Options struct {
 	// ServerCores is the GOMAXPROCS of each server.
 	ServerCores  int
 	ReplicaCount int
+	// HotCPUs pins the hot region's servers, and OtherCPUs all other servers. Separating
+	// both from the workers halved the p99 (journal/client-cost-and-tail.md). The default
+	// is no pinning, because the sizes depend on the scenario and the machine. Set them
+	// to measure latency.
+	HotCPUs, OtherCPUs []int
 	// LoadsAllRegions adds the other regions' clients to a scenario of one region.
 	LoadsAllRegions  bool
 	SlowLinkDuration time.Duration

@@ -55,7 +55,7 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 	t.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount,
 		Timing: scenario.timing, SeparateGateways: scenario.separateGateways,
-		ConfigureProcess: ConfigureServers(t.ServerCores, t.directory),
+		ConfigureProcess: t.configureServer,
 	})
 	if err != nil {
 		return err
@@ -68,6 +68,15 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 		pool.Close()
 	}
 	return errors.Join(err, t.cluster.CheckProcesses())
+}
+
+func (t *trial) configureServer(node devcluster.NodeSpec) devcluster.ProcessOptions {
+	options := ConfigureServers(t.ServerCores, t.directory)(node)
+	options.CPUs = t.OtherCPUs
+	if node.Region == hotRegion {
+		options.CPUs = t.HotCPUs
+	}
+	return options
 }
 
 // ConfigureServers sets the GOMAXPROCS of each server, and the file of its CPU profile.
