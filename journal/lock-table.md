@@ -21,5 +21,16 @@ replays random logs on a restored replica and compares.
 The same two captures give a move its second phase: the changes are the records that differ between the capture that was
 copied and the frozen one. There is no dirty tracking on the write path.
 
+**Cache misses.** In a profile of the pipelined load, half of the apply time was the first touch of an index entry, a lock
+or a list neighbour. Requests are now decoded 16 at a time, and a few short loops read what they will use, so the misses
+overlap. `BenchmarkApply`, three alternating runs on a busy machine, ns per request:
+
+| Locks | Before | After |
+|---|---|---|
+| 1,000 | 359, 307, 264 | 275, 245, 330 |
+| 400,000 | 1,880, 1,539, 1,977 | 928, 1,016, 1,018 |
+
+It did not raise pipelined throughput, whose limit was elsewhere (see `write-path-speed.md`).
+
 **Mass expiry.** Marking a session ended frees its locks for readers and acquirers at once. Each session keeps its
 elections and contended locks on a separate list, so the first pass over a wave touches only locks that someone waits for.

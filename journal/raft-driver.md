@@ -43,4 +43,5 @@ however rarely snapshots are saved.
 
 After each commit the library sends every follower an empty append, and each answers: half of all messages at low load.
 `DefersCommitNotices` passes at most one per heartbeat interval. It is on for regional groups and off for the global one,
-where a voter must apply a revocation promptly.
+where a voter must apply a revocation promptly. Three alternating runs of a hot lock: 868, 910, 974 handoffs/s at 2.2 to
+2.5 ms of server CPU each with it; 817, 775, 917 at 2.6 to 3.1 ms without.

@@ -24,8 +24,9 @@ const (
 	maxInflightAppends  = 1024
 	maxInflightBytes    = 16 << 20
 	maxUncommittedBytes = 64 << 20
-	// maxApplySize bounds one Flush, so that a backlog does not delay heartbeats.
-	maxApplySize = 1 << 20
+	// maxApplySize bounds one Flush, so that a backlog delays neither heartbeats
+	// nor the proposals that keep the disks and the followers busy.
+	maxApplySize = 64 << 10
 )
 
 // StateMachine is the replicated state. It is called on the actor's thread.
