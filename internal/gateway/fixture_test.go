@@ -59,6 +59,8 @@ func startFixture(t testing.TB, idleTimeout time.Duration) *fixture {
 		Groups:     []*meridianv1.Group{{Name: "east", Region: "us-east"}},
 		Namespaces: []*meridianv1.Namespace{{Name: "orders", Group: "east"}, {Name: "payments", Group: "east"}},
 	}}})
+	// A leader that was discovered later would send EVENT_RESYNC ahead of a waiter's response.
+	f.answerEnvelope(&peerpb.Envelope{Body: &peerpb.Envelope_LeaderQuery{}})
 	var running sync.WaitGroup
 	running.Go(func() { f.loop.Run(t.Context(), f.gateway.Actor()) })
 	t.Cleanup(running.Wait)

@@ -203,9 +203,11 @@ func TestLocalConnection(t *testing.T) {
 		newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, 0): meridianv1.Status_STATUS_PERMISSION_DENIED,
 		newRequest(meridianv1.Operation_OPERATION_RELEASE, -1):      meridianv1.Status_STATUS_INVALID_ARGUMENT,
 	} {
+		request.Id += uint64(expected) // Each request has its own ID.
 		require.NoError(t, connection.Send(ctx, request))
 		responses, err := connection.Receive(ctx)
 		require.NoError(t, err)
+		require.Equal(t, request.Id, responses[0].Id)
 		requireStatus(t, responses[0], expected, "")
 	}
 
