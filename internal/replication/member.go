@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	maxAppendSize       = 1 << 20
-	maxInflightAppends  = 1024
-	maxInflightBytes    = 16 << 20
+	maxAppendSize      = 1 << 20
+	maxInflightAppends = 1024
+	// maxInflightBytes bounds the burst to a member that catches up, which delays
+	// everything else on the leader's network link.
+	maxInflightBytes    = 4 << 20
 	maxUncommittedBytes = 64 << 20
 	// maxApplySize bounds one Flush, so that a backlog delays neither heartbeats
 	// nor the proposals that keep the disks and the followers busy.
