@@ -15,7 +15,8 @@ type WaiterState = meridianv1.WaiterState
 type SessionState = meridianv1.SessionState
 
 // ListLocks yields the held locks of namespace whose names start with prefix, in
-// no order. A lock that is held throughout appears exactly once. An error ends
+// no order. A lock that is held throughout appears exactly once; one that is
+// granted or released meanwhile may be omitted or repeated. An error ends
 // the sequence; ErrFailedPrecondition means that the leader or owner changed.
 func (c *Client) ListLocks(ctx context.Context, namespace, prefix string, options ...CallOption) iter.Seq2[*LockState, error] {
 	return protocol.FlattenPages(c.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_LOCKS, namespace, prefix, options), (*meridianv1.ListPage).GetLocks)

@@ -18,12 +18,13 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{Use: "check FILE...", Short: "Merge the history files of one run and check them", Args: cobra.MinimumNArgs(1)}
 	tolerance := command.Flags().Duration("clock-tolerance", 10*time.Millisecond, "greatest difference between the machines' wall clocks when the workloads started")
 	minGrantCount := command.Flags().Int("min-grants", defaultMinGrantCount, "fail with fewer acknowledged grants")
+	hasPagedListings := command.Flags().Bool("paged-listings", false, "other load made the namespaces so large that a listing took several pages")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if *tolerance < 0 {
 			return fmt.Errorf("--clock-tolerance (%s) must not be negative", *tolerance)
 		}
 		options := newCheckOptions(*minGrantCount)
-		options.ClockTolerance = *tolerance
+		options.ClockTolerance, options.HasPagedListings = *tolerance, *hasPagedListings
 		return checkFiles(command.OutOrStdout(), options, paths...)
 	}
 	return command

@@ -15,6 +15,9 @@ type Options struct {
 	ClockTolerance time.Duration
 	// MaxClockDrift is the cluster's max_clock_drift.
 	MaxClockDrift float64
+	// HasPagedListings is for namespaces so large that a listing takes several
+	// pages. Such a listing is exact only for grants that last throughout it.
+	HasPagedListings bool
 	// MinCounts gives the least value of entries of Report.Counts for which the
 	// history is meaningful.
 	MinCounts map[string]int

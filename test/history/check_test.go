@@ -87,6 +87,20 @@ func listViolatedRules(options Options, parts ...records) (rules []Rule) {
 	return rules
 }
 
+func TestPagedListingIsExactOnlyForUnchangedGrants(t *testing.T) {
+	paged, laterState := Options{HasPagedListings: true}, newState(2, 0)
+	laterState.Revision = 2
+	grants := slices.Concat(newReleasedGrant(1, 10, 20), newReleasedGrant(2, 30, 60))
+	regranted := newRead(List, 15, 40, newState(1, 0), laterState)
+	require.Contains(t, listViolatedRules(Options{}, grants, regranted), RuleListing)
+	require.Empty(t, listViolatedRules(paged, grants, regranted))
+	require.Contains(t, listViolatedRules(paged, grants, newRead(List, 35, 40, newState(2, 0), laterState)), RuleListing)
+
+	pair := setLocks(newReleasedGrant(1, 10, 60), lockA, lockB)
+	require.Empty(t, listViolatedRules(paged, pair, newRead(List, 5, 40, newState(1, 0))))
+	require.Contains(t, listViolatedRules(paged, pair, newRead(List, 20, 40, newState(1, 0))), RuleAtomicity)
+}
+
 func TestCheckAcceptsLegalHistories(t *testing.T) {
 	multiLockWaiter := setLocks(newReleasedGrant(1, 30, 40), lockA, lockB)
 	multiLockWaiter[0].Call, multiLockWaiter[0].Wait = 10, true

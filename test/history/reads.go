@@ -22,16 +22,20 @@ func (c *checker) checkReads(lock *lockHistory) {
 
 func (c *checker) checkListings() {
 	for _, record := range c.recordsByKind[List] {
-		tokens := map[string]int64{}
+		tokens, earlierStates := map[string]int64{}, map[string]State{}
 		isSnapshot := record.Outcome == OK
 		for _, state := range record.States {
-			if tokens[state.Lock] != 0 || state.Token == 0 || !strings.HasPrefix(state.Lock, record.Prefix) {
+			earlier, isRepeated := earlierStates[state.Lock]
+			if c.HasPagedListings && state.Token > earlier.Token && state.Revision > earlier.Revision {
+				isRepeated = false // The lock was granted again between two pages.
+			}
+			if isRepeated || state.Token == 0 || !strings.HasPrefix(state.Lock, record.Prefix) {
 				c.addViolation(RuleListing, []*Record{record}, "listed lock %s is repeated, free or outside prefix %q", state.Lock, record.Prefix)
 			}
-			tokens[state.Lock] = state.Token
+			tokens[state.Lock], earlierStates[state.Lock] = state.Token, state
 			isSnapshot = isSnapshot && state.Revision == record.States[0].Revision
 		}
-		if isSnapshot {
+		if isSnapshot || c.HasPagedListings && record.Outcome == OK {
 			c.checkAtomicity(record, tokens)
 		}
 	}
@@ -42,7 +46,7 @@ func (c *checker) checkListings() {
 func (c *checker) checkAtomicity(listing *Record, tokens map[string]int64) {
 	for _, state := range listing.States {
 		g := c.locks[state.Lock].grants[state.Token]
-		if g == nil {
+		if g == nil || c.HasPagedListings && !c.isHeldThroughout(g, listing) {
 			continue
 		}
 		for _, path := range g.acquire.Locks {
@@ -51,6 +55,10 @@ func (c *checker) checkAtomicity(listing *Record, tokens map[string]int64) {
 			}
 		}
 	}
+}
+
+func (c *checker) isHeldThroughout(g *grant, record *Record) bool {
+	return g.hold != nil && c.isBefore(g.observedAt, record.Call) && c.isBefore(record.Return, g.getEarliestEnd(g.hold.Deadline))
 }
 
 // checkWatches checks that no watch repeats a state or returns to an earlier one.
