@@ -60,3 +60,86 @@ The full peak load, one run of 15 to 20 s for each row, in this order. Latencies
 
 The condition leaves a fast group as it was. Pacing was expected to beat a window, because it spreads the batches evenly.
 Its one run was worse, though a slow leader machine may explain that. Inline writes made no measurable difference.
+
+## The peak load
+
+130 machines; `docs/performance-cluster.md` has the layout, the commands and the figures beside their targets. This entry
+adds what went wrong. The builds:
+
+| Build | Runs |
+|---|---|
+| 4b122db with the batch limit | first T1 run, T6, T7, killed, frozen and slow-disk leaders |
+| cc0acef | T8, T13 |
+| 0bc0029 with 4 MiB in flight | second T1 run, T4, T7 with a leader kill, planned restarts, T10, T11, overload, 402 machines |
+
+One gateway machine was lost before the last build's runs, which left 29 in the hot region.
+
+**T1.** An acquire through a separate gateway takes three round trips, and the floor has two. A gateway machine was busy
+for 1.3 cores, of which Meridian took 0.3; the leader's for 2.6, of which Meridian took 1.0. The rest is mostly the tunnel.
+A profile of the leader at 38e51b3 had 47% in applying commands, most of it in lookups, and 17% in system calls.
+At 2% of the load the hot region's p50 was still 8.4 ms, and its p99 19 ms.
+
+**A restarted replica stalled its group.** In three planned restarts the longest gaps were 99, 56 and 215 ms. The handover
+was the expected cause, but the first and third began 4 s later, when the node had recovered and the leader could send it
+16 MiB at once. With `maxInflightBytes` at 4 MiB those gaps were 8, 9 and 5 ms, and the handovers 11, 25 and 5 ms. Other
+commits lie between the two runs. A closed loop then reached 658,000 operations/s, so the limit is not the bottleneck here.
+
+**322 false violations.** The 11-minute T8 run failed its check at the usual `--clock-tolerance` of 3 ms. The 20 printed
+overlaps were election handoffs of 3 to 13 ms, with rising tokens, all after the seventh minute. Measured straight
+afterwards, the workers' clocks had drifted to between -22.6 and +3.2 ms. The same files have 21 violations at 10 ms, and
+none at 15, 20 or 25 ms. That run therefore cannot exclude an overlap below 15 ms between two workers. Long runs need NTP.
+
+**T8**, with `--shared-key-share 0.02`. The latencies are those of the hot region's clients.
+
+| Seconds | The hot region's links | Local p99, ms | Remote p99, s | Remote sessions lost, all regions |
+|---|---|---|---|---|
+| 0 to 37 | healthy | 74 | 0.26 | 0 |
+| 37 to 340 | one has 3% loss each way, and a 2 s spike about every 7 s | 66 | 3.4 | 0 |
+| 340 to 552 | all have 3% loss; a spike on a random link about every 4.5 s, and two on all at once | 61 | 20 | 128 |
+| 552 to 642 | all have 3% loss and 2 s more delay throughout | 86 | 63 | 2,508 |
+| 645 to 660 | healthy; the backlog drains | 213 | 96 | 77 from 642 s |
+
+Remote latency grew far beyond the links' delay. The probable cause, not confirmed, is that TCP's throughput under loss
+falls below the offered rate, while gateways and clients add retransmissions. It is not fixed.
+
+**Overload** does not meet its targets with 29 gateways. Their 2 MiB windows add up to more than the leader's 32 MiB queue,
+so the leader refuses whole batches, releases included, before the gateways shed acquires. The background load had
+1,379,012 `unavailable` errors and only 23,706 `resource exhausted`, and held locks rose from 0.4 to 1.76 million. It is not
+fixed. A window that shrinks with the group's latency would address it, but must not refuse the backlog after a failover.
+
+## Scaling out
+
+| Groups | Three alternating runs of 8 s, operations/s |
+|---|---|
+| 1 | 482,789; 530,509; 513,072 |
+| 2 | 1,111,860; 1,130,508; 1,116,275 |
+| 4 | 2,383,493; 2,478,703; 2,218,103 |
+| 8 | 4,792,988; 4,822,631; 4,559,024 |
+
+The one-group runs always used the same machines, which probably explains the rise above linear. With 2 million sessions
+and 20 million locks on eight groups:
+
+| Load | Operations/s | p99 | Limit |
+|---|---|---|---|
+| Open loop at 3 million, 24 workers, 96 connections | 2,709,836 | 11.7 s | The generator: its scheduling lag p99 was 13.5 s, at only 40% of its cores |
+| Open loop at 3 million, 48 workers, 48 connections | 2,898,468 | 1.5 s | Both: 419,380 refusals, and a lag p99 of 0.42 s |
+| Closed loop, 192 connections | 2,939,026 | 111 ms | The leaders, at 1.1 cores each; one goroutine applies a group's commands |
+
+## 402 machines
+
+190 gateways, 185 load workers, 5 history workloads and 7 voters on one core each, and 15 replicas on four. The full
+population sent 100,000 operations/s, evenly, and one region was cut off for 32 s. Its namespaces had no grant for other
+regions' clients for 19.2 s. The other regions' p99 was 47 ms before the cut and 53 ms during it. No leader changed.
+The load's check found no violation in 176,497 shared grants; the tolerance was 10 ms and the clocks were within 6.1 ms.
+In the last 10 s, after the heal, the p99 of all regions was 262 ms, as the cut region's own namespaces were now remote.
+
+**The history check failed**, with 84 `listing` and 24 `atomicity` violations in 97,751 records, and none of any other
+rule. It had never shared a namespace with 200,000 other locks. A page scans 32,768 slots, so each listing took seven
+pages, and the two rules assumed one. The API promises only that a lock held throughout appears exactly once. `check
+--paged-listings` tests that promise: a repeated lock must have a higher token and revision, and a grant that lasted throughout
+must be complete. The same files pass with it. Without the flag the rules are unchanged.
+
+## Not run
+
+Five replicas per region; remote reads; T7 with silent deaths or one large holder; a move of exactly 100,000 locks with its
+queue order compared.
