@@ -22,7 +22,7 @@ operation and a p50 of 2.8, 2.7, 2.7 ms.
 | The goroutine that brings input runs an idle actor | 828, 919, 905 handoffs/s; 90, 87, 89 µs | kept: 8% of the CPU; no clear gain in latency |
 | Small peer messages are written by their sender, without blocking | 806, 874, 836 handoffs/s; p50 3.2, 3.2, 3.0 ms | kept: 10% more handoffs, 0.4 ms |
 | A busy socket reader polls only every 250 µs (commit `e85ddff`) | 78, 75, 79 µs; p50 2.5, 2.4, 2.5 ms | **removed**: worse in both |
-| Gateways hold requests while 2 batches are unanswered (commit `d1e817e`) | 93, 91, 95 µs; p50 2.2, 2.2, 2.5 ms | **removed**: 12% less CPU for 0.4 ms more; with 6 batches, 8% and no change in latency |
+| Gateways hold requests while 2 batches are unanswered (commit `d1e817e`) | 93, 91, 95 µs; p50 2.2, 2.2, 2.5 ms | **removed**: 12% less CPU for 0.4 ms more; with 6 batches, 8% and no change in latency. It returned, for congested groups only, once 30 gateways showed its worth (`separate-machines.md`) |
 | The leader applies 64 KiB per pass instead of 1 MiB | 1.02, 0.87, 1.07M pipelined, against 1.21, 1.16, 1.20M | kept: 17% |
 
 A few `epoll` readers also replaced the goroutine per connection. That had no switch, so it was not measured alone. With it

@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -18,6 +19,10 @@ const (
 	// round trip of 140 ms.
 	localWindow  = 2 << 20
 	remoteWindow = 8 << 20
+	// A region's gateways share regionWriteWindow for each local group, so that
+	// they refuse acquires before the leader's queue is full and refuses releases.
+	regionWriteWindow = 3 * localWindow
+	minWriteWindow    = 128 << 10
 	// priorityWindowFactor scales the window for requests that have priority.
 	priorityWindowFactor = 3
 	// lightWindowFactor scales it for the first lightCostPerTick of a connection's
@@ -86,10 +91,26 @@ func newGroup(router *Router, entry *meridianv1.Group) *group {
 // getWindow gives reads no more room at a remote group, because the leader's
 // queue for their responses is no larger: see stateCost.
 func (g *group) getWindow(kind peerpb.BatchKind) int {
-	if kind == peerpb.BatchKind_BATCH_KIND_READ || g.region == g.router.region {
+	switch isLocal := g.region == g.router.region; {
+	case isLocal && kind == peerpb.BatchKind_BATCH_KIND_WRITE:
+		return g.router.getLocalWriteWindow()
+	case isLocal || kind == peerpb.BatchKind_BATCH_KIND_READ:
 		return localWindow
+	default:
+		return remoteWindow
 	}
-	return remoteWindow
+}
+
+func (r *Router) getLocalWriteWindow() int {
+	if current := r.environment.Config(); current != r.windowConfig {
+		gateways := current.SelectNodes(func(node *config.Node) bool { return node.IsGateway() && node.Region == r.region })
+		r.windowConfig, r.localWriteWindow = current, divideWriteWindow(len(gateways))
+	}
+	return r.localWriteWindow
+}
+
+func divideWriteWindow(gatewayCount int) int {
+	return min(max(regionWriteWindow/max(gatewayCount, 1), minWriteWindow), localWindow)
 }
 
 // admitSegment adds the requests of segment to the next batch, or refuses them.

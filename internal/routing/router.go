@@ -10,6 +10,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -31,6 +32,9 @@ type Router struct {
 	unrouted     []unroutedRun
 	unroutedSize int
 	connections  map[protocol.ConnectionID]*Connection
+	// localWriteWindow is derived from windowConfig.
+	localWriteWindow int
+	windowConfig     *config.Config
 	// batches holds the unanswered batches of all groups, by ID.
 	batches       map[uint64]*batch
 	watches       *watchTable
