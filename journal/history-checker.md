@@ -66,6 +66,45 @@ read and the scenario never completed (seeds 5 and 6). It now holds them for two
 | 6 | 150 s | wall-clock jumps | 23,293 | 31 | 0 |
 | 7 | 120 s | wall-clock jumps | 10,590 | 21 | 0 |
 
+## Independent check of commit 6564519
+
+`make check-faults` with 90 s of faults and wall-clock jumps, two runs at a time on 10 cores. Each seed ran once, and every
+run passed all rules, liveness and coverage included. A fault is skipped if the cluster's state does not allow it.
+
+| Seed | Replicas | Records | Grants | Epoch changes | Faults (skipped) | Violations |
+|---|---|---|---|---|---|---|
+| 2 | 3 | 110,868 | 17,767 | 19 | 46 (4) | 0 |
+| 3 | 3 | 118,570 | 18,759 | 15 | 40 (7) | 0 |
+| 4 | 3 | 104,514 | 16,596 | 12 | 38 (9) | 0 |
+| 7101 | 5 | 93,351 | 15,918 | 14 | 48 (4) | 0 |
+| 7102 | 3 | 128,462 | 21,058 | 12 | 41 (6) | 0 |
+| 7103 | 3 | 143,329 | 23,496 | 22 | 41 (5) | 0 |
+
+| Promise | Rules |
+|---|---|
+| P1 one holder | `mutual-exclusion`, `forced-release`, `atomicity` |
+| P2 rising tokens | `token-order` |
+| P3 durability, against process kills only | `visibility`, `linearizability` |
+| P4 linearizable reads | `linearizability`, `listing`, `watch` |
+| P5 loss notice, but not service during a split | `loss-notice` |
+| P6 handover | `handover` |
+| P7 fencing | `ledger` |
+| P8 faults cost only time | all of these, `unexplained-grant`, `scenario` |
+
+`make simulate`, which adds power loss and frequent snapshots, found no violation in 2,000 runs with 98,941 grants. The
+README's commands worked in a fresh clone: a takeover took 19.2 s, and a side of two regions granted a lock during a split.
+
+Two changes to the tests were reviewed:
+
+- **`--paged-listings` (5984b4b).** The default accepts nothing that it rejected before. The option matches `ListPage`'s
+  contract: it still rejects the repetition or omission of a grant that lasted throughout the listing.
+- **One client proxy (b9183dc).** It is as strict: forwarding stops before the cut ends, so `retried-release` still loses
+  its response. In a temporary test, 1,000 drops delivered no stalled byte and closed both ends.
+
+The changes to renewal alignment, timeout scans, admin preconditions, `existing_only`, snapshots and the rejoin timeout were
+read, and no safety defect was found. `--wall-clock-jumps` affects only the servers, so a temporary test gave the client core
+20,000 random wall times. None changed a deadline or delayed a renewal beyond TTL/5 + 10 ms.
+
 ## Not covered
 
 - Availability during faults. Liveness is checked only afterwards, so a slow takeover passes.
