@@ -39,6 +39,11 @@ the safety rules detect a lost write. The second control did: 159 `visibility`, 
 **Bug:** a separate gateway without `data_directory` passed validation, as documented, and then failed to open its audit
 log. The dev cluster always sets one. The key is now required.
 
+**Repeated at 6564519**, for 170 s: 17 power losses of one random server, 3 of a region (one lasted 25 s and caused a
+takeover) and 3 of all servers, without partitions or clock jumps. The check found no violation in 214,835 records with
+39,609 grants; the tolerance was 5 ms, and the clocks ended within 4.7 ms. All servers were restarted 2 s after their loss.
+The first grant came 4.7, 4.4 and 4.9 s after the loss began, and every namespace had one by 5.8 s. The controls were not repeated.
+
 ## Batches from 30 gateways
 
 The hot region needs 30 gateways on this network. Each sent a batch as soon as it had a request, so at 6,000 operations/s
@@ -102,10 +107,46 @@ none at 15, 20 or 25 ms. That run therefore cannot exclude an overlap below 15 m
 Remote latency grew far beyond the links' delay. The probable cause, not confirmed, is that TCP's throughput under loss
 falls below the offered rate, while gateways and clients add retransmissions. It is not fixed.
 
-**Overload** does not meet its targets with 29 gateways. Their 2 MiB windows add up to more than the leader's 32 MiB queue,
-so the leader refuses whole batches, releases included, before the gateways shed acquires. The background load had
-1,379,012 `unavailable` errors and only 23,706 `resource exhausted`, and held locks rose from 0.4 to 1.76 million. It is not
-fixed. A window that shrinks with the group's latency would address it, but must not refuse the backlog after a failover.
+**Overload** missed its targets with 29 gateways: 52% goodput, a refusal p99 of 102 ms, and a p99 above 1 s for more than
+5 s afterwards. Their 2 MiB windows added up to more than the leader's 32 MiB queue, so the leader refused whole batches,
+releases included, before the gateways shed acquires. The background load had 1,379,012 `unavailable` errors and only
+23,706 `resource exhausted`, and held locks rose from 0.4 to 1.76 million.
+
+## Dividing the write window (commit 6564519)
+
+A region's gateways now share 6 MiB per local group. A window that shrinks with the group's latency was considered and not built.
+
+New machines repeated the hot region: 3 replicas, 29 gateways and 30 workers. The replicas' unused gateways count too, so each
+window was 192 KiB. There was one idle second region, and no remote traffic. Because that differs from the earlier run, a
+control ran the gateways of the parent commit on the same machines. Closed loops reached 619,346, 662,555 and 648,792
+operations/s; goodput is relative to the best. The errors and latencies are those of the background load.
+
+| | 2 MiB each (e5a763d) | Divided | Divided, no client retries |
+|---|---|---|---|
+| Goodput, thousand operations/s | 336, 327 | 541, 581, 562 | 532, 524 |
+| Goodput / capacity | 51, 49% | 82, 88, 85% | 80, 79% |
+| Cohort's refusal p99, ms | 83, 85 | 58, 55, 50 | 27, 26 |
+| `unavailable`, thousands | 1,608; 1,620 | none | none |
+| `resource exhausted`, thousands | 40, 5 | 331, 290, 305 | 310, 311 |
+| p99 before, ms | 51, 90 | 66, 70, 86 | 70, 63 |
+| p99 during, ms | 2,359; 1,966 | 524, 475, 459 | 508, 508 |
+| p99 from 1 to 2 s afterwards, ms | 1,769; 1,245 | 246, 221, 254 | 70, 180 |
+| Seconds until the p99 is within 2x | over 10 in both | 4, 5, 4 | 1, 2 |
+| Peak held locks, millions | 2.02, 2.14 | not sampled, 0.51, 0.51 | 0.51, 0.50 |
+| Leader's peak RSS, MiB | 906; 1,038 | not sampled, 327, 350 | 840, 769 (not restarted after the control) |
+
+**Wrong guess:** the division was expected to meet the 1 s recovery target too. One overload connection in eight retries
+its refused tries until they succeed, so about a million tries remain when the overload ends, and the group stays near its
+capacity for 4 to 5 s more. The last column tested that cause, with a generator built with `go build -overlay`. The target is
+still missed. A full window also means about 360 ms of queueing at the median.
+
+**The smaller window cost no request in a failover.** Three successive leaders were killed at 180,000 operations/s. The gaps
+were 307, 365 and 355 ms (278, 320 and 344 ms on the earlier machines), the slowest acquire took 715 ms, and none of 6.5
+million operations failed. The load was even across the gateways; one busy gateway among many idle ones was not measured.
+The control's leader kills and first closed loop were discarded: some workers started while the gateways were restarting.
+
+The 8 MiB windows for remote groups are not divided. By their sizes, four or five remote gateways can still fill a leader's
+queue. That was not measured.
 
 ## Scaling out
 
