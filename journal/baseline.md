@@ -18,3 +18,24 @@ of 4 cores on loopback with one shared disk, mutual TLS and fsync on, 3 s interv
 
 Batching from the start gave T2 with about one core per server. The telling figure is T5's CPU: 2.5 ms of server time for
 one handoff, which is about ten small messages and three syncs. The cost per batch, not per command, limits T1, T3 and T5.
+
+## Against commit 6564519
+
+Three alternating runs on one quiet machine, each commit with its own client and generator, and 49,152 pipelined requests in
+flight for both.
+
+| Measurement | Baseline | 6564519 |
+|---|---|---|
+| Acquire p99 at 100,000 operations/s (ms; first step of each search) | 18.8, 13.3, 10.6 | 7.3, 6.0, 6.2 |
+| T2 (thousand operations/s) | 1,211, 1,294, 1,313 | 1,597, 1,724, 1,797 |
+| T3 (thousand operations/s) | 68, 88, 92 | 168, 200, 218 |
+| T5 (handoffs/s) | 855, 947, 934 | 839, 992, 1,043 |
+| T12 (MiB) | 114, 113, 112 | 104, 106, 105 |
+
+T5's gain is within the spread. The first full comparison ran on a host with busy neighbors and gave a T3 of 6,000 to 104,000.
+It was repeated once on the quiet machine, where ZooKeeper also doubled. Both are published. The current etcd build was not
+available there.
+
+Commits behind the other figures in `docs/performance.md`: the three-system comparison, the 60 s latency runs, `renewals` and
+the protocols at 993f03e; `paths`, `handoff`, `saturation`, `slow-link`, `slow-disk` and the large-holder and leader-kill
+expiries at 22225e0; the other scenarios at 4b122db.
