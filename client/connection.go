@@ -3,7 +3,6 @@ package client
 import (
 	"net"
 	"sync"
-	"time"
 
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -30,7 +29,6 @@ type connection struct {
 func (c *Client) adoptConnection(next *connection) {
 	c.closeConnection()
 	c.connection = next
-	c.core.AlignRenewals(clock.Now(), time.Now())
 	c.core.SetConnected(clock.Now())
 	next.outputReady.L, next.liveness.lastSentAt = &c.mutex, c.core.Now()
 	go c.readResponses(next)

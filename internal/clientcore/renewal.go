@@ -19,8 +19,6 @@ const (
 	minRenewalInterval = 50 * time.Millisecond
 	// renewalWindow is how early a renewal is sent to share a request with others.
 	renewalWindow = 10 * time.Millisecond
-	// renewalAlignment is the granularity of renewal times on the wall clock.
-	renewalAlignment = 40 * time.Millisecond
 )
 
 // renewal is an unanswered RENEW. It is never sent again: later renewals overlap
@@ -31,14 +29,6 @@ type renewal struct {
 	// the renewal then bounds Core.renewals.
 	expiresAt   clock.Instant
 	attachments []*attachment
-}
-
-// AlignRenewals moves the client's random phase to a multiple of renewalAlignment on
-// the wall clock, which reads wallTime at now. The renewals of many clients then
-// share one wake-up of their gateway. A wrong wallTime costs only that saving.
-func (c *Core) AlignRenewals(now clock.Instant, wallTime time.Time) {
-	offset := wallTime.Sub(wallTime.Truncate(renewalAlignment)) - time.Duration(now)%renewalAlignment
-	c.renewalPhase = c.renewalPhase.Truncate(renewalAlignment) + (offset+renewalAlignment)%renewalAlignment
 }
 
 // scheduleRenewal makes a's next renewal happen no later than renewAt.
