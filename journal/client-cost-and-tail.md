@@ -89,3 +89,17 @@ In these runs it came mostly from competition for CPUs, which were 90% busy with
 
 Scenarios now have `--hot-cpus` and `--other-cpus`. They are off by default, because the right sizes depend on the
 machine and the scenario.
+
+## Alignment was removed
+
+Its cost in latency had not been measured. The clue was a full comparison in which the generator's timers lagged twice as
+much for Meridian as for the peers. Three alternating runs on a quiet machine, 8,000 connections, acquire p99 in ms:
+
+| Operations/s | Aligned (commit `fd9b1ae`) | Not aligned |
+|---|---|---|
+| 10,000 | 3.8, 3.4, 3.3 | 2.7, 2.5, 3.1 |
+| 60,000 | 4.8, 4.4, 4.20 | 3.8, 4.0, 4.17 |
+| 200,000 | 13.0, 10.7, 12.3 | 8.7, 10.1, 8.6 |
+
+Aligned renewals met T6 (0.43 and 0.40 cores per region), by making 160 clients renew in the same instant. T1 is the headline,
+and the saving depended on the generator's clients sharing one clock, so T6 is missed instead.

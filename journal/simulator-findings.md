@@ -65,3 +65,23 @@ follows the runbook, with every check. For the global group the way out is a res
 
 Two seeds failed because the final probe gave up on a namespace whose deletion was still in flight, and one because every
 gateway had been destroyed, so the operator could do nothing. The probe now retries, and one gateway of a live region is spared.
+
+## 100,000 seeds (commit 6564519)
+
+Seeds 0 to 99,999 took 8.5 minutes on 22 cores, with 1.2 million elections, 181,000 damaged disks and 106,000 moves. No run
+violated safety. 42 skipped the liveness check (a quorum lost during a rejoin), and **three failed it**. All 52 guard removals
+had their expected outcome.
+
+| Seed | State of the leaderless group |
+|---|---|
+| 19466 | Five replicas. A rejoined node's promotion committed, but only a member that was then destroyed had applied it. Another has an old disk. The survivors still count four voters, of which two are usable |
+| 44494 | Five replicas. One is a caught-up learner, with a membership change unapplied in every surviving log. Two of the four voters lost their disks |
+| 53246 | Three replicas. An intact node took a new ID and was paused. The leader removed that learner as abandoned, and then lost its own disk |
+
+They are the known kind: a node that has given up its ID has no vote until its promotion is applied, and others lose their data
+in that window. The exemption misses them because it reads the newest membership that any node applied and requires an intact
+learner in it. It was not widened, since that would hide the defect, so these seeds still fail. The way out is in the runbook.
+
+**Not fixed.** A sketch: keep the old ID on disk beside the new one; let the node resume it under the all-members rule while the
+membership still lists it; and swap the two IDs in one joint change, so that the group is never a voter short. Recovery replies
+could also carry the commit position, which would settle seed 19466.
