@@ -105,6 +105,23 @@ The changes to renewal alignment, timeout scans, admin preconditions, `existing_
 read, and no safety defect was found. `--wall-clock-jumps` affects only the servers, so a temporary test gave the client core
 20,000 random wall times. None changed a deadline or delayed a renewal beyond TTL/5 + 10 ms.
 
+## Independent check of commit ad91d07
+
+The check was repeated after 217e002 removed renewal alignment: `make check-faults` with 90 s of faults and wall-clock
+jumps, two runs at a time on 10 cores. Each seed was new and ran once. All 75 sessions passed the liveness check in each run.
+
+| Seed | Replicas | Records | Grants | Epoch changes | Faults injected | Faults skipped | Violations | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 8201 | 5 | 90,765 | 13,507 | 16 | 44 | 5 | 0 | passed |
+| 8202 | 3 | 106,468 | 16,690 | 23 | 38 | 4 | 0 | passed |
+| 8203 | 3 | 98,686 | 15,988 | 16 | 48 | 5 | 0 | passed |
+| 8204 | 3 | 93,907 | 15,040 | 14 | 37 | 6 | 0 | passed |
+
+A review of 217e002 found no safety defect. It changes only `renewalPhase`, which keeps its random, non-negative initial
+value, so renewals are still scheduled at most TTL/5 + 10 ms apart. Deadlines count from the send time and do not depend on
+the phase, and a reconnect still schedules an immediate renewal. The deleted test exercised the removed `AlignRenewals`.
+The simulator was not rerun for this check.
+
 ## Not covered
 
 - Availability during faults. Liveness is checked only afterwards, so a slow takeover passes.
