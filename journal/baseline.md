@@ -32,10 +32,12 @@ flight for both.
 | T5 (handoffs/s) | 855, 947, 934 | 839, 992, 1,043 |
 | T12 (MiB) | 114, 113, 112 | 104, 106, 105 |
 
-T5's gain is within the spread. The first full comparison ran on a host with busy neighbors and gave a T3 of 6,000 to 104,000.
-It was repeated once on the quiet machine, where ZooKeeper also doubled. Both are published. The current etcd build was not
-available there.
+T5's gain is within the spread. ZooKeeper had 104, 108, 111 thousand (T2), 44, 48, 48 thousand (T3) and 476, 512, 554 (T5).
 
-Commits behind the other figures in `docs/performance.md`: the three-system comparison, the 60 s latency runs, `renewals` and
+The first three-system comparison (993f03e), on a second machine with no priority on its host, gave T2 20.5x, T3 1.9x (6, 104 and
+46 thousand against 24) and T5 2.0x. Busy neighbors were the first explanation, but part of it was the aligned renewals, which
+were then removed (`client-cost-and-tail.md`). The current etcd build was available only on that machine.
+
+Commits behind the other figures in `docs/performance.md`: the comparisons, the 60 s latency runs and `renewals` at ad91d07;
 the protocols at 993f03e; `paths`, `handoff`, `saturation`, `slow-link`, `slow-disk` and the large-holder and leader-kill
 expiries at 22225e0; the other scenarios at 4b122db.
