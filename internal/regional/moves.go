@@ -123,9 +123,5 @@ func (r *Replica) sendNamespaceReport(kind peerpb.NamespaceReportKind, namespace
 	report := &peerpb.NamespaceReport{
 		Kind: kind, Group: r.group, Namespace: namespace.Name, Epoch: namespace.Epoch, MoveId: namespace.Move.GetId(),
 	}
-	for _, voter := range r.environment.Config().ListVoters() {
-		r.environment.Send(&peerpb.Envelope{
-			To: voter, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report},
-		})
-	}
+	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report}})
 }

@@ -1,7 +1,6 @@
 package regional
 
 import (
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
@@ -21,9 +20,5 @@ func (r *Replica) registerLog(now clock.Instant) {
 	}
 	r.leadership.registrationSentAt = now
 	registration := &peerpb.LogRegistration{Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId}
-	for _, voter := range r.environment.Config().ListVoters() {
-		r.environment.Send(&peerpb.Envelope{
-			To: voter, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration},
-		})
-	}
+	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
 }

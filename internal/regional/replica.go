@@ -188,3 +188,10 @@ func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
 	info := &peerpb.LeaderInfo{Group: r.group, Leader: r.member.Leader(), Term: r.member.Term(), SentAt: sentAt}
 	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
 }
+
+// sendToVoters sends the body of message to every voter, since any may lead.
+func (r *Replica) sendToVoters(message *peerpb.Envelope) {
+	for _, voter := range r.environment.Config().ListVoters() {
+		r.environment.Send(&peerpb.Envelope{To: voter, ToRole: meridianv1.Role_ROLE_VOTER, Body: message.Body})
+	}
+}
