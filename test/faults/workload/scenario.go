@@ -112,6 +112,17 @@ func (s *scenario) runWithContention(ctx context.Context, holder, waiter *sessio
 	return run(contention{held, cancel, awaitWaiter})
 }
 
+// runWithProxiedHolder is runWithContention for a holder that connects through a proxy.
+func (s *scenario) runWithProxiedHolder(ctx context.Context, run func(proxied *proxiedClient, holder *session, c contention) error) error {
+	proxied, err := s.connectThroughProxy(ctx, s.region)
+	if err != nil {
+		return err
+	}
+	defer proxied.Close()
+	holder, waiter := s.openSession(proxied.connection, "holder"), s.openSession(s.connection, "waiter")
+	return s.runWithContention(ctx, holder, waiter, func(c contention) error { return run(proxied, holder, c) })
+}
+
 // acquireAndRead shows that the lock can be granted, and that reads see the grant.
 func (s *scenario) acquireAndRead(ctx context.Context, holder *session, whileHeld func()) error {
 	held, err := holder.waitForLocks(ctx, s.path)

@@ -10,13 +10,7 @@ import (
 
 // cutOffHolder silences a holder that has a waiter, and times its loss notice.
 func (s *scenario) cutOffHolder(ctx context.Context) error {
-	proxied, err := s.connectThroughProxy(ctx, s.region)
-	if err != nil {
-		return err
-	}
-	defer proxied.Close()
-	holder, waiter := s.openSession(proxied.connection, "holder"), s.openSession(s.connection, "waiter")
-	return s.runWithContention(ctx, holder, waiter, func(c contention) error {
+	return s.runWithProxiedHolder(ctx, func(proxied *proxiedClient, holder *session, c contention) error {
 		// Reading an expired grant's validity ends its context, which would hide
 		// a client whose own timer fails to.
 		c.held.stopSampling()

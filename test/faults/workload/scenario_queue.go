@@ -65,13 +65,7 @@ func (s *scenario) expireWaiter(ctx context.Context) error {
 // retryRelease drops the connection after a release has taken effect and before
 // its response arrives. The retry must succeed, and must not affect the next holder.
 func (s *scenario) retryRelease(ctx context.Context) error {
-	proxied, err := s.connectThroughProxy(ctx, s.region)
-	if err != nil {
-		return err
-	}
-	defer proxied.Close()
-	holder, waiter := s.openSession(proxied.connection, "holder"), s.openSession(s.connection, "waiter")
-	return s.runWithContention(ctx, holder, waiter, func(c contention) error {
+	return s.runWithProxiedHolder(ctx, func(proxied *proxiedClient, _ *session, c contention) error {
 		proxied.Responses.Cut()
 		released := make(chan error)
 		go func() { released <- c.held.release(ctx) }()
