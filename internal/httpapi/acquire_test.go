@@ -109,8 +109,7 @@ func TestAcquireIDKeepsQueuePositionAcrossGateways(t *testing.T) {
 		require.Equal(t, first.getState().Token, grant.Token)
 	}
 
-	_, err = first.Cancel(t.Context(), &meridianv1.CancelRequest{Session: lateSession, Lock: lockPath, AcquireId: 8})
-	require.NoError(t, err)
+	first.cancelAcquisition(lateSession, 8)
 	_, err = awaitLate()
 	require.Equal(t, connect.CodeCanceled, connect.CodeOf(err))
 	require.Zero(t, first.getState().WaiterCount)
@@ -125,8 +124,7 @@ func TestCancelAtAnotherGatewayEndsWaitingCall(t *testing.T) {
 	first.waitForWaiterCount(1)
 	awaitOther := second.startWait(t.Context(), session, 8)
 	first.waitForWaiterCount(2)
-	_, err := second.Cancel(t.Context(), &meridianv1.CancelRequest{Session: session, Lock: lockPath, AcquireId: 7})
-	require.NoError(t, err)
+	second.cancelAcquisition(session, 7)
 
 	// The session's other grant makes the first gateway send its ACQUIRE again.
 	first.releaseLock(release)

@@ -159,13 +159,20 @@ func TestSessionWorksAfterHigherRequestID(t *testing.T) {
 	c.proclaimWithRequestID(api, release, uint64(time.Now().AddDate(100, 0, 0).UnixMicro()))
 	api.releaseLock(release)
 	require.False(t, api.getState().Held)
+}
 
-	release = api.holdLock()
-	c.proclaimWithRequestID(api, release, math.MaxUint64)
-	_, err := api.Release(t.Context(), release)
-	requireStatus(t, err, connect.CodeUnavailable, meridianv1.Status_STATUS_RETRY)
-	_, err = api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: "orders/other"})
+func TestRequestIDAtLimitAffectsOnlyItsSession(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api := c.connect("worker", 0)
+	release := api.holdLock()
+	c.proclaimWithRequestID(api, release, math.MaxInt64)
+	_, releaseErr := api.Release(t.Context(), release)
+
+	_, err := c.connect("worker", 1).Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: "orders/other"})
 	require.NoError(t, err)
+	requireStatus(t, releaseErr, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	require.ErrorContains(t, releaseErr, "9223372036854775807")
 }
 
 // proclaimWithRequestID uses the native protocol to set the last request ID of a session.

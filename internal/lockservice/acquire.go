@@ -36,6 +36,8 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 		return nil, newArgumentError("wait_ms (%d) must not exceed %d", call.WaitMs, maxWait.Milliseconds())
 	}
 	request.AcquireId, request.Wait, request.Value = cmp.Or(call.AcquireId, generateID()), wait > 0, call.Value
+	// With the caller's ID, a call at any gateway can end the acquisition first.
+	request.SingleUse = call.AcquireId != 0
 
 	caller := getCaller(ctx)
 	ctx, interrupt := context.WithCancelCause(ctx)
@@ -44,7 +46,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	if err != nil {
 		return nil, err
 	}
-	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, request: request, granted: started.granted, hasCallerID: call.AcquireId != 0}, wait)
+	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, request: request, changed: started.changed}, wait)
 
 	// Only an ID that the caller does not know may be canceled. With its own ID,
 	// the caller may have repeated the call elsewhere and be using the grant,
@@ -71,9 +73,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 type waiter struct {
 	connection *connection
 	request    *meridianv1.Request
-	granted    <-chan struct{}
-	// hasCallerID is set if a call at another gateway can end the acquisition.
-	hasCallerID bool
+	changed    <-chan struct{}
 	// timeout is nil until the acquisition has been queued.
 	timeout <-chan time.Time
 	// notificationCount was read before the latest transmission of request.
@@ -101,7 +101,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
-			w.request.ExistingOnly = w.hasCallerID
+			w.request.ExistingOnly = w.request.SingleUse
 		}
 		if err := w.waitForChange(ctx, err != nil); err != nil {
 			return nil, err
@@ -118,7 +118,7 @@ func (w *waiter) waitForChange(ctx context.Context, hasFailed bool) error {
 	}
 	for {
 		select {
-		case <-w.granted:
+		case <-w.changed:
 			return nil
 		case <-w.timeout:
 			return errWaitElapsed

@@ -2,10 +2,7 @@ package lockservice
 
 import (
 	"context"
-	"errors"
 	"sync"
-
-	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -21,8 +18,8 @@ type acquisition struct {
 	key       acquisitionKey
 	namespace string
 	interrupt context.CancelCauseFunc
-	// granted holds an element after an EVENT_GRANTED.
-	granted chan struct{}
+	// changed holds an element after an EVENT_GRANTED or a Cancel.
+	changed chan struct{}
 }
 
 // acquisitionTable holds the acquisitions of one identity.
@@ -37,8 +34,7 @@ func newAcquisitionTable() *acquisitionTable {
 }
 
 // addAcquisition registers request until removeAcquisition. It interrupts an
-// earlier call with the same key, which could otherwise acquire the locks again
-// after the caller has released them.
+// earlier call with the same key, so that one call receives the notifications.
 func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt context.CancelCauseFunc) (*acquisition, error) {
 	added := &acquisition{acquisitionKey{request.SessionId, request.AcquireId}, request.Namespace, interrupt, make(chan struct{}, 1)}
 	t.mutex.Lock()
@@ -48,7 +44,8 @@ func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt
 			"the identity has reached this gateway's limit of %d unfinished acquisitions in namespace %q", maxAcquisitionsPerNamespace, added.namespace)
 	}
 	if earlier := t.byKey[added.key]; earlier != nil {
-		earlier.interrupt(connect.NewError(connect.CodeCanceled, errors.New("a later call has the same acquire_id")))
+		earlier.interrupt(newStatusError(meridianv1.Status_STATUS_UNAVAILABLE,
+			"a later call with acquire_id %d has replaced this call; the acquisition continues", request.AcquireId))
 	}
 	t.byKey[added.key] = added
 	t.countsByNamespace[added.namespace]++
@@ -66,16 +63,13 @@ func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
 	}
 }
 
-func (t *acquisitionTable) findAcquisition(key acquisitionKey) *acquisition {
+// notifyChange makes a waiting call ask the owner for its outcome.
+func (t *acquisitionTable) notifyChange(key acquisitionKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.byKey[key]
-}
-
-func (t *acquisitionTable) notifyGrant(key acquisitionKey) {
-	if waiting := t.findAcquisition(key); waiting != nil {
+	if waiting := t.byKey[key]; waiting != nil {
 		select {
-		case waiting.granted <- struct{}{}:
+		case waiting.changed <- struct{}{}:
 		default:
 		}
 	}

@@ -2,10 +2,7 @@ package lockservice
 
 import (
 	"context"
-	"errors"
 	"time"
-
-	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -18,13 +15,10 @@ func (*Service) Cancel(ctx context.Context, call *meridianv1.CancelRequest) (*me
 	if err != nil {
 		return nil, err
 	}
-	request.AcquireId = call.AcquireId
+	request.AcquireId, request.SingleUse = call.AcquireId, true
 	caller := getCaller(ctx)
-	// An interrupted call sends nothing more, so no ACQUIRE follows the CANCEL.
-	if waiting := caller.acquisitions.findAcquisition(acquisitionKey{request.SessionId, request.AcquireId}); waiting != nil {
-		waiting.interrupt(connect.NewError(connect.CodeCanceled, errors.New("the acquisition was canceled")))
-	}
 	_, err = caller.sessions.execute(ctx, request)
+	caller.acquisitions.notifyChange(acquisitionKey{request.SessionId, request.AcquireId})
 	return &meridianv1.CancelResponse{}, err
 }
 

@@ -2,12 +2,12 @@ package lockservice
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // connection matches the responses on an in-process connection to their requests.
@@ -17,7 +17,7 @@ type connection struct {
 
 	// sendMutex makes requests reach the gateway in the order of their IDs.
 	sendMutex sync.Mutex
-	lastID    uint64
+	ids       *requestIDAllocator
 
 	mailboxMutex sync.Mutex
 	mailboxes    map[uint64]mailbox
@@ -31,7 +31,7 @@ func (s *Service) openConnection(identity, address string, acquisitions *acquisi
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{local: local, closed: make(chan struct{}), mailboxes: map[uint64]mailbox{}}
+	c := &connection{local: local, closed: make(chan struct{}), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
 	go c.receiveResponses(s.lifetime, acquisitions)
 	return c, nil
 }
@@ -46,7 +46,7 @@ func (c *connection) receiveResponses(ctx context.Context, acquisitions *acquisi
 		}
 		for _, response := range responses {
 			if response.Event == meridianv1.Event_EVENT_GRANTED {
-				acquisitions.notifyGrant(acquisitionKey{response.SessionId, response.AcquireId})
+				acquisitions.notifyChange(acquisitionKey{response.SessionId, response.AcquireId})
 			} else {
 				c.deliverResponse(response)
 			}
@@ -71,9 +71,6 @@ func (c *connection) deliverResponse(response *meridianv1.Response) {
 
 // sendRequest gives request a new ID and sends it, unless ctx has ended. After
 // a success, the caller must call removeMailbox.
-//
-// IDs follow the wall clock, so that a session's commands normally have rising
-// IDs across gateways too. A wrong clock costs only retries: see raiseLastID.
 func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Request) (mailbox, error) {
 	responses := make(mailbox, 1)
 	c.sendMutex.Lock()
@@ -81,8 +78,11 @@ func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Reques
 	if ctx.Err() != nil {
 		return nil, getContextError(ctx)
 	}
-	c.lastID = max(c.lastID+1, uint64(time.Now().UnixMicro()))
-	request.Id = c.lastID
+	id, err := c.ids.allocateID(request, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	request.Id = id
 	c.mailboxMutex.Lock()
 	c.mailboxes[request.Id] = responses
 	c.mailboxMutex.Unlock()
@@ -93,14 +93,12 @@ func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Reques
 	return responses, nil
 }
 
-// raiseLastID makes later IDs exceed sessionLastID by lead. It ignores a value that
-// no gateway can have sent, so that one session cannot exhaust the IDs of all.
-func (c *connection) raiseLastID(sessionLastID uint64, lead time.Duration) {
+// raiseLastID makes the later IDs of the session of request exceed sessionLastID
+// by lead. A stored session's last ID may exceed protocol.MaxRequestID.
+func (c *connection) raiseLastID(request *meridianv1.Request, sessionLastID uint64, lead time.Duration) {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	if sessionLastID <= math.MaxInt64 {
-		c.lastID = max(c.lastID, sessionLastID+uint64(lead.Microseconds()))
-	}
+	c.ids.raiseLastID(request, min(sessionLastID, protocol.MaxRequestID)+uint64(lead.Microseconds()))
 }
 
 func (c *connection) removeMailbox(requestID uint64) {

@@ -32,7 +32,7 @@ func (c *connection) execute(ctx context.Context, request *meridianv1.Request) (
 		}
 		if response.LastRequestId >= request.Id {
 			// Another gateway's IDs advance by about a round trip before the retry arrives.
-			c.raiseLastID(response.LastRequestId, time.Since(sentAt)<<min(attemptIndex+1, maxLeadDoublings))
+			c.raiseLastID(request, response.LastRequestId, time.Since(sentAt)<<min(attemptIndex+1, maxLeadDoublings))
 		}
 		if err := waitForRetry(ctx, response, attemptIndex); err != nil {
 			return nil, err

@@ -169,7 +169,7 @@ func (t *Table) acquireLocks(c *call, sessionIndex slot) {
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
-	case c.request.ExistingOnly:
+	case c.request.ExistingOnly, c.request.SingleUse && t.isUsedID(sessionIndex, acquireID):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
@@ -184,6 +184,9 @@ func (t *Table) acquireLocks(c *call, sessionIndex slot) {
 
 // startAcquisition grants c.names if they are free, and queues for them if not.
 func (t *Table) startAcquisition(c *call, sessionIndex slot, isFree bool) {
+	if c.request.SingleUse {
+		t.recordUsedID(sessionIndex, c.getAcquireID())
+	}
 	revision, allNames := t.advanceRevision(), ""
 	if isFree {
 		c.response.Token = revision
@@ -255,6 +258,9 @@ func (t *Table) cancelAcquisition(c *call, sessionIndex slot) {
 		} else if index := t.findWaiter(key); index != 0 {
 			t.dropAcquisition(index)
 		}
+	}
+	if c.request.SingleUse {
+		t.recordCancellation(c, sessionIndex)
 	}
 }
 

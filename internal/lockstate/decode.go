@@ -138,8 +138,7 @@ func (t *Table) loadRecord(record *statepb.Record) error {
 	case record.Waiter != nil:
 		return t.loadWaiter(record.Waiter)
 	case record.Session.GetId() != 0:
-		t.loadSession(record.Session)
-		return nil
+		return t.loadSession(record.Session)
 	case record.RemovedLock != "":
 		return t.unloadLock(record.RemovedLock)
 	case record.RemovedSession != 0:
@@ -152,7 +151,10 @@ func (t *Table) loadRecord(record *statepb.Record) error {
 }
 
 // loadSession adds a session, or updates the fields that can change.
-func (t *Table) loadSession(encoded *statepb.Session) {
+func (t *Table) loadSession(encoded *statepb.Session) error {
+	if size := len(encoded.UsedAcquireIds); size%idRangeSize != 0 {
+		return fmt.Errorf("used_acquire_ids of session %016x (%d bytes) must be a multiple of %d bytes", encoded.Id, size, idRangeSize)
+	}
 	index := t.findSession(encoded.Id)
 	if index == 0 {
 		index = t.createSession(encoded.Id, protocol.IdentityID(encoded.Identity), string(encoded.Label))
@@ -162,6 +164,8 @@ func (t *Table) loadSession(encoded *statepb.Session) {
 	record.connection = protocol.ConnectionID(encoded.Connection)
 	record.lastRequestID, record.notificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.hasEnded, record.isRevoked, record.isDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
+	t.storeUsedIDs(index, encoded.UsedAcquireIds)
+	return nil
 }
 
 func (t *Table) loadLock(encoded *statepb.Lock) error {

@@ -123,6 +123,7 @@ func (c *TableCapture) writeSessions(writer *recordWriter, base *TableCapture) {
 			Incarnation: record.incarnation, LastRequestId: record.lastRequestID, NotificationCount: record.notificationCount,
 			TtlMs: record.ttlMilliseconds, Label: appendBytes(encoded.Session.Label[:0], c.cells, record.label),
 			Ended: record.hasEnded, Revoked: record.isRevoked, Disconnected: record.isDisconnected,
+			UsedAcquireIds: appendBytes(encoded.Session.UsedAcquireIds[:0], c.cells, record.usedAcquireIDs),
 		}
 		writer.writeRecord(encoded)
 	}

@@ -51,6 +51,7 @@ func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
 			f.reclaim(1 + random.Uint32N(4))
 			continue
 		}
+		request.SingleUse = sessionID%2 == 0
 		f.write(request)
 	}
 }

@@ -22,6 +22,7 @@ type session struct {
 	notificationCount uint64
 	ttlMilliseconds   uint32
 	label             slot
+	usedAcquireIDs    slot
 	// urgentLocks are released before otherLocks once the session has ended.
 	urgentLocks, otherLocks, waiters slot
 	lockCount, waiterCount           uint32
@@ -101,6 +102,7 @@ type Table struct {
 	grantEvents    []grantEvent
 	changedNames   []string
 	nameBuffer     []byte
+	idRangeBuffer  []byte
 }
 
 func newTable() *Table {
@@ -151,6 +153,7 @@ func (t *Table) createSession(id uint64, identity protocol.IdentityID, label str
 
 // deleteSession requires that the session has no locks and no waiters.
 func (t *Table) deleteSession(index slot) {
+	t.storeUsedIDs(index, nil)
 	record := t.sessions.get(index)
 	t.sessionIndex.remove(hashKey(record.id), index)
 	if t.addSize(index, -t.getSessionSize(record)); t.sizesByIdentity[record.identity] == 0 {

@@ -20,6 +20,10 @@ const (
 	MaxLocksPerSession = 1 << 20
 	MaxNamespaceCount  = 4096
 	MaxPageSize        = 1000
+	// MaxAcquireIDRanges bounds one session's record for Request.single_use.
+	MaxAcquireIDRanges = 1024
+	// MaxRequestID bounds the ID of a session command.
+	MaxRequestID uint64 = 1<<63 - 1
 	// MaxFrameSize bounds the payload of a frame on a client connection.
 	MaxFrameSize = 1 << 20
 	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.

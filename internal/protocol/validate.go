@@ -131,6 +131,8 @@ func validateLockNames(request *meridianv1.Request) error {
 func validateSession(request *meridianv1.Request) error {
 	attach := request.Attach
 	switch {
+	case request.Id > MaxRequestID:
+		return fmt.Errorf("id (%d) of %s must not exceed %d", request.Id, request.Operation, MaxRequestID)
 	case request.SessionId == 0:
 		return fmt.Errorf("%s must set session_id", request.Operation)
 	case (attach == nil) == (request.Incarnation == 0):

@@ -31,7 +31,7 @@ func TestValidateRequestAcceptsWithoutAllocating(t *testing.T) {
 		"operation:OPERATION_RELEASE" + sessionFields + `token:5 successor:"next"`,
 		"operation:OPERATION_CANCEL" + sessionFields + "acquire_id:1",
 		"operation:OPERATION_PROCLAIM" + sessionFields + "token:5",
-		`operation:OPERATION_CLOSE_SESSION id:1 namespace:"a-b_c.9" session_id:7 incarnation:1`,
+		`operation:OPERATION_CLOSE_SESSION id:9223372036854775807 namespace:"a-b_c.9" session_id:7 incarnation:1`,
 		"operation:OPERATION_FORCE_RELEASE" + lockFields,
 		`operation:OPERATION_RENEW id:1 namespace:"n" session_ids:[1,2] incarnations:[1,1]`,
 		"operation:OPERATION_WATCH" + lockFields,
@@ -49,8 +49,9 @@ func TestValidateRequestAcceptsWithoutAllocating(t *testing.T) {
 func TestValidateRequestNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"operation:OPERATION_PING": "id must be positive",
-		"id:1":                     "operation (0) is unknown",
-		"id:1 operation:99":        "operation (99) is unknown",
+		`operation:OPERATION_CLOSE_SESSION id:9223372036854775808 namespace:"n" session_id:7 incarnation:1`: "must not exceed 9223372036854775807",
+		"id:1":              "operation (0) is unknown",
+		"id:1 operation:99": "operation (99) is unknown",
 		`operation:OPERATION_DISCONNECT id:1 namespace:"n" session_id:7`:           "reserved for gateways",
 		`operation:OPERATION_GET id:1 namespace:"Orders" name:"a"`:                 "lower-case",
 		"operation:OPERATION_ACQUIRE" + lockFields:                                 "must set session_id",

@@ -390,6 +390,9 @@ type AcquireRequest struct {
 	// the call: repeating the request, at any gateway, keeps the queue position and
 	// returns the same token. When wait_ms elapses the call fails with
 	// DEADLINE_EXCEEDED. The caller must repeat it or call Cancel.
+	//
+	// Once the acquisition has ended, a call with its ID fails with CANCELED. A
+	// session records its latest 1,024 ranges of consecutive IDs, so use a counter.
 	AcquireId     uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -422,6 +422,7 @@ type Request struct {
 	// Positive, and greater in every transmission, retries included. A session
 	// command whose id does not exceed that of the session's previous command has
 	// no effect and is answered with RETRY. That rule discards delayed duplicates.
+	// The id of a session command must be below 2^63.
 	Id        uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Operation Operation `protobuf:"varint,2,opt,name=operation,proto3,enum=meridian.v1.Operation" json:"operation,omitempty"`
 	Namespace string    `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -449,7 +450,13 @@ type Request struct {
 	Admin     *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
 	// ACQUIRE: only report the outcome of acquire_id, and answer NOT_HELD if it is
 	// neither queued nor granted. For a session that several senders share.
-	ExistingOnly  bool `protobuf:"varint,20,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
+	ExistingOnly bool `protobuf:"varint,20,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
+	// ACQUIRE and CANCEL, for senders that cannot order their commands by id. The
+	// attachment records acquire_id as used when it is queued, granted or canceled.
+	// An ACQUIRE with a used ID acts as with existing_only. The record has the
+	// 1,024 most recently recorded ranges of consecutive IDs. Such a CANCEL also
+	// increments notification_count.
+	SingleUse     bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +620,13 @@ func (x *Request) GetAdmin() *AdminRequest {
 func (x *Request) GetExistingOnly() bool {
 	if x != nil {
 		return x.ExistingOnly
+	}
+	return false
+}
+
+func (x *Request) GetSingleUse() bool {
+	if x != nil {
+		return x.SingleUse
 	}
 	return false
 }
@@ -1285,7 +1299,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xff\x04\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\x9e\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1309,7 +1323,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\bwatch_id\x18\x10 \x01(\x04R\awatchId\x12*\n" +
 	"\x04list\x18\x11 \x01(\v2\x16.meridian.v1.ListQueryR\x04list\x12/\n" +
 	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05admin\x12#\n" +
-	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnlyJ\x04\b\x13\x10\x14\"K\n" +
+	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnly\x12\x1d\n" +
+	"\n" +
+	"single_use\x18\x15 \x01(\bR\tsingleUseJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +

@@ -694,8 +694,11 @@ type Session struct {
 	Ended             bool                   `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`
 	Revoked           bool                   `protobuf:"varint,11,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Disconnected      bool                   `protobuf:"varint,12,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The IDs recorded for Request.single_use: the first and last ID of each range
+	// as little-endian uint64s, least recent range first.
+	UsedAcquireIds []byte `protobuf:"bytes,13,opt,name=used_acquire_ids,json=usedAcquireIds,proto3" json:"used_acquire_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -810,6 +813,13 @@ func (x *Session) GetDisconnected() bool {
 		return x.Disconnected
 	}
 	return false
+}
+
+func (x *Session) GetUsedAcquireIds() []byte {
+	if x != nil {
+		return x.UsedAcquireIds
+	}
+	return nil
 }
 
 type Lock struct {
@@ -1094,7 +1104,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
-	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\"\xe5\x02\n" +
+	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\"\x8f\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1110,7 +1120,8 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05ended\x18\n" +
 	" \x01(\bR\x05ended\x12\x18\n" +
 	"\arevoked\x18\v \x01(\bR\arevoked\x12\"\n" +
-	"\fdisconnected\x18\f \x01(\bR\fdisconnected\"\x9c\x01\n" +
+	"\fdisconnected\x18\f \x01(\bR\fdisconnected\x12(\n" +
+	"\x10used_acquire_ids\x18\r \x01(\fR\x0eusedAcquireIds\"\x9c\x01\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

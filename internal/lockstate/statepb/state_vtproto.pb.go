@@ -307,6 +307,11 @@ func (m *Session) CloneVT() *Session {
 		copy(tmpBytes, rhs)
 		r.Label = tmpBytes
 	}
+	if rhs := m.UsedAcquireIds; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UsedAcquireIds = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -891,6 +896,9 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.Disconnected != that.Disconnected {
+		return false
+	}
+	if string(this.UsedAcquireIds) != string(that.UsedAcquireIds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1704,6 +1712,13 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UsedAcquireIds) > 0 {
+		i -= len(m.UsedAcquireIds)
+		copy(dAtA[i:], m.UsedAcquireIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UsedAcquireIds)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.Disconnected {
 		i--
 		if m.Disconnected {
@@ -2331,6 +2346,10 @@ func (m *Session) SizeVT() (n int) {
 	}
 	if m.Disconnected {
 		n += 2
+	}
+	l = len(m.UsedAcquireIds)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4085,6 +4104,40 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disconnected = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedAcquireIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UsedAcquireIds = append(m.UsedAcquireIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.UsedAcquireIds == nil {
+				m.UsedAcquireIds = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6351,6 +6404,37 @@ func (m *Session) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Disconnected = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedAcquireIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UsedAcquireIds = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
