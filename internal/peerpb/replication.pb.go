@@ -147,21 +147,24 @@ func (*ReplicationMessage_JoinRequest) isReplicationMessage_Body() {}
 // RaftMessage mirrors the Raft library's message, without its allocation per
 // field, and keeps the wire format independent of the library's version.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
-	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
-	Snapshot      *RaftSnapshot          `protobuf:"bytes,12,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	To         uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From       uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Entries    []*RaftEntry           `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit     uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
+	Snapshot   *RaftSnapshot          `protobuf:"bytes,12,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// In a vote request and its response: the start of the candidate that asked.
+	// It is 0 if either side does not support the field.
+	CandidateStartId uint64 `protobuf:"fixed64,13,opt,name=candidate_start_id,json=candidateStartId,proto3" json:"candidate_start_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -276,6 +279,13 @@ func (x *RaftMessage) GetSnapshot() *RaftSnapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetCandidateStartId() uint64 {
+	if x != nil {
+		return x.CandidateStartId
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -458,10 +468,14 @@ type RecoveryReply struct {
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The last log position, unsynced entries included.
-	LastTerm      uint64      `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64      `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	IsLeader      bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	LastTerm   uint64      `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex  uint64      `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	IsLeader   bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// A random value that identifies this start of the sender.
+	StartId uint64 `protobuf:"fixed64,7,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// The newest entry that the sender has applied, or has heard of in such a reply.
+	Committed     *CommittedEntry `protobuf:"bytes,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,11 +552,87 @@ func (x *RecoveryReply) GetIsLeader() bool {
 	return false
 }
 
-// JoinRequest asks the leader to add the sender as a learner under member_id,
-// and then to replace the sender's previous member ID with it.
+func (x *RecoveryReply) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetCommitted() *CommittedEntry {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+type CommittedEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The entry was committed in this term or an earlier one.
+	CommitTerm    uint64 `protobuf:"varint,3,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedEntry) Reset() {
+	*x = CommittedEntry{}
+	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedEntry) ProtoMessage() {}
+
+func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedEntry.ProtoReflect.Descriptor instead.
+func (*CommittedEntry) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommittedEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommittedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommittedEntry) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+// JoinRequest asks the leader to commit a membership that names this request.
 type JoinRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	MemberId uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random value. It becomes the ID of a new learner if the sender's node has
+	// no member, and that member's rejoin_request_id otherwise.
+	MemberId uint64 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// The Membership.index that the sender last saw. The leader ignores a request
 	// with another value, so a delayed one cannot add a member ID a second time.
 	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
@@ -552,7 +642,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +654,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +667,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinRequest) GetMemberId() uint64 {
@@ -612,7 +702,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +714,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +727,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -676,17 +766,20 @@ func (x *Membership) GetNodesVersion() uint64 {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Learner bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
+	// The member's last JoinRequest, and the term of the entry that recorded it.
+	RejoinRequestId uint64 `protobuf:"varint,4,opt,name=rejoin_request_id,json=rejoinRequestId,proto3" json:"rejoin_request_id,omitempty"`
+	RejoinTerm      uint64 `protobuf:"varint,5,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +791,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +804,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetId() uint64 {
@@ -735,6 +828,20 @@ func (x *Member) GetLearner() bool {
 	return false
 }
 
+func (x *Member) GetRejoinRequestId() uint64 {
+	if x != nil {
+		return x.RejoinRequestId
+	}
+	return 0
+}
+
+func (x *Member) GetRejoinTerm() uint64 {
+	if x != nil {
+		return x.RejoinTerm
+	}
+	return 0
+}
+
 var File_internal_peerpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_replication_proto_rawDesc = "" +
@@ -746,7 +853,7 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\x0erecovery_query\x18\x03 \x01(\v2\x1c.meridian.peer.RecoveryQueryH\x00R\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\x04 \x01(\v2\x1c.meridian.peer.RecoveryReplyH\x00R\rrecoveryReply\x12?\n" +
 	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequestB\x06\n" +
-	"\x04body\"\xe2\x02\n" +
+	"\x04body\"\x90\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -761,7 +868,8 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x127\n" +
-	"\bsnapshot\x18\f \x01(\v2\x1b.meridian.peer.RaftSnapshotR\bsnapshot\"]\n" +
+	"\bsnapshot\x18\f \x01(\v2\x1b.meridian.peer.RaftSnapshotR\bsnapshot\x12,\n" +
+	"\x12candidate_start_id\x18\r \x01(\x06R\x10candidateStartId\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -772,7 +880,7 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"%\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xcd\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xa5\x02\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -782,7 +890,14 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x19.meridian.peer.MembershipR\n" +
 	"membership\x12\x1b\n" +
-	"\tis_leader\x18\x06 \x01(\bR\bisLeader\"U\n" +
+	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
+	"\bstart_id\x18\a \x01(\x06R\astartId\x12;\n" +
+	"\tcommitted\x18\b \x01(\v2\x1d.meridian.peer.CommittedEntryR\tcommitted\"[\n" +
+	"\x0eCommittedEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vcommit_term\x18\x03 \x01(\x04R\n" +
+	"commitTerm\"U\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\xb3\x01\n" +
@@ -792,11 +907,14 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x15.meridian.peer.MemberR\amembers\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
 	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\x12#\n" +
-	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\"F\n" +
+	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\"\x93\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearnerB0Z.github.com/cinderholt/meridian/internal/peerpbb\x06proto3"
+	"\alearner\x18\x03 \x01(\bR\alearner\x12*\n" +
+	"\x11rejoin_request_id\x18\x04 \x01(\x04R\x0frejoinRequestId\x12\x1f\n" +
+	"\vrejoin_term\x18\x05 \x01(\x04R\n" +
+	"rejoinTermB0Z.github.com/cinderholt/meridian/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_replication_proto_rawDescOnce sync.Once
@@ -810,7 +928,7 @@ func file_internal_peerpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_replication_proto_rawDescData
 }
 
-var file_internal_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_peerpb_replication_proto_goTypes = []any{
 	(*ReplicationMessage)(nil), // 0: meridian.peer.ReplicationMessage
 	(*RaftMessage)(nil),        // 1: meridian.peer.RaftMessage
@@ -818,24 +936,26 @@ var file_internal_peerpb_replication_proto_goTypes = []any{
 	(*RaftSnapshot)(nil),       // 3: meridian.peer.RaftSnapshot
 	(*RecoveryQuery)(nil),      // 4: meridian.peer.RecoveryQuery
 	(*RecoveryReply)(nil),      // 5: meridian.peer.RecoveryReply
-	(*JoinRequest)(nil),        // 6: meridian.peer.JoinRequest
-	(*Membership)(nil),         // 7: meridian.peer.Membership
-	(*Member)(nil),             // 8: meridian.peer.Member
+	(*CommittedEntry)(nil),     // 6: meridian.peer.CommittedEntry
+	(*JoinRequest)(nil),        // 7: meridian.peer.JoinRequest
+	(*Membership)(nil),         // 8: meridian.peer.Membership
+	(*Member)(nil),             // 9: meridian.peer.Member
 }
 var file_internal_peerpb_replication_proto_depIdxs = []int32{
 	1, // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
 	4, // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
 	5, // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
-	6, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
+	7, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
 	2, // 4: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
 	3, // 5: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
-	7, // 6: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	8, // 7: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 6: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	6, // 7: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	9, // 8: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_replication_proto_init() }
@@ -855,7 +975,7 @@ func file_internal_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_replication_proto_rawDesc), len(file_internal_peerpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -138,7 +138,7 @@ func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
 	if m.isStale(call) {
 		return fmt.Errorf("%s restarted during this request, so its present disk is not attested", m.environment.Node().Name)
 	}
-	if !m.hasCurrentID() {
+	if m.isJoining() {
 		return fmt.Errorf("the disk of %s is empty or belongs to a replaced member of group %s; the node can only rejoin through a leader",
 			m.environment.Node().Name, m.options.Group)
 	}
@@ -146,7 +146,7 @@ func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
 		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", m.listAwaitedNodes())
 	}
 	if !m.recovery.isActive {
-		m.resumeWithOwnID(m.summarizeReplies())
+		m.activate(m.summarizeReplies())
 	}
 	// A current disk has forgotten nothing, and the log that set the floor may be gone.
 	m.recovery.voteFloor = storage.Position{}

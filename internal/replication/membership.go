@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -25,7 +23,6 @@ type changeState struct {
 	// between one and two heartbeat intervals ago.
 	catchUpIndex, nextCatchUpIndex uint64
 	catchUpIndexSetAt              clock.Instant
-	lastChangeAt                   clock.Instant
 }
 
 func findMember(membership *peerpb.Membership, id uint64) *peerpb.Member {
@@ -54,18 +51,6 @@ func (m *Member) setMembership(membership *peerpb.Membership) {
 	}
 }
 
-func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
-	if !m.isLeader || request.MembershipIndex != m.membership.Index || !slices.Contains(m.membership.Nodes, from) ||
-		findMember(m.membership, request.MemberId) != nil {
-		return
-	}
-	if learner := findNodeMember(m.membership, from, true); learner != nil {
-		m.proposeRemoval(learner) // The node asks again.
-		return
-	}
-	m.proposeMember(&peerpb.Member{Id: request.MemberId, Node: from, Learner: true})
-}
-
 // reconcileMembership takes the next step toward one voting ID for each node.
 func (m *Member) reconcileMembership(now clock.Instant) {
 	state := &m.changes
@@ -73,35 +58,23 @@ func (m *Member) reconcileMembership(now clock.Instant) {
 		state.catchUpIndex, state.nextCatchUpIndex, state.catchUpIndexSetAt = state.nextCatchUpIndex, m.hardState.Commit, now
 	}
 	for _, member := range m.membership.Members {
-		voter := findNodeMember(m.membership, member.Node, false)
 		switch isRemoved := !slices.Contains(m.membership.Nodes, member.Node); {
 		case isRemoved && member.Id == m.hardState.MemberID:
 			m.TransferLeadership(nil)
 		case isRemoved:
 			m.proposeRemoval(member)
 		case !member.Learner:
-		case !m.hasCaughtUp(member.Id):
-			// The node asked for this ID, then recovered its old one.
-			if voter != nil && m.isResponsive(voter.Id, now) && now.Sub(state.lastChangeAt) > 4*m.options.ElectionTimeout {
-				m.proposeRemoval(member)
-			}
-		case voter != nil:
-			// First, so that one disk never counts as two votes.
-			m.proposeRemoval(voter)
-		default:
+		case findNodeMember(m.membership, member.Node, false) != nil:
+			// Format version 1 allows a second ID for a node. The node rejoins under its voting one.
+			m.proposeRemoval(member)
+		case m.hasCaughtUp(member.Id):
 			m.proposeMember(&peerpb.Member{Id: member.Id, Node: member.Node})
 		}
 	}
 }
 
 func (m *Member) hasCaughtUp(learnerID uint64) bool {
-	var match uint64
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == learnerID {
-			match = progress.Match
-		}
-	})
-	return m.changes.catchUpIndex != 0 && match >= max(m.changes.catchUpIndex, m.membership.Index)
+	return m.changes.catchUpIndex != 0 && m.getMatchIndex(learnerID) >= max(m.changes.catchUpIndex, m.membership.Index)
 }
 
 func (m *Member) copyMembershipWithout(id uint64) *peerpb.Membership {
@@ -114,11 +87,14 @@ func (m *Member) copyMembershipWithout(id uint64) *peerpb.Membership {
 func (m *Member) proposeMember(member *peerpb.Member) {
 	membership := m.copyMembershipWithout(member.Id)
 	membership.Members = append(membership.Members, member)
-	kind := raftpb.ConfChangeAddNode
+	m.proposeMembershipChange(getAdditionType(member), member.Id, membership)
+}
+
+func getAdditionType(member *peerpb.Member) raftpb.ConfChangeType {
 	if member.Learner {
-		kind = raftpb.ConfChangeAddLearnerNode
+		return raftpb.ConfChangeAddLearnerNode
 	}
-	m.proposeMembershipChange(kind, member.Id, membership)
+	return raftpb.ConfChangeAddNode
 }
 
 func (m *Member) proposeRemoval(member *peerpb.Member) {
@@ -155,5 +131,5 @@ func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
 	if call := m.changes.call; call != nil && m.isLeader {
 		m.ReplyToAdminCall(call, &meridianv1.Response{})
 	}
-	m.changes.isPending, m.changes.call, m.changes.lastChangeAt = false, nil, m.environment.Now()
+	m.changes.isPending, m.changes.call = false, nil
 }

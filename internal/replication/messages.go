@@ -14,6 +14,9 @@ type peer struct {
 	lastEmptyAppendAt clock.Instant
 	// snapshotDeadline is when an unacknowledged snapshot counts as lost.
 	snapshotDeadline clock.Instant
+	// campaignTerm is the highest term in which the member has asked for a vote,
+	// and campaignStartID the start of the member that asked first.
+	campaignTerm, campaignStartID uint64
 }
 
 func (m *Member) registerPeer(id uint64, node string) *peer {
@@ -46,17 +49,34 @@ func (m *Member) receiveRaftMessage(from string, encoded *peerpb.RaftMessage) {
 	if !m.recovery.isActive || encoded.To != m.hardState.MemberID {
 		return
 	}
-	message := decodeMessage(encoded)
-	if !m.admitRaftMessage(message) {
+	message, sender := decodeMessage(encoded), m.registerPeer(encoded.From, from)
+	if !m.matchCampaign(sender, encoded) || !m.admitRaftMessage(message) {
 		return
 	}
 	now := m.environment.Now()
-	m.registerPeer(encoded.From, from).lastHeardAt = now
+	sender.lastHeardAt = now
 	if isFromLeader(message) && encoded.Term >= m.hardState.Term {
 		m.election.lastLeaderContactAt = now
 		m.resetElectionTimer(now)
 	}
 	m.stepRaft(message)
+}
+
+// matchCampaign reports false for a vote or vote request that belongs to another
+// start of the candidate. A candidate with an old disk can campaign twice in one
+// term, and a delayed vote for its first campaign may have been forgotten too.
+func (m *Member) matchCampaign(sender *peer, message *peerpb.RaftMessage) bool {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgVote:
+		if message.Term > sender.campaignTerm {
+			sender.campaignTerm, sender.campaignStartID = message.Term, message.CandidateStartId
+		}
+		return message.CandidateStartId == sender.campaignStartID
+	case raftpb.MsgVoteResp:
+		return message.CandidateStartId == m.startID || message.CandidateStartId == 0
+	default:
+		return true
+	}
 }
 
 func isFromLeader(message *raftpb.Message) bool {
@@ -74,7 +94,7 @@ func (m *Member) sendRaftMessage(message *raftpb.Message) {
 	if destination == nil {
 		return
 	}
-	lane := peerpb.Lane_LANE_CONTROL
+	lane, candidateStartID := peerpb.Lane_LANE_CONTROL, uint64(0)
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		lane = peerpb.Lane_LANE_DATA
@@ -86,13 +106,10 @@ func (m *Member) sendRaftMessage(message *raftpb.Message) {
 			}
 			destination.lastEmptyAppendAt = now
 		}
-	case raftpb.MsgAppResp:
-		if message.GetReject() {
-			m.recordRejection(message.GetTerm())
-		} else {
-			m.recovery.rejectedAppends = 0
-		}
+	case raftpb.MsgVote:
+		candidateStartID = m.startID
 	case raftpb.MsgVoteResp:
+		candidateStartID = destination.campaignStartID
 		if !message.GetReject() {
 			m.resetElectionTimer(m.environment.Now())
 		}
@@ -100,9 +117,9 @@ func (m *Member) sendRaftMessage(message *raftpb.Message) {
 		lane = peerpb.Lane_LANE_BULK
 		destination.snapshotDeadline = m.environment.Now().Add(m.getSnapshotTimeout(message.GetSnapshot()))
 	}
-	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{
-		Body: &peerpb.ReplicationMessage_Raft{Raft: encodeMessage(message)},
-	})
+	encoded := encodeMessage(message)
+	encoded.CandidateStartId = candidateStartID
+	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: encoded}})
 }
 
 func (m *Member) sendMessage(node string, lane peerpb.Lane, message *peerpb.ReplicationMessage) {

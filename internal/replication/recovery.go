@@ -4,23 +4,27 @@ package replication
 // acknowledged. A disk restored from an image breaks that, and looks valid. So
 // a starting member is inactive until one of two things happens.
 //
-//  1. Every other member answers a query made after the start. Each vote that
-//     this member forgot is in a term that its candidate reports, and each entry
-//     that it acknowledged, and that counted toward a commit, is in a log that
-//     another member reports. The member adopts the highest term without a vote,
-//     and treats the highest log position as its own when it votes or campaigns.
-//     A quorum of answers is not enough: it may miss the only other copy.
-//  2. The group commits a new member ID for the node, which has promised nothing.
+//  1. Every other member answers two consecutive rounds of queries, without a
+//     restart in between. A leader or candidate that can still count a forgotten
+//     acknowledgement or vote reports that entry or term itself. One that has
+//     stopped made its decision before the second round, with a majority, of
+//     which an intact member reports it. The member adopts the highest term
+//     without a vote, and treats the highest log position as its own when it
+//     votes or campaigns. A quorum of answers may miss the only other copy, and
+//     so may a single round, whose answers are from different instants.
+//  2. The group commits, without this member, an entry that names a request made
+//     after the start (rejoin.go).
 //
-// A member gives up its old ID only after that commit, which was made without
-// it. So the members that keep their IDs always include a quorum.
+// Invariant: recovery changes neither a member's ID nor the set of voters. So a
+// member with an intact disk can use either rule, or an attestation, however far
+// the other rule had progressed when the leader was lost.
 
 import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -29,39 +33,26 @@ import (
 	"github.com/cinderholt/meridian/internal/storage"
 )
 
-const (
-	// reservedMemberID belongs to no member. A vote for it is an abstention.
-	reservedMemberID = math.MaxInt64
-	// minRejoinMemberID exceeds the ID of every founding member.
-	minRejoinMemberID = 1 << 32
-	// rejoinDelay is how long a starting member waits for every answer, beyond
-	// one election timeout, before it asks for a new ID.
-	rejoinDelay = time.Second
-	// A member that rejects this many appends in a row, over this many election
-	// timeouts, has lost entries that the leader will not send again.
-	maxRejectedAppends   = 16
-	maxRejectionTimeouts = 8
-)
+// reservedMemberID belongs to no member. A vote for it is an abstention.
+const reservedMemberID = math.MaxInt64
 
 type recoveryState struct {
 	isActive bool
 	// voteFloor is the least log position that this member may support.
-	voteFloor        storage.Position
-	newestMembership *peerpb.Membership
+	voteFloor storage.Position
+	// newestMembership and reportedCommitted include what other nodes have reported.
+	newestMembership  *peerpb.Membership
+	reportedCommitted *peerpb.CommittedEntry
 
-	nonce   uint64
-	replies map[string]*peerpb.RecoveryReply
-	// firstQueryAt follows the load of the snapshot, which can take seconds.
+	nonce uint64
+	// previousReplies are those of the last complete round.
+	replies, previousReplies map[string]*peerpb.RecoveryReply
+	// firstQueryAt is that of the current round. It follows the load of the
+	// snapshot, which can take seconds.
 	firstQueryAt, lastQueryAt clock.Instant
 
-	// requestedID is the new member ID that the node has asked for, or 0.
-	requestedID uint64
-	// abandonedTerm is a term whose leader counts on entries that this member
-	// lost. The library never lowers that count, so the member ignores that
-	// leader, which then either gives it a new ID or loses its quorum.
-	abandonedTerm    uint64
-	rejectedAppends  int
-	firstRejectionAt clock.Instant
+	// joinRequestID identifies the outstanding JoinRequest, or is 0.
+	joinRequestID uint64
 }
 
 func (m *Member) startRecovery() {
@@ -70,8 +61,9 @@ func (m *Member) startRecovery() {
 }
 
 func (m *Member) startRecoveryRound() {
-	m.recovery.nonce = m.environment.Random().Uint64()
-	m.recovery.replies = map[string]*peerpb.RecoveryReply{}
+	state := &m.recovery
+	state.nonce, state.firstQueryAt = m.environment.Random().Uint64(), 0
+	state.previousReplies, state.replies = state.replies, map[string]*peerpb.RecoveryReply{}
 }
 
 // tickRecovery queries the group while the member is inactive or has no leader:
@@ -81,9 +73,13 @@ func (m *Member) tickRecovery(now clock.Instant) {
 	if state.isActive && now.Sub(m.election.lastLeaderContactAt) < 2*timeout || now.Sub(state.lastQueryAt) < m.getHeartbeatInterval() {
 		return
 	}
-	state.firstQueryAt, state.lastQueryAt = cmp.Or(state.firstQueryAt, now), now
 	m.completeRecoveryRound()
+	m.sendRecoveryQueries()
+}
 
+func (m *Member) sendRecoveryQueries() {
+	state, now := &m.recovery, m.environment.Now()
+	state.firstQueryAt, state.lastQueryAt = cmp.Or(state.firstQueryAt, now), now
 	nodes := m.environment.Config().ListReplicas(m.options.Group)
 	if m.options.Role == meridianv1.Role_ROLE_VOTER {
 		nodes = m.environment.Config().ListVoters()
@@ -108,6 +104,8 @@ func (m *Member) answerRecoveryQuery(from string, query *peerpb.RecoveryQuery) {
 			LastIndex:  last.Index,
 			Membership: m.recovery.newestMembership,
 			IsLeader:   m.isLeader,
+			StartId:    m.startID,
+			Committed:  m.getNewestCommitted(),
 		}},
 	})
 }
@@ -129,20 +127,39 @@ func (m *Member) receiveRecoveryReply(from string, reply *peerpb.RecoveryReply) 
 	}
 	state.replies[from] = reply
 	m.recordMembership(reply.Membership)
-	if state.requestedID != 0 && findMember(state.newestMembership, state.requestedID) != nil {
-		m.adoptRequestedID()
+	if reply.Committed.GetIndex() > state.reportedCommitted.GetIndex() {
+		state.reportedCommitted = reply.Committed
+	}
+	m.adoptCommitIndex()
+	m.completeRejoin()
+	m.completeRecoveryRound()
+	if reply.IsLeader && m.needsRejoin() {
+		m.sendJoinRequest(from)
+	}
+}
+
+func (m *Member) getNewestCommitted() *peerpb.CommittedEntry {
+	if reported := m.recovery.reportedCommitted; reported.GetIndex() > m.applied.Index {
+		return reported
+	}
+	return &peerpb.CommittedEntry{Term: m.applied.Term, Index: m.applied.Index, CommitTerm: m.hardState.Term}
+}
+
+// adoptCommitIndex lets a leaderless member apply a membership change that another
+// node has applied. It could otherwise wait forever for the vote of a member that
+// knows of its own removal.
+func (m *Member) adoptCommitIndex() {
+	committed := m.getNewestCommitted()
+	if m.softState.Lead != raft.None || m.recovery.newestMembership.Index <= m.membership.Index || committed.Index <= m.hardState.Commit {
 		return
 	}
-	m.completeRecoveryRound()
-	if reply.IsLeader && m.needsNewID() {
-		if state.requestedID == 0 {
-			state.requestedID = minRejoinMemberID + m.environment.Random().Uint64N(reservedMemberID-minRejoinMemberID)
-		}
-		m.sendMessage(from, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{
-			Body: &peerpb.ReplicationMessage_JoinRequest{JoinRequest: &peerpb.JoinRequest{
-				MemberId: state.requestedID, MembershipIndex: state.newestMembership.Index,
-			}},
-		})
+	// Two logs with the same term at an index are equal up to that index.
+	if term, err := m.log.Term(committed.Index); err == nil && term == committed.Term {
+		// The library acknowledges its commit index to any leader of its term or a
+		// later one, so that term must not precede the commit.
+		m.adoptTerm(committed.CommitTerm)
+		m.hardState.Commit = committed.Index
+		m.startRaft()
 	}
 }
 
@@ -156,14 +173,10 @@ func (m *Member) hasCurrentID() bool {
 	return findMember(m.recovery.newestMembership, m.hardState.MemberID) != nil
 }
 
-func (m *Member) hasAbandonedTerm() bool {
-	return m.recovery.abandonedTerm != 0 && m.recovery.abandonedTerm >= m.hardState.Term
-}
+func (m *Member) hasEmptyLog() bool { return m.applied.Index == 0 }
 
-func (m *Member) needsNewID() bool {
-	hasTimedOut := m.environment.Now().Sub(m.recovery.firstQueryAt) > m.options.ElectionTimeout+rejoinDelay
-	return !m.hasCurrentID() || m.hasAbandonedTerm() || !m.recovery.isActive && hasTimedOut && len(m.listAwaitedNodes()) != 0
-}
+// isJoining reports whether only a leader can make this node a usable member.
+func (m *Member) isJoining() bool { return !m.hasCurrentID() || m.hasEmptyLog() }
 
 func (m *Member) listAwaitedNodes() []string {
 	var nodes []string
@@ -179,17 +192,30 @@ func (m *Member) listAwaitedNodes() []string {
 // may lower the floor, as a restart would: the entry that set it may have been
 // unsynced and lost since, and would then block every election.
 func (m *Member) completeRecoveryRound() {
-	if !m.hasCurrentID() || m.applied.Index < m.hardState.Commit || len(m.listAwaitedNodes()) > 0 {
+	if m.isJoining() || m.applied.Index < m.hardState.Commit || len(m.listAwaitedNodes()) > 0 {
 		return
 	}
 	term, floor := m.summarizeReplies()
 	switch {
+	case !m.isRoundConfirmed():
 	case !m.recovery.isActive:
-		m.resumeWithOwnID(term, floor)
+		m.activate(term, floor)
 	case isBehind(floor, m.recovery.voteFloor):
 		m.recovery.voteFloor = floor
 	}
 	m.startRecoveryRound()
+	if !m.recovery.isActive {
+		m.sendRecoveryQueries()
+	}
+}
+
+// isRoundConfirmed reports whether each reply is from a process that also
+// answered the previous round. All of them ran in the instant between the rounds.
+func (m *Member) isRoundConfirmed() bool {
+	return !slices.ContainsFunc(m.recovery.newestMembership.Members, func(member *peerpb.Member) bool {
+		reply, previous := m.recovery.replies[member.Node], m.recovery.previousReplies[member.Node]
+		return member.Node != m.environment.Node().Name && (previous == nil || previous.StartId != reply.GetStartId())
+	})
 }
 
 func (m *Member) summarizeReplies() (maxTerm uint64, maxPosition storage.Position) {
@@ -202,26 +228,19 @@ func (m *Member) summarizeReplies() (maxTerm uint64, maxPosition storage.Positio
 	return maxTerm, maxPosition
 }
 
-func (m *Member) resumeWithOwnID(term uint64, floor storage.Position) {
+// adoptTerm rules out a new vote in any term up to term. startRaft must follow.
+func (m *Member) adoptTerm(term uint64) {
 	if term > m.hardState.Term || m.hardState.Vote == 0 {
 		m.hardState.Term, m.hardState.Vote = max(term, m.hardState.Term), reservedMemberID
 	}
-	m.environment.Logger().Info("recovered", "term", m.hardState.Term, "last_index", m.log.getLastPosition().Index)
-	m.activate(floor)
-}
-
-// adoptRequestedID keeps the log: any valid log is valid for a new learner.
-func (m *Member) adoptRequestedID() {
-	m.hardState.MemberID = m.recovery.requestedID
-	m.counters.rejoins++
-	m.environment.Logger().Info("rejoined as a learner", "member_id", m.hardState.MemberID)
-	m.activate(storage.Position{})
-}
-
-func (m *Member) activate(floor storage.Position) {
-	m.recovery.isActive, m.recovery.voteFloor, m.recovery.abandonedTerm = true, floor, 0
-	m.cancelRejoin()
 	m.writer.pending.needsSync = true
+}
+
+func (m *Member) activate(term uint64, floor storage.Position) {
+	m.adoptTerm(term)
+	m.environment.Logger().Info("recovered", "term", m.hardState.Term, "last_index", m.log.getLastPosition().Index)
+	m.recovery.isActive, m.recovery.voteFloor = true, floor
+	m.cancelRejoin()
 	m.startRaft()
 
 	// The first campaign waits only for its jitter. Where there is a leader, its
@@ -229,12 +248,6 @@ func (m *Member) activate(floor storage.Position) {
 	now := m.environment.Now()
 	m.election.lastLeaderContactAt = now
 	m.resetElectionTimer(now.Add(-m.options.ElectionTimeout))
-}
-
-// cancelRejoin is called when the member may acknowledge entries again. It must
-// not help to commit the ID that would replace its own.
-func (m *Member) cancelRejoin() {
-	m.recovery.requestedID, m.recovery.rejectedAppends = 0, 0
 }
 
 // isRecovering reports whether a possible loss of data still restricts the member.
@@ -247,45 +260,18 @@ func (m *Member) mayCampaign() bool {
 // admitRaftMessage applies the rules that protect the group from what this
 // member may have forgotten. It may modify message.
 func (m *Member) admitRaftMessage(message *raftpb.Message) bool {
-	if isFromLeader(message) && message.GetTerm() <= m.recovery.abandonedTerm && m.hasAbandonedTerm() {
-		return false
-	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return !isBehind(storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}, m.recovery.voteFloor)
+		return !m.hasEmptyLog() && !isBehind(storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}, m.recovery.voteFloor)
 	case raftpb.MsgTimeoutNow:
 		return m.mayCampaign()
 	case raftpb.MsgHeartbeat:
-		// A heartbeat's commit index presumes that the log is as acknowledged.
-		last := m.log.getLastPosition()
-		if message.GetCommit() > last.Index && message.GetTerm() >= m.hardState.Term {
-			m.abandonTerm(message.GetTerm())
+		m.checkHeartbeatCommit(message)
+	case raftpb.MsgAppResp:
+		if m.contradictsMatchIndex(message) {
+			m.resetProgress(message.GetFrom())
 			return false
-		}
-		if last.Term != message.GetTerm() && message.GetCommit() > m.hardState.Commit {
-			message.Commit = nil
-			m.recordRejection(message.GetTerm())
 		}
 	}
 	return true
-}
-
-// recordRejection notes that the log does not match what the leader of term sent.
-func (m *Member) recordRejection(term uint64) {
-	state, now := &m.recovery, m.environment.Now()
-	if term != m.hardState.Term {
-		return
-	}
-	if state.rejectedAppends++; state.rejectedAppends == 1 {
-		state.firstRejectionAt = now
-	}
-	if state.rejectedAppends > maxRejectedAppends && now.Sub(state.firstRejectionAt) > maxRejectionTimeouts*m.options.ElectionTimeout {
-		m.abandonTerm(term)
-	}
-}
-
-func (m *Member) abandonTerm(term uint64) {
-	m.recovery.abandonedTerm = term
-	m.environment.Logger().Warn("the disk lacks entries that this member acknowledged; rejoining under a new member ID",
-		"term", term, "last_index", m.log.getLastPosition().Index)
 }

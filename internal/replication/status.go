@@ -44,7 +44,7 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 		SnapshotIndex: m.snapshots.savedIndex,
 	}
 	for _, node := range m.membership.Nodes {
-		if findNodeMember(m.membership, node, false) != nil && findNodeMember(m.membership, node, true) == nil {
+		if findNodeMember(m.membership, node, false) != nil {
 			status.Voters = append(status.Voters, node)
 		} else {
 			status.Learners = append(status.Learners, node)
@@ -59,7 +59,7 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 func (m *Member) describeState() string {
 	self := findMember(m.recovery.newestMembership, m.hardState.MemberID)
 	switch {
-	case self == nil || m.hasAbandonedTerm():
+	case m.isJoining():
 		return "joining"
 	case m.isRecovering():
 		return "recovering"

@@ -37,29 +37,31 @@ func runMutations(pattern string, stages []stage) error {
 		return fmt.Errorf("the unchanged source has a violation: %s", violation)
 	}
 	var runCount int
-	var unexpectedNames []string
-	for _, m := range slices.Concat(safetyMutations, livenessMutations, redundantMutations) {
+	var survivorNames []string
+	for _, m := range slices.Concat(safetyMutations, livenessMutations, unitTestMutations) {
 		if !selection.MatchString(m.name) {
 			continue
 		}
-		violation, err := findViolation(&m, stages, !slices.Contains(safetyMutations, m))
+		if slices.Contains(unitTestMutations, m) {
+			violation, err = findFailingTest(&m)
+		} else {
+			violation, err = findViolation(&m, stages, slices.Contains(livenessMutations, m))
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
 		}
-		if isRedundant := slices.Contains(redundantMutations, m); isRedundant != (violation == "") {
-			unexpectedNames = append(unexpectedNames, m.name)
-		} else if isRedundant {
-			violation = "survived, as expected of a redundant guard"
+		if violation == "" {
+			survivorNames = append(survivorNames, m.name)
 		}
 		runCount++
 		fmt.Printf("%-26s %s\n", m.name, cmp.Or(violation, "SURVIVED"))
 	}
-	if len(unexpectedNames) > 0 {
-		return fmt.Errorf("of %d mutations, these had an unexpected outcome: %q", runCount, unexpectedNames)
+	if len(survivorNames) > 0 {
+		return fmt.Errorf("of %d mutations, these survived: %q", runCount, survivorNames)
 	}
 	if runCount == 0 {
 		return fmt.Errorf("-run (%q) matches no mutation", pattern)
 	}
-	fmt.Printf("all %d mutations had the expected outcome\n", runCount)
+	fmt.Printf("all %d mutations were caught\n", runCount)
 	return nil
 }

@@ -12,13 +12,21 @@ var safetyMutations = []mutation{
 	// Durability and recovery.
 	{"fsync", "storage/append.go", "return s.active.file.Sync()", "return nil"},
 	{"reply-after-write", "replication/writer.go", "m.counters.logSyncs++", "m.deliverResponses(write.responses)"},
-	{"vote-floor", "replication/recovery.go", "m.activate(floor)", "m.activate(storage.Position{})"},
+	{"vote-floor", "replication/recovery.go", "m.activate(term, floor)", "m.activate(term, storage.Position{})"},
 	{"term-adoption", "replication/recovery.go", "if term > m.hardState.Term || m.hardState.Vote == 0 {", "if false {"},
-	{
-		"all-recovery-replies", "replication/recovery.go",
-		"len(m.listAwaitedNodes()) > 0", "len(m.listAwaitedNodes()) > max(len(m.recovery.newestMembership.Members)-3, 0)/2",
-	},
-	{"heartbeat-commit", "replication/recovery.go", "case raftpb.MsgHeartbeat:", "case raftpb.MsgBeat:"},
+	{"all-recovery-replies", "replication/recovery.go", "func (m *Member) completeRecoveryRound() {", `func (m *Member) completeRecoveryRound() {
+		if count := len(m.listAwaitedNodes()); !m.recovery.isActive && !m.isJoining() && count > 0 && count <= (len(m.membership.Members)-3)/2 {
+			m.activate(m.summarizeReplies())
+		}`},
+	{"second-recovery-round", "replication/recovery.go", "case !m.isRoundConfirmed():", "case false:"},
+	{"same-start-in-both-rounds", "replication/recovery.go", "previous.StartId != reply.GetStartId()", "reply == nil"},
+	{"heartbeat-commit", "replication/progress.go", "heartbeat.Commit = nil", ""},
+	{"rejoin-entry", "replication/rejoin.go", "self := findRequester(state.newestMembership, state.joinRequestID)",
+		"self := findNodeMember(state.newestMembership, m.environment.Node().Name, false)"},
+	{"rejoin-term", "replication/rejoin.go", "m.activate(self.RejoinTerm,", "m.activate(0,"},
+	{"quorum-size-during-reset", "replication/progress.go", "applyChange(raftpb.ConfChangeAddNode, reservedMemberID)", ""},
+	{"vote-of-earlier-start", "replication/messages.go", "message.CandidateStartId == m.startID", "true"},
+	{"adopted-commit-match", "replication/recovery.go", "term == committed.Term", "term != 0"},
 
 	// Sessions and reads.
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
@@ -38,6 +46,7 @@ var safetyMutations = []mutation{
 	{"CLIENT_DEADLINE_CAP", "lockstate/commands.go", "min(owner.ttlMilliseconds, c.leaseMilliseconds)", "owner.ttlMilliseconds"},
 	{"renewal-deadline-cap", "lockstate/presence.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
+	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
 	{"renewal-quorum", "regional/leases.go", "int(lease.Terms.RenewalQuorum)", "max(int(lease.Terms.RenewalQuorum)-1, 1)"},
 	{"promise-drift-stretch", "delegation/promises.go", "drift.Stretch(duration)", "duration"},
 	{"ACK_UNREVOKED", "delegation/promises.go", "lease.Revoked { // Guard", "false { // Guard"},
@@ -74,14 +83,21 @@ var livenessMutations = []mutation{
 	{"request-id-order", "lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
 	{"snapshot-retry", "replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
 	{"learner-position", "replication/recovery.go", "last := m.getReportedPosition()", "last := m.log.getLastPosition()"},
+	{"progress-reset", "replication/recovery.go", "m.resetProgress(message.GetFrom())", ""},
+	{"adopted-commit", "replication/recovery.go", "m.adoptCommitIndex()", ""},
+	{"forwarded-commit", "replication/recovery.go", "m.getNewestCommitted(),",
+		"&peerpb.CommittedEntry{Term: m.applied.Term, Index: m.applied.Index, CommitTerm: m.hardState.Term},"},
 	{"attestation-clears-floor", "replication/admin.go", "m.recovery.voteFloor =", "_ ="},
 	{"deletion-under-elections", "regional/leadership.go", "r.state.StartLeading(now)", "r.state.StartLeading(now); clear(r.frozenAt)"},
 	{"expiry-under-elections", "lockstate/state.go", "maxUnstableTerms = 3", "maxUnstableTerms = 1 << 30"},
 }
 
-// redundantMutations remove a guard that another one covers, so they must survive.
-var redundantMutations = []mutation{
-	// Replicas and clients count disjoint parts of one lease, and a voter's
-	// stretched promise outlasts the whole lease on the slowest clock.
-	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
+// unitTestMutations remove a guard against a message order that no scenario
+// produces. The tests of the guard's package must fail instead.
+var unitTestMutations = []mutation{
+	{"adopted-commit-term", "replication/recovery.go", "m.adoptTerm(committed.CommitTerm)", ""},
+	{"rejoin-floor", "replication/rejoin.go", "Term: self.RejoinTerm, Index: state.newestMembership.Index", ""},
+	{"no-vote-with-empty-log", "replication/recovery.go", "return !m.hasEmptyLog() && ", "return "},
+	{"no-attested-empty-log", "replication/recovery.go", "!m.hasCurrentID() || m.hasEmptyLog()", "!m.hasCurrentID()"},
+	{"one-campaign-per-term", "replication/messages.go", "return message.CandidateStartId == sender.campaignStartID", "return true"},
 }

@@ -46,12 +46,6 @@ func (s *simulation) checkRecovery() {
 	for _, c := range s.clients {
 		c.isStopped = c.isStopped || !slices.ContainsFunc(c.gateways, func(n *node) bool { return !n.isDestroyed })
 	}
-	if slices.ContainsFunc(s.groups, s.hasLostQuorumDuringRejoin) {
-		if s.runFor(livenessTimeout); slices.ContainsFunc(s.groups, s.hasLostQuorumDuringRejoin) {
-			s.countEvent("runs without a liveness check")
-			return
-		}
-	}
 	s.waitUntil(s.checkMembersVote)
 	s.waitUntil(s.checkCallsFinished)
 	s.waitUntil(s.checkLocksFree)
@@ -60,26 +54,6 @@ func (s *simulation) checkRecovery() {
 	s.checkSessionExpiry()
 	s.waitUntil(s.checkMembersVote)
 	s.waitUntil(s.checkMembersConverged)
-}
-
-// hasLostQuorumDuringRejoin reports the one case in which a group need not survive
-// the loss of a minority's disks: an intact node has given up its member ID and has
-// no vote under its new one yet, and without it no quorum is left.
-func (s *simulation) hasLostQuorumDuringRejoin(g *group) bool {
-	var voterCount, intactVoterCount, intactLearnerCount int
-	for _, member := range g.membership.GetMembers() {
-		n := s.nodesByName[member.Node]
-		isIntact := !n.isDestroyed && n.unrepairedCounts[g.role] == 0 && s.readDurableState(n, g).HardState.MemberID == member.Id
-		switch {
-		case member.Learner && isIntact:
-			intactLearnerCount++
-		case isIntact:
-			voterCount, intactVoterCount = voterCount+1, intactVoterCount+1
-		case !member.Learner:
-			voterCount++
-		}
-	}
-	return intactLearnerCount > 0 && intactVoterCount <= voterCount/2
 }
 
 func (s *simulation) checkMembersVote() error {

@@ -111,7 +111,11 @@ func (s *simulation) advanceReplacement(*node) {
 		s.countEvent("replaced members")
 		g.replacedNode = drawItem(s.random, g.nodes[:g.founderCount]...)
 	}
-	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: g.replacedNode.Name}}})
+	s.removeMember(g, g.replacedNode)
+}
+
+func (s *simulation) removeMember(g *group, n *node) {
+	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: n.Name}}})
 }
 
 // startRepairs makes the operator do, for the rest of the run, what the cluster
@@ -154,11 +158,15 @@ func (s *simulation) attestCurrentDisks() {
 	for _, g := range s.groups {
 		for r := range g.iterateRoles {
 			if g.findLeader() == nil && r.node.unrepairedCounts[r.kind] == 0 && slices.ContainsFunc(r.member.GetStatus().AwaitedNodes, isDestroyed) {
-				s.countEvent("attested disks")
-				s.sendAdminRequest(&meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Action: &meridianv1.AdminRequest_AttestDiskCurrent{
-					AttestDiskCurrent: &meridianv1.AttestDiskCurrent{},
-				}})
+				s.attestDiskCurrent(r)
 			}
 		}
 	}
+}
+
+func (s *simulation) attestDiskCurrent(r *role) {
+	s.countEvent("attested disks")
+	s.sendAdminRequest(&meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Action: &meridianv1.AdminRequest_AttestDiskCurrent{
+		AttestDiskCurrent: &meridianv1.AttestDiskCurrent{},
+	}})
 }

@@ -9,6 +9,9 @@ type Scenario struct {
 // Random draws the topology, the workload and the faults from the seed.
 var Random = Scenario{"random", (*simulation).runRandomFaults}
 
+// RandomRejoins concentrates crashes and data loss in the rejoins of one group of either tier.
+var RandomRejoins = Scenario{"random-rejoins", (*simulation).runRandomRejoins}
+
 // Directed lists the scenarios for sequences of faults that Random rarely draws.
 var Directed = []Scenario{
 	{"forgotten-entry", (*simulation).runForgottenEntry},
@@ -17,7 +20,17 @@ var Directed = []Scenario{
 	{"floor-of-destroyed-member", (*simulation).runFloorOfDestroyedMember},
 	{"floor-of-learner", (*simulation).runFloorOfLearner},
 	{"reinitialized-group", (*simulation).runReinitializedGroup},
-	{"quorum-lost-during-rejoin", (*simulation).runQuorumLostDuringRejoin},
+	{"lost-majority", (*simulation).runLostMajority},
+	{"commit-between-replies", (*simulation).runCommitBetweenReplies},
+	{"repeated-campaign", (*simulation).runRepeatedCampaign},
+
+	{"data-loss-during-rejoin", (*simulation).runDataLossDuringRejoin},
+	{"rejoin-known-only-to-leader", (*simulation).runRejoinKnownOnlyToLeader},
+	{"paused-rejoin", (*simulation).runPausedRejoin},
+	{"rejoin-at-deposed-leader", (*simulation).runRejoinAtDeposedLeader},
+	{"reset-progress", (*simulation).runResetProgress},
+	{"removal-known-only-to-removed", (*simulation).runRemovalKnownOnlyToRemovedMember},
+	{"divergent-log-in-recovery", (*simulation).runDivergentLogInRecovery},
 
 	{"deposed-leader", (*simulation).runDeposedLeader},
 	{"dead-holder", (*simulation).runDeadHolder},
@@ -25,6 +38,7 @@ var Directed = []Scenario{
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},
 
 	{"cut-off-owner", (*simulation).runCutOffOwner},
+	{"holder-of-lapsing-owner", (*simulation).runHolderOfLapsingOwner},
 	{"renewal-races-revocation", (*simulation).runRenewalRacesRevocation},
 	{"renewal-after-takeover", (*simulation).runRenewalAfterTakeover},
 	{"shorter-duration", (*simulation).runShorterDuration},

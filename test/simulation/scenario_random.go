@@ -16,9 +16,8 @@ var triggerKinds = []kindSet{
 	kindImportChunk, kindImportReply, kindNamespaceReport, kindDirectory,
 }
 
-// runRandomFaults enables a random subset of the faults and operations, since a
-// run with all of them rarely gets far in any one direction.
-func (s *simulation) runRandomFaults() {
+// startRandomRun starts the cluster and a workload, and sets faultsEndAt.
+func (s *simulation) startRandomRun() {
 	s.startCluster()
 	s.startRepairs()
 	s.runFor(drawItem(s.random, 0, time.Second, time.Second))
@@ -31,7 +30,12 @@ func (s *simulation) runRandomFaults() {
 		s.drawTarget().saveDiskImage()
 		return s.now >= s.faultsEndAt
 	})
+}
 
+// runRandomFaults enables a random subset of the faults and operations, since a
+// run with all of them rarely gets far in any one direction.
+func (s *simulation) runRandomFaults() {
+	s.startRandomRun()
 	enabled := []fault{drawItem(s.random, faults...)}
 	for _, kind := range drawSubset(s.random, faults, drawItem(s.random, 0.1, 0.25, 0.5)) {
 		enabled = append(enabled, slices.Repeat([]fault{kind}, kind.weight)...)

@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
 )
 
@@ -56,6 +54,76 @@ func (s *simulation) runForgottenVote() {
 	s.runFor(exchangeTime)
 	s.removeRules(votes)
 	s.runFor(exchangeTime)
+	s.finishScript()
+}
+
+// runCommitBetweenReplies commits a grant with a forgotten acknowledgement, after
+// the only durable copy's member has answered a recovery query. The leader loses
+// its unsynced copy before it answers the same round.
+func (s *simulation) runCommitBetweenReplies() {
+	g, leaderNode, followers := s.startGroupScript(3)
+	leader, restored, late := newNodeSet(leaderNode), followers[0], newNodeSet(followers[1])
+	restored.saveDiskImage()
+	leaderNode.stalledUntil = s.now + time.Second/2
+	lateAppends := s.holdMessages(leader, late, kindAppend)
+	isGranted := false
+	s.requestLock("a", scriptDuration, func(*grant) { isGranted = true })
+	s.runFor(exchangeTime)
+
+	s.dropMessages(leader, newNodeSet(restored), kindAppend|kindHeartbeat)
+	lateReplies := s.holdMessages(late, allNodes, kindRecovery)
+	s.restoreLastImage(restored)
+	if s.random.drawBool(0.5) {
+		s.runFor(exchangeTime) // The leader answers the first round.
+	}
+	s.dropMessages(leader, allNodes, kindRecovery)
+	s.removeRules(lateReplies)
+	s.runFor(exchangeTime)
+	s.dropMessages(late, newNodeSet(restored), kindRecovery)
+	s.removeRules(lateAppends)
+	s.waitForCondition("the lock is granted", func() bool { return isGranted })
+
+	// The leader's disk has everything that it synced, so the attestation is true.
+	s.removeRules(s.network.rules...)
+	s.separateNodes(late, newNodeSet(g.nodes...), allKinds)
+	leaderNode.cutPower(s.now)
+	s.runFor(exchangeTime)
+	s.attestDiskCurrent(leaderNode.roles[g.role])
+	s.runFor(scriptDuration)
+	s.finishScript()
+}
+
+// runRepeatedCampaign delivers a vote to its candidate's second campaign in one
+// term, after the candidate and the voter have both forgotten the first.
+func (s *simulation) runRepeatedCampaign() {
+	g, _, followers := s.startGroupScript(5)
+	candidate, members := followers[0], newNodeSet(g.nodes...)
+	// Only voter hears of the campaign, so the others keep their leader.
+	startCampaign := func(voter *node) (cuts []*rule) {
+		side := newNodeSet(candidate, voter)
+		s.transferLeadership(g, candidate)
+		s.waitForMessage(kindHandover, func() { cuts = s.separateNodes(side, members&^side, raftKinds&^kindVoteReply) })
+		s.runFor(exchangeTime)
+		return cuts
+	}
+	handoverTimeout := 3 * s.timing.RegionalElectionTimeout
+	candidate.saveDiskImage()
+	followers[1].saveDiskImage()
+	delayedVote := s.holdMessages(newNodeSet(followers[1]), allNodes, kindVoteReply)
+	cuts := startCampaign(followers[1])
+	s.restoreLastImage(candidate)
+	s.restoreLastImage(followers[1])
+	s.removeRules(cuts...)
+	s.runFor(handoverTimeout)
+
+	cuts = startCampaign(followers[2])
+	s.removeRules(delayedVote)
+	candidate.pauseUntil(s.now + handoverTimeout + 2*exchangeTime)
+	s.runFor(handoverTimeout)
+	s.addContender("a")
+	s.runFor(2 * exchangeTime)
+	s.removeRules(cuts...)
+	s.runFor(time.Second)
 	s.finishScript()
 }
 
@@ -125,29 +193,21 @@ func (s *simulation) reinitializeGroup(g *group) {
 	g.groupHistory = newGroupHistory()
 }
 
-// runQuorumLostDuringRejoin erases two disks of five while a third node has no
-// vote, and then follows the runbook's "A group has no leader".
-func (s *simulation) runQuorumLostDuringRejoin() {
+// runLostMajority erases three disks of five, and then follows the runbook's "A
+// group has no leader".
+func (s *simulation) runLostMajority() {
 	s.configureScript(5, 1)
 	s.startScript()
 	s.holdLock("a", scriptDuration)
 	g := s.groups[0]
 	leader, followers := s.splitMembers(g)
-	s.damageDisk(followers[0], time.Hour, followers[0].eraseDisk)
-	followers[1].kill(s.now)
-	hasLostQuorum := false
-	s.pollUntil(20*time.Microsecond, func() bool {
-		// The old member ID is removed, and the new one is not yet promoted.
-		members := g.membership.GetMembers()
-		if len(members) == len(g.nodes) && slices.ContainsFunc(members, (*peerpb.Member).GetLearner) {
-			s.damageDisk(leader, time.Hour, leader.eraseDisk)
-			hasLostQuorum = true
-		}
-		return hasLostQuorum
-	})
-	s.waitForCondition("the second disk is erased", func() bool { return hasLostQuorum })
+	for _, n := range []*node{leader, followers[0], followers[1]} {
+		s.damageDisk(n, s.now, n.eraseDisk)
+	}
 	s.runFor(scriptDuration)
-	s.waitForCondition("the group has no quorum", func() bool { return s.hasLostQuorumDuringRejoin(g) && g.findLeader() == nil })
+	if elected := g.findLeader(); elected != nil {
+		s.failCheck(checkDurability, "%s was elected although a majority of the disks is empty", elected)
+	}
 
 	for _, n := range g.nodes {
 		n.kill(time.Hour)

@@ -37,6 +37,22 @@ func (s *simulation) runCutOffOwner() {
 	s.finishScript()
 }
 
+// runHolderOfLapsingOwner lets a lease lapse on a fast clock while a holder with a
+// slow clock renews.
+func (s *simulation) runHolderOfLapsingOwner() {
+	s.configureScript(1, 1)
+	s.clockMode = clocksFastServers
+	s.startScript()
+	held := s.holdLock("a", scriptDuration)
+	s.dropMessages(s.selectRegion("a"), allNodes, kindLeaseRequest)
+	s.waitForCondition("the owner stops", func() bool { return !s.findTableStatus(s.getScriptNamespace()).GetServing() })
+	s.runFor(2 * time.Millisecond) // A replica rounds its shrunk remainder down to milliseconds.
+	if held.isProtected() {
+		s.failCheck(checkLossNotice, "%s is valid after its owner has stopped", held)
+	}
+	s.finishScript()
+}
+
 // runRenewalRacesRevocation lets an owner that sees no directory renew just after
 // one revocation, and just before the next.
 func (s *simulation) runRenewalRacesRevocation() {

@@ -41,6 +41,15 @@ func (s *simulation) startScript() {
 	s.waitForPromiseExpiry()
 }
 
+// startGroupScript starts a scenario about the group of region a, which also has a spare.
+func (s *simulation) startGroupScript(replicaCount int) (g *group, leader *node, followers []*node) {
+	s.configureScript(replicaCount, 1)
+	s.hasSpares = true
+	s.startScript()
+	leader, followers = s.splitMembers(s.groups[0])
+	return s.groups[0], leader, followers
+}
+
 func (s *simulation) waitForPromiseExpiry() {
 	drift := s.timing.MaxClockDrift
 	s.runFor(drift.Stretch(drift.Stretch(scriptDuration)) + time.Second/2)
@@ -119,6 +128,15 @@ func (s *simulation) waitForMessage(kind kindSet, action func()) {
 		}
 	}
 	s.waitForCondition("the scenario's next message is sent", func() bool { return s.network.observeMessage == nil })
+}
+
+// waitForInstant returns before any message arrives that was sent when isMet became true.
+func (s *simulation) waitForInstant(description string, isMet func() bool) {
+	for deadline := s.now + livenessTimeout; !isMet(); s.runFor(s.lanDelay / 5) {
+		if s.now > deadline {
+			s.failCheck(checkLiveness, "after %s, expected that %s", livenessTimeout, description)
+		}
+	}
 }
 
 // restoreLastImage restarts n from the last image of its disk.

@@ -42,6 +42,13 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+func TestRandomRejoins(t *testing.T) {
+	t.Parallel()
+	totals := runSeeds(t, RandomRejoins, 50)
+	require.Positive(t, totals["rejoin steps of a ROLE_REPLICA"])
+	require.Positive(t, totals["rejoin steps of a ROLE_VOTER"])
+}
+
 func TestDirectedScenarios(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range Directed {

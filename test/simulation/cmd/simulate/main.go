@@ -50,7 +50,7 @@ func main() {
 }
 
 func selectScenarios(name string) ([]simulation.Scenario, error) {
-	all := append([]simulation.Scenario{simulation.Random}, simulation.Directed...)
+	all := append([]simulation.Scenario{simulation.Random, simulation.RandomRejoins}, simulation.Directed...)
 	switch name {
 	case "all":
 		return all, nil

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+)
+
+var failedTestPattern = regexp.MustCompile(`(?m)^--- (FAIL: \w+)`)
+
+// findFailingTest returns the first test of the mutated package that fails, or "".
+func findFailingTest(m *mutation) (string, error) {
+	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(buildDirectory)
+	overlayPath, err := m.writeOverlay(buildDirectory)
+	if err != nil {
+		return "", err
+	}
+	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "./"+filepath.Dir(m.getPath("."))).CombinedOutput()
+	if match := failedTestPattern.FindSubmatch(output); match != nil {
+		return string(match[1]), nil
+	}
+	if err != nil {
+		return "", fmt.Errorf("run the tests: %w\n%s", err, output)
+	}
+	return "", nil
+}
