@@ -22,6 +22,8 @@ no campaign just after the process itself was paused.
 
 ## Old disks
 
+The first and third points describe a design that [rejoin-without-new-id.md](rejoin-without-new-id.md) replaced.
+
 - A member that asks for a new ID keeps its log and its old ID until the group has committed the new one. Giving up the ID
   first lets two of three members do so at once, and the group never recovers.
 - Vote requests wait for the candidate's sync. The library sends them early, so a candidate could crash, forget the term,

@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
 The server code had never run when the simulator was written, and I expected it to fail at once. The first 6,000 seeds had
-17 violations: 16 of liveness and one early loss of a grant. No seed has yet shown two holders, a token out of order, a
+17 violations: 16 of liveness and one early loss of a grant. No random seed has yet shown two holders, a token out of order, a
 stale read or diverging replicas. Seeds change meaning with each commit, so each regression test is a script or a unit test.
 
 ## 1. A new leader never resent a lost snapshot (7 of those 17)
@@ -49,17 +49,20 @@ have logged ten commands a second for the whole of an invalid TTL. `cleanup_test
 Each new leader started the wait for holders again. A replica now keeps the time at which it first saw the freeze across its
 terms. Scenario `deletion-under-elections`.
 
-## Not fixed: data loss during a rejoin (2 of 17)
+## 7. Data loss during a rejoin (2 of 17)
+
+This stayed open for a long time, as the next two paragraphs describe. [rejoin-without-new-id.md](rejoin-without-new-id.md)
+has the fix, and a lost write that the work on it uncovered.
 
 A node that restarts while a member is unreachable gives up its member ID, and has no vote until it is promoted. In both
 runs, a group of five lost two other nodes' data in that interval, and had no quorum although three disks were intact.
 No wrong answer results, but no attestation helps. Keeping the old ID until a joint-consensus swap would close the interval;
-it needs one node to run two IDs. The simulator still injects this, recognizes the state from the disks, and then checks only
+it needs one node to run two IDs. The simulator still injected this, recognized the state from the disks, and then checked only
 safety. After the fixes above, 30,000 new seeds had no violation, and 7 of them ended in this state.
 
 The runbook offered its way out only for "a majority of disks lost", which this state is not, and no test started from it. It
-now counts a member without a vote as lost. Scenario `quorum-lost-during-rejoin` builds the state in a regional group and
-follows the runbook, with every check. For the global group the way out is a restore, which is tested only from wiped disks.
+then counted a member without a vote as lost, and a scenario built the state and followed the runbook. That scenario is now
+`lost-majority`, and erases three disks of five.
 
 ## Faults of the simulator itself
 
@@ -79,9 +82,7 @@ had their expected outcome.
 | 53246 | Three replicas. An intact node took a new ID and was paused. The leader removed that learner as abandoned, and then lost its own disk |
 
 They are the known kind: a node that has given up its ID has no vote until its promotion is applied, and others lose their data
-in that window. The exemption misses them because it reads the newest membership that any node applied and requires an intact
-learner in it. It was not widened, since that would hide the defect, so these seeds still fail. The way out is in the runbook.
+in that window. The exemption missed them because it read the newest membership that any node applied and required an intact
+learner in it. It was not widened, since that would hide the defect, so these seeds kept failing.
 
-**Not fixed.** A sketch: keep the old ID on disk beside the new one; let the node resume it under the all-members rule while the
-membership still lists it; and swap the two IDs in one joint change, so that the group is never a voter short. Recovery replies
-could also carry the commit position, which would settle seed 19466.
+They are now the scenarios `rejoin-known-only-to-leader`, `data-loss-during-rejoin` and `paused-rejoin`, and the exemption is gone.
