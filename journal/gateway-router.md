@@ -36,7 +36,7 @@ validation and batching together, with no allocation per request. Validation alo
 
 ## Known costs
 
-- A lost batch is resent after 5 s, unless the leader changes or the client retries first.
+- A lost batch is resent after 3 s or more, unless the leader changes first (`lossy-links.md`).
 - A forced release without a token is not deduplicated. Resent to a new leader, it can revoke the next holder. It cannot
   create two holders.
 - The router does not decode responses, so the audit log has no outcome for a forced release.

@@ -1,6 +1,12 @@
 package clientcore
 
-import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+import (
+	"cmp"
+	"errors"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+)
 
 type phase uint8
 
@@ -30,6 +36,8 @@ type Acquisition struct {
 	call
 	acquireID uint64
 	token     int64
+	// firstExpiryAt is when an attachment first expired during phaseAcquiring, or 0.
+	firstExpiryAt clock.Instant
 	// endCause is why the grant ended.
 	endCause error
 	endHook  func(cause error)
@@ -154,11 +162,20 @@ func (a *Acquisition) handleUnavailable(err error) bool {
 	return false
 }
 
+// handleExpiry bounds the restarts of an acquisition, none of which can succeed
+// while the round trip exceeds the session's TTL.
+func (a *Acquisition) handleExpiry() (shouldRetry bool) {
+	a.firstExpiryAt = cmp.Or(a.firstExpiryAt, a.core.now)
+	return a.core.now.Sub(a.firstExpiryAt) < unavailableTimeout || a.handleUnavailable(errRepeatedExpiry)
+}
+
 func (a *Acquisition) handleAttachmentEnd(cause error) {
 	switch a.phase {
 	case phaseAcquiring:
 		a.attachment.session.bindCall(&a.call, a.Namespace)
-		a.core.retryCall(&a.call, 0)
+		if !errors.Is(cause, errDeadlinePassed) || a.handleExpiry() {
+			a.core.retryCall(&a.call, 0)
+		}
 	case phaseHeld:
 		a.loseGrant(cause)
 	case phaseReleasing:

@@ -44,7 +44,7 @@ func TestRefusalIsCanceledOnlyIfOutcomeIsUnknown(t *testing.T) {
 		waiter := h.requestLock()
 		request := waiter.request
 		if test.isRetry {
-			h.advanceTime(responseTimeout)
+			h.core.SetConnected(h.core.Now())
 			request = h.expectRequest(operationAcquire)
 		}
 		response := newResponse(request, test.status)
@@ -125,7 +125,7 @@ func TestCallsFailWithoutConnection(t *testing.T) {
 	queued, sent, unsent := h.queueWaiter(), h.requestLock(), newResult()
 	h.core.SetDisconnected(errors.New("connection refused"))
 	h.session.Acquire(&Acquisition{Namespace: "orders", Name: "c"}, unsent)
-	h.advanceTime(responseTimeout)
+	h.advanceTime(unavailableTimeout)
 	h.ErrorIs(sent.err, ErrUnavailable)
 	h.ErrorContains(unsent.err, "connection refused")
 	h.Empty(h.takeRequests())

@@ -126,12 +126,12 @@ func TestUnconfirmedAttachmentEndsOneTTLAfterFirstSend(t *testing.T) {
 	h := newHarness(t)
 	waiter := h.requestLock()
 	h.advanceTime(testTTL - 3*expiryMargin)
-	retries := h.takeRequests()
-	h.Len(retries, 3)
-	h.Equal(waiter.request.SessionId, retries[2].SessionId)
+	h.core.SetConnected(h.core.Now())
+	retry := h.expectRequest(operationAcquire)
+	h.Equal(waiter.request.SessionId, retry.SessionId)
 	h.advanceTime(3 * expiryMargin)
 	h.NotEqual(waiter.request.SessionId, h.expectRequest(operationAcquire).SessionId)
-	h.answerRequest(retries[2], statusOK)
+	h.answerRequest(retry, statusOK)
 	h.ErrorIs(waiter.err, errPending)
 }
 

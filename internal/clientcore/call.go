@@ -14,8 +14,16 @@ const (
 	// maxUnfinishedCalls bounds the calls that are in flight, queued or delayed.
 	// Releases, cancels and closes are never refused.
 	maxUnfinishedCalls = 1 << 20
-	// responseTimeout is how long a call waits for a response or a connection.
-	responseTimeout = 3 * time.Second
+	// responseTimeout is how long a call waits on a working connection. It exceeds
+	// the time in which a gateway answers or refuses any request. A retransmission
+	// discards the response to the earlier copy, so with a shorter timeout no call
+	// would finish on a slow link (journal/lossy-links.md).
+	responseTimeout = 12 * time.Second
+	// unavailableTimeout is how long a call waits for a connection, or restarts on
+	// attachments that expire, before it gets ErrUnavailable.
+	unavailableTimeout = 3 * time.Second
+	// maxRetryAfter bounds the delay that a response can request.
+	maxRetryAfter = 3 * time.Second
 	// The retry delay doubles from minRetryDelay, maxBackoffSteps times.
 	minRetryDelay   = 3 * time.Millisecond
 	maxBackoffSteps = 5
@@ -83,11 +91,12 @@ func (c *Core) admitCall(call *call) bool {
 // a connection, the call waits for one.
 func (c *Core) transmit(call *call) {
 	call.unschedule()
-	call.dueAt = c.now.Add(responseTimeout)
 	c.awaiting.moveToBack(call)
 	if c.disconnectCause != nil {
+		call.dueAt = c.now.Add(unavailableTimeout)
 		return
 	}
+	call.dueAt = c.now.Add(responseTimeout)
 	request := call.operation.buildRequest()
 	if call.attachment != nil {
 		c.addressRequest(request, call.attachment)
@@ -106,7 +115,7 @@ func (c *Core) retryCall(call *call, minDelay time.Duration) {
 		return
 	}
 	call.unschedule()
-	call.dueAt = c.now.Add(min(minDelay, responseTimeout) + c.addJitter(minRetryDelay<<step))
+	call.dueAt = c.now.Add(min(minDelay, maxRetryAfter) + c.addJitter(minRetryDelay<<step))
 	heap.Push(&c.delayed, call)
 }
 
@@ -116,11 +125,6 @@ func (c *Core) retryDueCalls() {
 	}
 	for c.awaiting.head != nil && c.awaiting.head.dueAt <= c.now {
 		call := c.awaiting.head
-		if query, ok := call.operation.(*Query); ok && query.isAdminResponseDue() {
-			call.dueAt = c.now.Add(responseTimeout)
-			c.awaiting.moveToBack(call)
-			continue
-		}
 		if watch, ok := call.operation.(*Watch); ok {
 			watch.sendUnwatch()
 		}

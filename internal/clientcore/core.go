@@ -127,6 +127,9 @@ func (c *Core) SetDisconnected(cause error) {
 	for _, call := range c.callsByID {
 		call.id = 0
 	}
+	for call := c.awaiting.head; call != nil; call = call.links[coreLink].next {
+		call.dueAt = min(call.dueAt, c.now.Add(unavailableTimeout))
+	}
 	clear(c.callsByID)
 	clear(c.renewals)
 }

@@ -32,6 +32,7 @@ var (
 	errIncarnationChanged = fmt.Errorf("%w: the server has a different incarnation of the session", ErrLockLost)
 	errTokenRejected      = fmt.Errorf("%w: the server rejected the grant's token", ErrLockLost)
 	errCloseUnanswered    = fmt.Errorf("%w: the session expired before its close was acknowledged", ErrUnavailable)
+	errRepeatedExpiry     = fmt.Errorf("%w: the namespace's owner repeatedly did not answer within the session's TTL", ErrUnavailable)
 	errTooManyCalls       = fmt.Errorf("%w: the client has reached its limit of %d unfinished calls", ErrResourceExhausted, maxUnfinishedCalls)
 )
 

@@ -3,7 +3,6 @@ package clientcore
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Query is a request that needs no session and has one response: GET,
@@ -35,13 +34,6 @@ func (c *Core) StartQuery(query *Query, done Handler) {
 
 // Cancel fails the query with cause, unless it has a result.
 func (q *Query) Cancel(cause error) { q.finish(cause) }
-
-// isAdminResponseDue reports whether the gateway may still be relaying an admin
-// request. Another transmission would discard its outcome, and repeat the action.
-func (q *Query) isAdminResponseDue() bool {
-	return q.Request.Operation == meridianv1.Operation_OPERATION_ADMIN && q.core.disconnectCause == nil &&
-		q.core.now.Sub(q.sentAt) < protocol.AdminCallTimeout+responseTimeout
-}
 
 func (q *Query) buildRequest() *meridianv1.Request { return q.Request }
 

@@ -26,7 +26,7 @@ func (c *Core) recordRefusal(call *call, cause error, retryAfter time.Duration) 
 		call.sendCount = 0
 	}
 	if call.isAcquiring() && call.attachment.throttle.until <= c.now {
-		call.attachment.throttle = throttle{c.now.Add(c.addJitter(min(retryAfter, responseTimeout))), cause}
+		call.attachment.throttle = throttle{c.now.Add(c.addJitter(min(retryAfter, maxRetryAfter))), cause}
 	}
 }
 

@@ -6,9 +6,15 @@ import (
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
-// maxQueuedSize bounds the bytes of each kind of batch that wait at a leader.
-// The kinds have separate queues, so writes and reads cannot displace renewals.
-const maxQueuedSize = 32 << 20
+// These bound the bytes of each kind of batch that wait at a leader. The kinds have
+// separate queues, so writes and reads cannot displace renewals.
+const (
+	// sharedQueueSize is open to all gateways. It exceeds the sum of the local
+	// gateways' write windows, so they leave room for the other regions.
+	sharedQueueSize = 24 << 20
+	// maxQueuedSize adds 32 MiB that the gateways of other regions cannot use.
+	maxQueuedSize = sharedQueueSize + 32<<20
+)
 
 // readQueue holds batches that need a confirmation of leadership.
 type readQueue struct {
@@ -17,7 +23,7 @@ type readQueue struct {
 	size int
 }
 
-func (r *Replica) receiveBatch(batch *peerpb.Batch) {
+func (r *Replica) receiveBatch(batch *peerpb.Batch, lane peerpb.Lane) {
 	leader := r.leadership
 	if leader == nil {
 		r.refuseBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)
@@ -26,16 +32,27 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	queue := &leader.reads
 	if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
 		queue = &leader.renewals
+		if lane == peerpb.Lane_LANE_BULK {
+			queue = &leader.renewalCopies
+		}
 	}
 	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
-	case isWrite && leader.pendingSize < maxQueuedSize:
+	case isWrite && r.canQueueBatch(batch, leader.pendingSize):
 		r.queueBatch(batch)
-	case !isWrite && queue.size < maxQueuedSize:
+	case !isWrite && r.canQueueBatch(batch, queue.size):
 		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
 	default:
 		r.refusedBatchCount++
 		r.refuseBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
 	}
+}
+
+func (r *Replica) canQueueBatch(batch *peerpb.Batch, queuedSize int) bool {
+	if queuedSize < sharedQueueSize {
+		return true
+	}
+	gateway := r.environment.Config().FindNode(batch.Gateway)
+	return gateway != nil && gateway.Region == r.environment.Node().Region && queuedSize < maxQueuedSize
 }
 
 func (r *Replica) queueBatch(batch *peerpb.Batch) {

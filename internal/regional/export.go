@@ -105,7 +105,7 @@ func (r *Replica) sendImportChunk(node string, chunk *peerpb.ImportChunk) {
 func (r *Replica) receiveImportChunk(from string, chunk *peerpb.ImportChunk) {
 	switch leader := r.member.Leader(); {
 	case r.leadership != nil:
-		if r.isRegistered() && r.leadership.pendingSize < maxQueuedSize {
+		if r.isRegistered() && r.leadership.pendingSize < sharedQueueSize {
 			r.queueCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 		}
 	case leader != "" && from == chunk.SourceNode:

@@ -30,6 +30,8 @@ type leadership struct {
 	unappliedEntryCount int
 	reclaims            reclaimPacer
 	reads, renewals     readQueue
+	// renewalCopies arrived on the bulk lane of a slow link, and are answered on it.
+	renewalCopies readQueue
 
 	// queuedDirectoryIndex is the newest directory queued for adoption.
 	queuedDirectoryIndex uint64
@@ -78,6 +80,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
 	r.confirmReads(&leader.renewals, peerpb.Lane_LANE_CONTROL)
+	r.confirmReads(&leader.renewalCopies, peerpb.Lane_LANE_BULK)
 
 	isWatcherCheckDue := now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL
 	if isWatcherCheckDue {

@@ -101,7 +101,7 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_Replication:
 		r.member.Receive(envelope.From, body.Replication)
 	case *peerpb.Envelope_Batch:
-		r.receiveBatch(body.Batch)
+		r.receiveBatch(body.Batch, envelope.Lane)
 	case *peerpb.Envelope_LeaderQuery:
 		r.sendLeaderInfo(envelope.From, body.LeaderQuery.SentAt)
 	case *peerpb.Envelope_Directory:

@@ -7,38 +7,23 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
 	maxBatchCost = 256 << 10
-	// A window bounds the cost of one group's unanswered requests of one kind.
-	// At 1M requests/s of 60 bytes, localWindow is 35 ms and remoteWindow is a
-	// round trip of 140 ms.
-	localWindow  = 2 << 20
-	remoteWindow = 8 << 20
-	// A region's gateways share regionWriteWindow for each local group, so that
-	// they refuse acquires before the leader's queue is full and refuses releases.
-	regionWriteWindow = 3 * localWindow
-	minWriteWindow    = 128 << 10
-	// priorityWindowFactor scales the window for requests that have priority.
-	priorityWindowFactor = 3
-	// lightWindowFactor scales it for the first lightCostPerTick of a connection's
-	// requests in each tick, so that a few busy connections cannot starve the others.
-	lightWindowFactor = 2
-	lightCostPerTick  = 512
 
 	// A local group is congested while its last batch took congestedLatency or
 	// more. Flush then keeps at most maxCongestedBatches of that kind unanswered.
 	congestedLatency    = 5 * time.Millisecond
 	maxCongestedBatches = 2
 
-	// batchTimeout exceeds the round trip of a link with 2 s delay spikes.
-	batchTimeout = 5 * time.Second
-	// maxBatchAge ends the retransmissions to a leader that answers only queries.
-	maxBatchAge = 3 * batchTimeout
+	// On a link with packet loss, each lost packet stalls its connection for a round
+	// trip. Batches of renewals, and searches for a leader, are therefore limited to
+	// about controlMessagesPerRoundTrip each, with a delay of at most maxPacingInterval.
+	controlMessagesPerRoundTrip = 8
+	maxPacingInterval           = 250 * time.Millisecond
 
 	batchKindCount = int(peerpb.BatchKind_BATCH_KIND_RENEW) + 1
 )
@@ -69,6 +54,12 @@ type batchQueue struct {
 	// requestCount is the number of requests in segments.
 	requestCount int
 	latencies    LatencyHistogram
+	// sealedAt is when the last batch was created.
+	sealedAt          clock.Instant
+	highestAnsweredID uint64
+	// peakLatency is a decaying maximum over the batches that were sent once.
+	peakLatency time.Duration
+	window      adaptiveWindow
 }
 
 type batch struct {
@@ -79,6 +70,9 @@ type batch struct {
 	requestCount int
 	createdAt    clock.Instant
 	sentAt       clock.Instant
+	// Every batch with an ID above lastIDAtSend was created after sentAt.
+	lastIDAtSend    uint64
+	isRetransmitted bool
 }
 
 func newGroup(router *Router, entry *meridianv1.Group) *group {
@@ -86,81 +80,6 @@ func newGroup(router *Router, entry *meridianv1.Group) *group {
 	g.heardAt = router.now
 	g.queryReplicas()
 	return g
-}
-
-// getWindow gives reads no more room at a remote group, because the leader's
-// queue for their responses is no larger: see stateCost.
-func (g *group) getWindow(kind peerpb.BatchKind) int {
-	switch isLocal := g.region == g.router.region; {
-	case isLocal && kind == peerpb.BatchKind_BATCH_KIND_WRITE:
-		return g.router.getLocalWriteWindow()
-	case isLocal || kind == peerpb.BatchKind_BATCH_KIND_READ:
-		return localWindow
-	default:
-		return remoteWindow
-	}
-}
-
-func (r *Router) getLocalWriteWindow() int {
-	if current := r.environment.Config(); current != r.windowConfig {
-		gateways := current.SelectNodes(func(node *config.Node) bool { return node.IsGateway() && node.Region == r.region })
-		r.windowConfig, r.localWriteWindow = current, divideWriteWindow(len(gateways))
-	}
-	return r.localWriteWindow
-}
-
-func divideWriteWindow(gatewayCount int) int {
-	return min(max(regionWriteWindow/max(gatewayCount, 1), minWriteWindow), localWindow)
-}
-
-// admitSegment adds the requests of segment to the next batch, or refuses them.
-func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
-	switch {
-	case g.isUnreachable:
-		g.router.refuseSegment(segment, g.describeUnreachable)
-	case g.queues[kind].pendingCost+cost <= g.getWindow(kind):
-		g.appendSegment(kind, segment, cost, requestCount)
-	default:
-		g.shedRequests(kind, segment)
-	}
-}
-
-// shedRequests decides on each request of a segment that exceeds the window.
-func (g *group) shedRequests(kind peerpb.BatchKind, segment protocol.Segment) {
-	connection := g.router.connections[segment.Connection]
-	g.router.admitOrRefuse(segment, func(request *meridianv1.Request, item []byte) bool {
-		window, cost := g.getWindow(kind), getCost(request, item)
-		meteredCost := cost
-		if request.Operation == meridianv1.Operation_OPERATION_GET {
-			meteredCost = len(item) // Otherwise two GETs would make a connection busy.
-		}
-		if protocol.HasPriority(request.Operation) || segment.Connection == 0 {
-			window *= priorityWindowFactor
-		} else if connection != nil && connection.overflow.addCost(meteredCost, g.router.now) <= lightCostPerTick {
-			window *= lightWindowFactor
-		}
-		if g.queues[kind].pendingCost+cost > window {
-			return false
-		}
-		segment.Items = item
-		g.appendSegment(kind, segment, cost, 1)
-		return true
-	}, g.describeOverload)
-}
-
-// overflowMeter sums the cost of a connection's requests that found a window full.
-type overflowMeter struct {
-	tickedAt clock.Instant
-	cost     int
-}
-
-// addCost returns the sum since the tick at tickedAt.
-func (m *overflowMeter) addCost(cost int, tickedAt clock.Instant) int {
-	if m.tickedAt != tickedAt {
-		*m = overflowMeter{tickedAt: tickedAt}
-	}
-	m.cost += cost
-	return m.cost
 }
 
 func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
@@ -190,18 +109,34 @@ func (g *group) flushBatch(kind peerpb.BatchKind) {
 	}
 }
 
-func (g *group) sealAllBatches() {
-	for kind := range g.queues {
-		g.sealBatch(peerpb.BatchKind(kind))
+// getPacingInterval returns the minimum time between control messages of one type.
+func (g *group) getPacingInterval() time.Duration {
+	if g.region == g.router.region {
+		return 0
+	}
+	return min(g.roundTrip/controlMessagesPerRoundTrip, maxPacingInterval)
+}
+
+// sealDueBatches runs once per tick. The leader answers renewals once per tick too,
+// so smaller batches of them would gain little.
+func (g *group) sealDueBatches() {
+	g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
+	g.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
+	if g.router.environment.Now().Sub(g.queues[peerpb.BatchKind_BATCH_KIND_RENEW].sealedAt) >= g.getPacingInterval() {
+		g.sealBatch(peerpb.BatchKind_BATCH_KIND_RENEW)
 	}
 }
 
-// sealBatch turns the open segments into a batch, and sends it if a leader is known.
 func (g *group) sealBatch(kind peerpb.BatchKind) {
-	queue, router := &g.queues[kind], g.router
-	if len(queue.segments) == 0 {
-		return
+	if len(g.queues[kind].segments) > 0 {
+		g.createBatch(kind)
 	}
+}
+
+// createBatch turns the open segments, if any, into a batch, and sends it if a
+// leader is known.
+func (g *group) createBatch(kind peerpb.BatchKind) {
+	queue, router := &g.queues[kind], g.router
 	sealed := &batch{group: g, cost: queue.openCost, requestCount: queue.requestCount, createdAt: router.environment.Now(), message: &peerpb.Batch{
 		Id:       router.allocateID(),
 		Kind:     kind,
@@ -209,11 +144,12 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 		Segments: slices.Clone(queue.segments),
 	}}
 	queue.segments, queue.openCost, queue.requestCount = queue.segments[:0], 0, 0
+	queue.sealedAt = sealed.createdAt
 	queue.unansweredCount++
 	g.batches = append(g.batches, sealed)
 	router.batches[sealed.message.Id] = sealed
 	router.counters.batchCount++
-	if g.leader != "" {
+	if g.getRecipient(kind) != "" {
 		g.sendBatch(sealed)
 	}
 }
@@ -221,14 +157,23 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 func (g *group) sendBatch(batch *batch) {
 	if batch.sentAt != 0 {
 		g.router.counters.retransmissionCount++
+		batch.isRetransmitted = true
 	}
-	batch.sentAt = g.router.now
-	lane := peerpb.Lane_LANE_DATA
-	if batch.message.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
-		lane = peerpb.Lane_LANE_CONTROL
+	batch.sentAt, batch.lastIDAtSend = g.router.now, g.router.lastID
+	if batch.message.Kind != peerpb.BatchKind_BATCH_KIND_RENEW {
+		g.sendOnLane(batch, peerpb.Lane_LANE_DATA)
+		return
 	}
+	g.sendOnLane(batch, peerpb.Lane_LANE_CONTROL)
+	if g.roundTrip >= slowLatency && g.region != g.router.region {
+		// Two losses can stall a connection for most of a TTL, but rarely two connections at once.
+		g.sendOnLane(batch, peerpb.Lane_LANE_BULK)
+	}
+}
+
+func (g *group) sendOnLane(batch *batch, lane peerpb.Lane) {
 	g.router.environment.Send(&peerpb.Envelope{
-		To:     g.leader,
+		To:     g.getRecipient(batch.message.Kind),
 		ToRole: meridianv1.Role_ROLE_REPLICA,
 		Lane:   lane,
 		Body:   &peerpb.Envelope_Batch{Batch: batch.message},
@@ -251,6 +196,11 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
 		queue.latencies.addRequests(latency, batch.requestCount)
 		queue.isCongested = latency >= congestedLatency && g.region == g.router.region
+		queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
+		if !batch.isRetransmitted {
+			queue.peakLatency = max(queue.peakLatency, latency)
+		}
+		queue.window.recordDelivery(batch.cost)
 		g.finishBatch(batch)
 		if from == g.leader {
 			g.heardAt = max(g.heardAt, g.router.now)
@@ -260,21 +210,11 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER:
 		g.clearLeader()
 	case batch.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE:
+		queue := &g.queues[batch.message.Kind]
+		queue.window.recordOverload(queue.pendingCost)
 		g.refuseBatch(batch, g.describeRejectedWrite)
 	default:
 		g.refuseBatch(batch, g.describeOverload)
-	}
-}
-
-func (g *group) checkBatches() {
-	now := g.router.now
-	g.batches = slices.DeleteFunc(g.batches, func(batch *batch) bool { return batch.message == nil })
-	for _, batch := range g.batches {
-		if now.Sub(batch.createdAt) >= maxBatchAge {
-			g.refuseBatch(batch, g.describeUnreachable)
-		} else if g.leader != "" && now.Sub(batch.sentAt) >= batchTimeout {
-			g.sendBatch(batch)
-		}
 	}
 }
 
@@ -300,10 +240,20 @@ func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string)
 
 // refuseAllBatches answers every pending request, and later ones, with UNAVAILABLE.
 func (g *group) refuseAllBatches() {
-	g.leader, g.isUnreachable = "", true
-	g.sealAllBatches()
+	g.leader, g.silentLeader, g.isUnreachable = "", "", true
+	g.refusePendingRequests()
+}
+
+// refusePendingRequests answers the requests of the kinds that isRefused selects
+// with UNAVAILABLE.
+func (g *group) refusePendingRequests() {
+	for kind := range peerpb.BatchKind(batchKindCount) {
+		if g.isRefused(kind) {
+			g.sealBatch(kind)
+		}
+	}
 	for _, batch := range g.batches {
-		if batch.message != nil {
+		if batch.message != nil && g.isRefused(batch.message.Kind) {
 			g.refuseBatch(batch, g.describeUnreachable)
 		}
 	}
@@ -322,6 +272,15 @@ func (g *group) describeRejectedWrite(namespace string) *meridianv1.Response {
 	failure := g.describeOverload(namespace)
 	failure.Status = meridianv1.Status_STATUS_UNAVAILABLE
 	return failure
+}
+
+// describeFullWindow names the link if that is why the window for kind is small.
+func (g *group) describeFullWindow(kind peerpb.BatchKind, namespace string) *meridianv1.Response {
+	if g.region == g.router.region || !g.queues[kind].window.isSlow {
+		return g.describeOverload(namespace)
+	}
+	return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+		"namespace %q is owned by region %q, whose link is slow or whose group %q is overloaded", namespace, g.region, g.name)
 }
 
 func (g *group) describeOverload(namespace string) *meridianv1.Response {

@@ -28,11 +28,27 @@ type leaderState struct {
 	leader        string
 	term          uint64
 	isUnreachable bool
-	heardAt       clock.Instant
-	queriedAt     clock.Instant
+	// silentLeader is the last leader of an unreachable group, until it has been
+	// silent for maxBatchAge. It still gets renewals: two losses of one packet can
+	// cause such a silence, and a refusal would discard the response that follows.
+	silentLeader string
+	heardAt      clock.Instant
+	queriedAt    clock.Instant
 	// clearedAt is when the leader of term last denied that it leads.
 	clearedAt clock.Instant
 	roundTrip time.Duration
+}
+
+// getRecipient returns the replica that gets batches of kind, or "".
+func (g *group) getRecipient(kind peerpb.BatchKind) string {
+	if g.isUnreachable && kind == peerpb.BatchKind_BATCH_KIND_RENEW {
+		return g.silentLeader
+	}
+	return g.leader
+}
+
+func (g *group) isRefused(kind peerpb.BatchKind) bool {
+	return g.isUnreachable && g.getRecipient(kind) == ""
 }
 
 func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
@@ -63,9 +79,12 @@ func (g *group) setLeader(leader string, term uint64) {
 	if g.isUnreachable {
 		g.router.environment.Logger().Info("group is reachable", "group", g.name, "leader", leader, "term", term)
 	}
-	g.leader, g.term, g.isUnreachable = leader, term, false
+	hasAllBatches := leader == g.silentLeader && term == g.term
+	g.leader, g.silentLeader, g.term, g.isUnreachable = leader, "", term, false
 	g.router.counters.leaderChangeCount++
-	g.sendAllBatches()
+	if !hasAllBatches {
+		g.sendAllBatches()
+	}
 	g.router.recoverEvents(g.ownsNamespace)
 }
 
@@ -80,8 +99,12 @@ func (g *group) checkLeader() {
 	timeout := environment.Config().Timing.UnreachableTimeout
 	if !g.isUnreachable && silence >= timeout {
 		environment.Logger().Warn("group is unreachable or has no leader", "group", g.name, "owner_region", g.region, "silence", silence)
-		g.refuseAllBatches()
+		g.leader, g.silentLeader, g.isUnreachable = "", g.leader, true
+		g.refusePendingRequests()
 		g.router.watches.refreshSubscriptions(g.ownsNamespace)
+	}
+	if g.silentLeader != "" && silence >= maxBatchAge {
+		g.refuseAllBatches()
 	}
 	switch {
 	case g.isUnreachable:
@@ -89,7 +112,7 @@ func (g *group) checkLeader() {
 			g.queryReplicas()
 		}
 	case g.leader == "" || silence >= min(leaderSilenceTimeout, timeout/2):
-		if sinceQuery >= searchInterval {
+		if sinceQuery >= max(searchInterval, g.getPacingInterval()) {
 			g.queryReplicas()
 		}
 	case sinceQuery >= leaderQueryInterval:

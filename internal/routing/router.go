@@ -150,8 +150,7 @@ func (r *Router) Tick() {
 	for _, group := range r.groups {
 		group.checkLeader()
 		group.checkBatches()
-		// The leader answers renewals once per tick, so smaller batches would gain little.
-		group.sealAllBatches()
+		group.sealDueBatches()
 	}
 	r.watches.tick()
 	r.admin.tick()

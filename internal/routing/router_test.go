@@ -103,18 +103,6 @@ func TestRejectedBatchWaitsForANewQuery(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, listIDs(f.decodeBatches(f.takeBatches())))
 }
 
-func TestLostBatchIsRetransmittedAndFinallyRefused(t *testing.T) {
-	f := newFixture(t)
-	client := f.connect()
-	client.send(newAcquire("west"))
-	f.advanceClock(batchTimeout - time.Second)
-	require.Len(t, f.takeBatches(), 1)
-	f.advanceClock(time.Second)
-	require.Len(t, f.takeBatches(), 1)
-	f.advanceClock(maxBatchAge)
-	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "west")
-}
-
 func TestUnreachableGroupIsRefusedAndRecovers(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
@@ -128,7 +116,9 @@ func TestUnreachableGroupIsRefusedAndRecovers(t *testing.T) {
 	f.takeBatches()
 	client.send(newAcquire("west"), newAcquire("east"))
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "us-west")
-	require.Equal(t, []string{"east-1"}, listRecipients(f.takeBatches()))
+	batches := f.takeBatches()
+	require.Equal(t, []string{"east-1"}, listRecipients(batches))
+	f.answerBatches(batches, nil)
 
 	f.leaders["west-2"] = 2
 	f.advanceClock(time.Second)

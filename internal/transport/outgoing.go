@@ -95,6 +95,7 @@ func (c *outgoingConnection) encodeBatch(batch []message, includesPing bool) *[]
 }
 
 func (c *outgoingConnection) readAcknowledgements() error {
+	var congestion congestionSelector
 	for {
 		if err := c.stream.socket.SetReadDeadline(time.Now().Add(connectionTimeout)); err != nil {
 			return err
@@ -103,5 +104,8 @@ func (c *outgoingConnection) readAcknowledgements() error {
 			return err
 		}
 		c.link.handleAcknowledgement(c)
+		if c.link.peer.region != c.link.transport.region {
+			congestion.updateSocket(c.stream.socket.Conn)
+		}
 	}
 }

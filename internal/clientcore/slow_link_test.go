@@ -1,0 +1,41 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func TestSlowResponseCompletesTheOnlyTransmission(t *testing.T) {
+	// gatewayTimeout is the longest time that a gateway takes to answer or refuse.
+	const gatewayTimeout = 11 * time.Second
+	h := newHarness(t)
+	read := newResult()
+	h.core.StartQuery(&Query{Request: &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: "orders", Name: "a"}}, read)
+	get := h.expectRequest(meridianv1.Operation_OPERATION_GET)
+	waiter := h.requestLock()
+
+	h.advanceTime(gatewayTimeout / 2)
+	h.answerRequest(waiter.request, statusOK)
+	h.NoError(waiter.err)
+	h.advanceTime(gatewayTimeout / 2)
+	h.answerRequest(get, statusOK)
+	h.NoError(read.err)
+	h.Empty(h.takeRequests())
+}
+
+func TestAcquisitionFailsWhenItsAttachmentsKeepExpiring(t *testing.T) {
+	h := newHarness(t)
+	queued, failing := h.queueWaiter(), h.requestLock()
+	retrying := h.startAcquisition(&Acquisition{Namespace: "orders", Name: "b", WaitForAvailability: true})
+	h.advanceTime(testTTL)
+	h.ErrorIs(failing.err, errPending)
+	h.Len(h.takeRequests(), 3)
+
+	h.advanceTime(testTTL)
+	h.ErrorIs(failing.err, ErrUnavailable)
+	h.ErrorIs(queued.err, errPending)
+	h.ErrorIs(retrying.err, errPending)
+	h.Len(h.takeRequests(), 2, "an ended attachment needs no CANCEL")
+}

@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// lossTolerantControl does not reduce its rate for each lost packet. It is used
+	// only during loss, because every 10 s it limits a connection to four packets per
+	// round trip, which raises the p99 of a healthy link (journal/lossy-links.md).
+	lossTolerantControl = "bbr"
+	// A connection is lossy if it has lossyRetransmissionCount retransmissions in
+	// fewer than lossSampleSize packets.
+	lossyRetransmissionCount = 3
+	lossSampleSize           = 1000
+)
+
+// congestionSelector selects the TCP congestion control of one connection.
+type congestionSelector struct {
+	// These are the kernel's counters at the start of the sample.
+	retransmissionCount, packetCount uint32
+	isLossy                          bool
+	// initialControl is set while isLossy is.
+	initialControl string
+}
+
+// updateSocket ignores errors. The kernel may lack lossTolerantControl or reserve it
+// for privileged processes, and the connection works without it.
+func (s *congestionSelector) updateSocket(socket net.Conn) {
+	raw, err := socket.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			s.selectControl(int(descriptor), info)
+		}
+	})
+}
+
+func (s *congestionSelector) selectControl(descriptor int, info *unix.TCPInfo) {
+	isLossy := info.Total_retrans-s.retransmissionCount >= lossyRetransmissionCount
+	if !isLossy && info.Data_segs_out-s.packetCount < lossSampleSize {
+		return
+	}
+	if isLossy && !s.isLossy {
+		s.initialControl, _ = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, lossTolerantControl)
+	} else if !isLossy && s.isLossy {
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, s.initialControl)
+	}
+	s.retransmissionCount, s.packetCount, s.isLossy = info.Total_retrans, info.Data_segs_out, isLossy
+}
