@@ -1,8 +1,10 @@
 // Times acquire and release in a closed loop, on the cluster that the MERIDIAN_ variables name.
+// Each worker has its own lock, or with --shared all wait for one. A wrong answer fails the run.
 
 import assert from "node:assert/strict";
+import { setImmediate } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import { Client } from "../src/index.js";
+import { Client, type Grant } from "../src/index.js";
 
 const WARMUP_MS = 1000;
 
@@ -11,6 +13,7 @@ const { values } = parseArgs({
     namespace: { type: "string", default: "us-east" },
     concurrency: { type: "string", default: "1" },
     seconds: { type: "string", default: "3" },
+    shared: { type: "boolean", default: false },
   },
 });
 const concurrency = Number(values.concurrency);
@@ -21,21 +24,32 @@ const client = await Client.connect();
 const session = client.createSession({ label: "benchmark" });
 const measurementStart = performance.now() + WARMUP_MS;
 const cycleTimesMs: number[] = [];
+const lastTokens = new Map<string, bigint>();
+const heldPaths = new Set<string>();
 
-async function runWorker(path: string): Promise<void> {
-  let previousToken = 0n;
+async function checkGrant(path: string, grant: Grant): Promise<void> {
+  const lastToken = lastTokens.get(path) ?? 0n;
+  assert(grant.token > lastToken, `token (${grant.token}) of ${path} must exceed the previous token (${lastToken})`);
+  assert(!heldPaths.has(path), `token ${grant.token} of ${path} was granted while the lock had a holder`);
+  lastTokens.set(path, grant.token);
+  heldPaths.add(path);
+  // Yielding lets a second holder run while this one has the lock.
+  if (values.shared) await setImmediate();
+  assert(grant.isValid(), `grant ${grant.token} of ${path} ended before its release`);
+  heldPaths.delete(path);
+}
+
+async function runWorker(index: number): Promise<void> {
+  const path = `${values.namespace}/benchmark/${process.pid}/${values.shared ? 0 : index}`;
   for (let start = performance.now(); start < measurementStart + seconds * 1000; start = performance.now()) {
-    const grant = await session.tryAcquire(path);
-    assert(grant.token > previousToken, "tokens must increase");
-    previousToken = grant.token;
+    const grant = await (values.shared ? session.acquire(path) : session.tryAcquire(path));
+    await checkGrant(path, grant);
     await grant.release();
     if (start >= measurementStart) cycleTimesMs.push(performance.now() - start);
   }
 }
 
-await Promise.all(
-  Array.from({ length: concurrency }, (_, index) => runWorker(`${values.namespace}/benchmark/${process.pid}/${index}`)),
-);
+await Promise.all(Array.from({ length: concurrency }, (_, index) => runWorker(index)));
 await client.close();
 
 cycleTimesMs.sort((first, second) => first - second);
