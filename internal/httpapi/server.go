@@ -76,7 +76,7 @@ func Start(options Options) (*Server, error) {
 		s.service = lockservice.New(options.Gateway, configuration.Timing.MaxClockDrift)
 	}
 	s.server = &http.Server{
-		Handler:           limitTransfers(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext)),
+		Handler:           limitTransfers(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext), transferTimeout),
 		BaseContext:       func(net.Listener) context.Context { return lifetime },
 		ConnContext:       s.addPeer,
 		ConnState:         s.removeClosedPeer,

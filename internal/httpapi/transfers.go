@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -12,38 +13,96 @@ const maxBodySize = 2 * protocol.MaxFrameSize
 
 // limitTransfers bounds the size of a request and the duration of each transfer.
 // The timeouts of http.Server would also bound waits and watches.
-//
-// Setting a deadline fails only on a closed connection, where transfers fail too.
-func limitTransfers(next http.Handler) http.Handler {
+func limitTransfers(next http.Handler, timeout time.Duration) http.Handler {
 	return http.MaxBytesHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		limited := &deadlineWriter{ResponseWriter: writer, controller: http.NewResponseController(writer)}
+		controller, isLazy := http.NewResponseController(writer), request.ProtoMajor == 2
 		if request.ContentLength != 0 {
 			// The deadline has no effect once the whole body has been read.
-			_ = limited.controller.SetReadDeadline(time.Now().Add(transferTimeout))
+			readDeadline := &deadline{setDeadline: controller.SetReadDeadline, timeout: timeout, isLazy: isLazy}
+			readDeadline.start()
+			defer readDeadline.stopTimer()
 		}
+		limited := &deadlineWriter{
+			ResponseWriter: writer, controller: controller,
+			deadline: deadline{setDeadline: controller.SetWriteDeadline, timeout: timeout, isLazy: isLazy},
+		}
+		// net/http writes unflushed data after the handler has returned.
+		defer limited.deadline.applyNow()
 		next.ServeHTTP(limited, request)
 	}), maxBodySize)
+}
+
+// deadline limits the transfers of one request in one direction. Only the
+// handler may call its methods, and it must stop the timer before it returns.
+type deadline struct {
+	// setDeadline fails only on a closed connection, where transfers fail too.
+	setDeadline func(time.Time) error
+	timeout     time.Duration
+	// isLazy postpones setDeadline until the deadline has passed. With HTTP/2, each
+	// call is a message to the one goroutine that handles all the connection's frames.
+	isLazy bool
+
+	// expiresAt is zero between transfers.
+	expiresAt time.Time
+	timer     *time.Timer
+	callback  sync.WaitGroup
+}
+
+// start has no effect during a transfer.
+func (d *deadline) start() {
+	if !d.expiresAt.IsZero() {
+		return
+	}
+	if d.expiresAt = time.Now().Add(d.timeout); !d.isLazy {
+		_ = d.setDeadline(d.expiresAt)
+		return
+	}
+	d.callback.Add(1)
+	d.timer = time.AfterFunc(d.timeout, func() {
+		defer d.callback.Done()
+		_ = d.setDeadline(d.expiresAt)
+	})
+}
+
+// stopTimer reports whether it prevented a call of setDeadline.
+func (d *deadline) stopTimer() bool {
+	wasPending := d.timer != nil && d.timer.Stop()
+	if wasPending {
+		d.callback.Done()
+	}
+	d.callback.Wait()
+	return wasPending
+}
+
+// applyNow passes a postponed deadline to net/http.
+func (d *deadline) applyNow() {
+	if d.stopTimer() {
+		_ = d.setDeadline(d.expiresAt)
+	}
+}
+
+func (d *deadline) clear() {
+	if !d.expiresAt.IsZero() && !d.stopTimer() {
+		_ = d.setDeadline(time.Time{})
+	}
+	d.expiresAt = time.Time{}
 }
 
 // deadlineWriter has a write deadline from a Write until the next Flush, or the
 // end of the response.
 type deadlineWriter struct {
 	http.ResponseWriter
-	controller  *http.ResponseController
-	hasDeadline bool
+	controller *http.ResponseController
+	deadline   deadline
 }
 
 func (w *deadlineWriter) Write(data []byte) (int, error) {
-	if !w.hasDeadline {
-		w.hasDeadline = true
-		_ = w.controller.SetWriteDeadline(time.Now().Add(transferTimeout))
-	}
+	w.deadline.start()
 	return w.ResponseWriter.Write(data)
 }
 
 func (w *deadlineWriter) Flush() {
-	if w.controller.Flush() == nil && w.hasDeadline {
-		w.hasDeadline = false
-		_ = w.controller.SetWriteDeadline(time.Time{})
+	if w.controller.Flush() == nil {
+		w.deadline.clear()
 	}
 }
