@@ -26,6 +26,7 @@ Any notification for the session made the waiting call repeat its `ACQUIRE`, whi
 state to every release, and callers' IDs have no order by which to collect them. Instead each transmission after `QUEUED`
 sets `existing_only`. The price: such a waiter that is passed over as disconnected now fails, where it used to queue again.
 A `Cancel` can still overtake a call that has had no answer yet, as it can overtake the HTTP request itself.
+That was fixed later: see `http-adapter.md`.
 
 ## Idle connections to the peer address stopped a replica
 

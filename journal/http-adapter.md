@@ -68,4 +68,77 @@ sides. Two more changes were tried on gRPC, and dropped because neither was dist
 | No deadlines per request | 440, 390, 404 |
 | The server's socket writes coalesced by a goroutine | 415, 266, 453 |
 
-A grpc-go server, which has its own HTTP/2 transport, was not tried. It cannot share an HTTP/2 connection with `net/http`.
+### Client or server
+
+gRPC still reached 4,400 cycles/s where JSON reached 11,700. The benchmark's client used `net/http` too, so it was a
+suspect. With a grpc-go client the gap remained. In a blocking profile, handlers spent half of their time waiting for the
+owner, and nearly all the rest inside `net/http`. It has one goroutine for all frames of a connection, and starts and
+awaits another for each header frame and each flush. A gRPC response has two header frames. Our own share was three
+deadline messages per call to that goroutine.
+
+All runs shared their 8 cores with a simulator, at a load average of 40 to 150. Cycles/s with 64 callers on one grpc-go
+connection, in three alternating rounds:
+
+| Server | 16 B | 4 KiB |
+|---|---|---|
+| Unchanged | 2884, 3785, 3981 | 2481, 3372, 3112 |
+| Flow-control windows of 4 MiB | 2931, 4111, 2799 | 2654, 4451, 2686 |
+| No deadlines | 3110, 4611, 3310 | 2826, 5606, 3088 |
+| Socket writes batched by a goroutine | 2771, 5370, 3095 | 2416, 5802, 3086 |
+| Both of the last two | 3095, 5218, 4028 | 3113, 5724, 3939 |
+| A grpc-go server (prototype) | 5683, 10179, 5638 | 4701, 9079, 4328 |
+
+Both together looked like a gain of 30%, so both were built in full and timed in 17 shuffled rounds. Setting a deadline
+only once it has passed gave median ratios of 1.06 (16 B) and 1.09 (4 KiB), and won 23 of 34 pairs. It is kept. Batching on
+top of that gave 1.00 and 1.00, and is removed; commit 4d1c723 has it, for a test on idle cores. The last comparison of old
+and new does not separate the gain from the noise:
+
+| Client | 16 B, old | 16 B, new | 4 KiB, old | 4 KiB, new |
+|---|---|---|---|---|
+| JSON | 4312, 5413, 4486 | 3793, 5370, 4659 | 3445, 4123, 3870 | 3751, 3310, 3580 |
+| grpc-go | 2894, 4423, 2859 | 2782, 3229, 3020 | 2484, 2902, 2994 | 2783, 3528, 3781 |
+| grpc-go, 8 connections | 3694, 4338, 4155 | 3358, 3790, 4510 | 3381, 3567, 4635 | 3814, 3440, 3373 |
+| gRPC on `net/http` | 2973, 2803, 2984 | 2693, 3369, 2769 | 2217, 2157, 3473 | 3166, 2776, 2386 |
+
+So the cause is mostly the server's HTTP/2 library, and only grpc-go removes it, with about twice the throughput. It was
+not adopted. It takes over a whole connection, and one HTTP/2 connection may carry gRPC, JSON and `/readyz`, so it needs
+an address of its own, and a second implementation of the limits, errors, health and reflection.
+
+## A Cancel that overtakes its Acquire
+
+A `Cancel` for an ID that the owner had not seen answered OK, and the `Acquire` then took the lock. So did a delayed copy of
+an `Acquire` whose repetition had been granted and released. `TestOvertakenAcquireHasNoEffect` failed in all 8 such cases, at
+one gateway and at two. `CloseSession` was already safe, because a handle names an incarnation. The options, reasoned about:
+
+| Option | Objection |
+|---|---|
+| Canceled IDs at the gateway | Misses a second gateway and a restart |
+| A precondition that the gateway reads first | Misses a delay before the gateway |
+| One highest ID per session, or a window above a floor | Exact and small, but refuses random IDs, which the API allows |
+| Every ID until the session ends | A long-lived session reaches any limit |
+| Chosen: the latest 1,024 ranges of consecutive IDs | Exact for a counter; random IDs are protected for 1,024 acquisitions |
+
+An ID is recorded when its acquisition starts, not when it ends. That needs no flag in locks and waiters, and no work in a
+release. `LOCKED` records nothing, because a caller may poll with one ID. The price: a waiter that was passed over needs a new
+ID. Only requests with `single_use` touch the record, so old logs replay as before. An old replica would ignore the field and
+diverge, so the changelog forbids such calls during that one upgrade. `BenchmarkUsedIDs`: 53 to 61 ns per acquisition with a
+counter, and 9.3 to 11.6 µs with a full record of 16 KiB.
+
+Three more wrong answers turned up. A `Cancel` ended the local waiting call with `CANCELED` even if the `Cancel` was then
+refused. A call that a repetition replaced said `CANCELED` while its acquisition was queued. A call that was canceled at
+another gateway waited for all of `wait_ms`, and then said that it was still queued.
+
+## One session's request IDs broke the others
+
+A session whose last ID was 2^63-1 raised the counter of the identity's shared connection. A new session then got an ID
+above 2^63, and failed at every other gateway. `TestRequestIDAtLimitAffectsOnlyItsSession`. The options, reasoned about:
+
+- A limit alone only moves the problem to that limit.
+- A counter per session repeats IDs on the connection. Responses are matched by ID and can arrive twice, so a late one could
+  give another session's token to a caller.
+- A session ID in every response changes the router and the replicas. A connection per session uses up `max_connections`.
+- Chosen: even IDs follow the clock and nothing raises them. A session that is ahead gets odd IDs, which stay unique through
+  one counter per block of 2^20. A block is dropped only after the clock has passed it.
+
+`TestSessionWorksAfterHigherRequestID` lost its case for 2^64-1, which gateways now refuse. The new test replaces it with
+2^63-1 and two gateways, and `TestRaisedSessionDoesNotAffectAnother` covers a stored 2^64-1.

@@ -69,7 +69,7 @@ HTTP alone, IDs are microseconds of a wall clock, and reach 2^63 after 292,000 y
 assertions (the release succeeds, the lock is free), and retries alone cannot pass it. One gap: "no other session" is
 tested at 2^64-1, which the adapter ignores, and not at 2^63-1, which it adopts. From the code, that value lifts the shared
 connection's IDs above 2^63, so the identity's sessions that use this gateway then fail at the others until it restarts. That
-costs availability, for the identity that did it.
+costs availability, for the identity that did it. It was fixed later: see `http-adapter.md`.
 
 ## 7. Unknown fields in admin requests were unbounded
 
