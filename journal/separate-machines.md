@@ -104,8 +104,8 @@ none at 15, 20 or 25 ms. That run therefore cannot exclude an overlap below 15 m
 | 552 to 642 | all have 3% loss and 2 s more delay throughout | 86 | 63 | 2,508 |
 | 645 to 660 | healthy; the backlog drains | 213 | 96 | 77 from 642 s |
 
-Remote latency grew far beyond the links' delay. The probable cause, not confirmed, is that TCP's throughput under loss
-falls below the offered rate, while gateways and clients add retransmissions. It is not fixed.
+Remote latency grew far beyond the links' delay. The guess was that TCP's throughput under loss
+falls below the offered rate, while gateways and clients add retransmissions. `lossy-links.md` has the causes and the fixes.
 
 **Overload** missed its targets with 29 gateways: 52% goodput, a refusal p99 of 102 ms, and a p99 above 1 s for more than
 5 s afterwards. Their 2 MiB windows added up to more than the leader's 32 MiB queue, so the leader refused whole batches,
