@@ -78,6 +78,18 @@ Writing out the argument found these. No random seed had.
    member that has merely heard of its removal lacks. And it raised the commit index without the term, although the library
    acknowledges its commit index to any leader that is not behind its term.
 
+## Results
+
+| Run | Before | After |
+|---|---|---|
+| Random seeds 0 to 99,999 | 3 failed liveness, 42 exempted | no violation, none exempted (1.2 million elections, 183,000 damaged disks) |
+| `random-rejoins` | 103 of 2,000 failed liveness | no violation in 50,000 |
+| The scenarios of the three failed seeds | 30 of 30 runs failed | no violation in 900 |
+| `TestRejoinedMemberCompletesTheRemainingMajority`, real processes | the group stayed leaderless (one run) | 6 of 6 passed |
+| Mutations caught | 51 of 52 | 67 of 67 |
+
+Four new mutations survived at first. Each time the scenario had missed the state that it was written for.
+
 ## Mixed versions
 
 The new fields are additive. A leader without rejoin entries answers the same request with a new learner, which the node
