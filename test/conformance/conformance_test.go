@@ -40,6 +40,9 @@ var scenarios = map[string]func(*fixture){
 	"ReconnectKeepsState":           checkReconnectKeepsState,
 	"FailoverKeepsLocks":            checkFailoverKeepsLocks,
 	"OutageIsReported":              checkOutageIsReported,
+	"SlowResponseIsUsed":            checkSlowResponseIsUsed,
+	"UnansweredRequestIsSentAgain":  checkUnansweredRequestIsSentAgain,
+	"RepeatedExpiryIsReported":      checkRepeatedExpiryIsReported,
 }
 
 func TestGoClient(t *testing.T) {

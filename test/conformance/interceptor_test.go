@@ -22,6 +22,7 @@ type interceptor struct {
 	t *testing.T
 	// expectedRequests maps an operation to the *interceptedRequest of its next request.
 	expectedRequests sync.Map
+	dropsAcquires    atomic.Bool
 }
 
 // interceptedRequest never reaches the gateway. id and socket are set once hasArrived is.
@@ -80,7 +81,7 @@ func (i *interceptor) consumeRequest(clientSocket net.Conn, item []byte) (isCons
 		intercepted.id, intercepted.socket = request.Id, clientSocket
 		intercepted.hasArrived.Store(true)
 	}
-	return found
+	return found || request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && i.dropsAcquires.Load()
 }
 
 func (r *interceptedRequest) waitForArrival() {

@@ -3,6 +3,7 @@ package conformance_test
 import (
 	"math"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +69,26 @@ func checkRefusedCancelIsRetried(f *fixture) {
 		f.releaseAsCompetitor(f.acquireAsCompetitor())
 		require.Positive(f.t, other.getRemaining(), status)
 	}
+}
+
+// A second transmission would reach the gateway, and supersede the slow response.
+func checkSlowResponseIsUsed(f *fixture) {
+	request := f.startInterceptor().interceptNextRequest(meridianv1.Operation_OPERATION_GET)
+	read := f.sendQuery(command.Get, f.path)
+	request.waitForArrival()
+	time.Sleep(4 * time.Second)
+	request.sendResponse(&meridianv1.Response{Status: meridianv1.Status_STATUS_PERMISSION_DENIED})
+	read.requireError("PERMISSION_DENIED")
+}
+
+func checkUnansweredRequestIsSentAgain(f *fixture) {
+	request := f.startInterceptor().interceptNextRequest(meridianv1.Operation_OPERATION_GET)
+	f.sendQuery(command.Get, f.path).requireSuccess()
+	request.waitForArrival()
+}
+
+// Each attachment expires before the response timeout, and the gateway still answers pings.
+func checkRepeatedExpiryIsReported(f *fixture) {
+	f.startInterceptor().dropsAcquires.Store(true)
+	f.createSession(shortTTL, "").callMethod(command.TryAcquire, f.path).requireError("UNAVAILABLE")
 }

@@ -1,8 +1,8 @@
 import type { Attachment, Dependent, Waiter } from "./attachment.js";
-import type { Call, CallOptions } from "./call.js";
+import { type Call, type CallOptions, UNAVAILABLE_TIMEOUT_MS } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { addJitter, readClock } from "./clock.js";
-import { createResponseError, type MeridianError } from "./errors.js";
+import { createResponseError, MeridianError } from "./errors.js";
 import { Grant } from "./grant.js";
 import type { LockNames } from "./validate.js";
 import { Operation, type Response, Status } from "./wire.js";
@@ -24,6 +24,7 @@ export class Acquisition implements Dependent, Waiter {
   #attachment!: Attachment;
   #call!: Call;
   #wasQueued = false;
+  #firstExpiryAt: number | undefined;
   readonly #handleAbort = () => this.#abandon(this.options.signal?.reason, this.#call.sendCount > 0);
 
   constructor(private readonly options: AcquisitionOptions) {
@@ -49,6 +50,11 @@ export class Acquisition implements Dependent, Waiter {
 
   handleAttachmentEnd(): void {
     this.#unbindAttachment();
+    if (this.#attachment.isPastDeadline && !this.#handleExpiry()) {
+      const detail = "the namespace's owner repeatedly did not answer within the session's TTL";
+      this.options.reject(new MeridianError("UNAVAILABLE", detail));
+      return;
+    }
     try {
       this.#bindAttachment();
       this.#call.scheduleRetry();
@@ -59,6 +65,13 @@ export class Acquisition implements Dependent, Waiter {
 
   handleSessionClose(cause: MeridianError): void {
     this.#abandon(cause, false); // CLOSE_SESSION does the work of CANCEL.
+  }
+
+  /** Returns whether to restart. No restart can succeed while the round trip exceeds the session's TTL. */
+  #handleExpiry(): boolean {
+    if (this.#wasQueued || this.options.waitForAvailability) return true;
+    this.#firstExpiryAt ??= readClock();
+    return readClock() - this.#firstExpiryAt < UNAVAILABLE_TIMEOUT_MS;
   }
 
   #bindAttachment(): void {

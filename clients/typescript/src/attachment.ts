@@ -69,6 +69,10 @@ export class Attachment {
     this.#scheduleMaintenance();
   }
 
+  get isPastDeadline(): boolean {
+    return this.#endsAt <= readClock();
+  }
+
   /** Reads the clock, and ends the attachment if no time is left. Returns 0 if it has ended. */
   checkDeadline(): number {
     const remainingMs = this.#endsAt - readClock();

@@ -1,10 +1,17 @@
 import type { Channel } from "./channel.js";
-import { addJitter } from "./clock.js";
+import { addJitter, readClock } from "./clock.js";
 import { createResponseError, type MeridianError } from "./errors.js";
 import { type RequestFields, type Response, Status } from "./wire.js";
 
-/** How long a call waits for a response or a connection. */
-const RESPONSE_TIMEOUT_MS = 3000;
+/**
+ * Exceeds the time in which a gateway answers or refuses a request. A retransmission discards the response to the
+ * earlier copy, so with a shorter timeout no call would finish on a slow link.
+ */
+const RESPONSE_TIMEOUT_MS = 12_000;
+/** How long a call waits for a connection, or restarts on attachments that expire, before it gets UNAVAILABLE. */
+export const UNAVAILABLE_TIMEOUT_MS = 3000;
+/** Bounds the delay that a response can request. */
+const MAX_RETRY_AFTER_MS = 3000;
 const MIN_RETRY_DELAY_MS = 3;
 const MAX_RETRY_DELAY_MS = 100;
 
@@ -33,6 +40,8 @@ export class Call {
   #id = 0n;
   #backoffMs = 0;
   #timer: NodeJS.Timeout | undefined;
+  /** Set while the call waits for a response or a connection. */
+  #timeoutAt: number | undefined;
 
   constructor(
     private readonly channel: Channel,
@@ -43,10 +52,7 @@ export class Call {
   transmit(): void {
     this.park();
     this.channel.calls.add(this);
-    this.#timer = setTimeout(() => {
-      this.transmit();
-      if (!this.channel.isConnected) this.handlers.handleUnavailable(this.channel.createDisconnectedError());
-    }, RESPONSE_TIMEOUT_MS);
+    this.#startTimeout(this.channel.isConnected ? RESPONSE_TIMEOUT_MS : UNAVAILABLE_TIMEOUT_MS);
     if (!this.channel.isConnected) return;
     this.sendCount++;
     this.#id = this.channel.sendRequest(this.handlers.buildRequest(), (response, sentAt) =>
@@ -54,9 +60,15 @@ export class Call {
     );
   }
 
+  /** Shortens the timeout of an unanswered call. */
+  handleDisconnect(): void {
+    if (this.#timeoutAt === undefined) return;
+    if (this.#timeoutAt - readClock() > UNAVAILABLE_TIMEOUT_MS) this.#startTimeout(UNAVAILABLE_TIMEOUT_MS);
+  }
+
   /** Stops retries and ignores responses until the next transmit or connection. */
   park(): void {
-    clearTimeout(this.#timer);
+    this.#stopTimer();
     if (this.channel.removeHandler(this.#id)) this.handlers.handleSuperseded?.(this.#id);
   }
 
@@ -67,11 +79,25 @@ export class Call {
 
   /** Transmits again after at least minDelayMs. The first retry needs no delay; later ones back off. */
   scheduleRetry(minDelayMs = MIN_RETRY_DELAY_MS): void {
-    const delayMs = Math.min(minDelayMs, RESPONSE_TIMEOUT_MS) + addJitter(this.#backoffMs);
+    const delayMs = Math.min(minDelayMs, MAX_RETRY_AFTER_MS) + addJitter(this.#backoffMs);
     this.#backoffMs = Math.min(2 * this.#backoffMs + MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
     this.park();
     if (delayMs === 0) this.transmit();
     else this.#timer = setTimeout(() => this.transmit(), delayMs);
+  }
+
+  #startTimeout(timeoutMs: number): void {
+    this.#stopTimer();
+    this.#timeoutAt = readClock() + timeoutMs;
+    this.#timer = setTimeout(() => {
+      this.transmit();
+      if (!this.channel.isConnected) this.handlers.handleUnavailable(this.channel.createDisconnectedError());
+    }, timeoutMs);
+  }
+
+  #stopTimer(): void {
+    clearTimeout(this.#timer);
+    this.#timeoutAt = undefined;
   }
 
   #handleResponse(response: Response, sentAt: number): void {
@@ -85,7 +111,7 @@ export class Call {
         this.handlers.handleUnavailable(createResponseError(response));
         break;
       default:
-        clearTimeout(this.#timer);
+        this.#stopTimer();
         this.#backoffMs = 0;
         this.handlers.handleResponse(response, sentAt);
     }

@@ -17,7 +17,7 @@ type ResponseHandler = (response: Response, sentAt: number) => void;
 /** Numbers requests and matches responses, over a connection that it replaces when that fails. */
 export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   /** The unfinished calls, which are sent again on each new connection. */
-  readonly calls = new Set<{ transmit(): void }>();
+  readonly calls = new Set<{ transmit(): void; handleDisconnect(): void }>();
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
   #connection: Connection | undefined;
@@ -95,6 +95,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     connection.on("close", (cause) => {
       this.#disconnectCause = cause.message;
       this.#dropConnection();
+      for (const call of this.calls) call.handleDisconnect();
       void this.#dialUntilConnected();
     });
     for (const call of this.calls) call.transmit();
