@@ -39,3 +39,19 @@ func TestAcquisitionFailsWhenItsAttachmentsKeepExpiring(t *testing.T) {
 	h.ErrorIs(retrying.err, errPending)
 	h.Len(h.takeRequests(), 2, "an ended attachment needs no CANCEL")
 }
+
+func TestUnansweredCallIsSentAgainAfterTheResponseTimeout(t *testing.T) {
+	h := newHarness(t)
+	var err error
+	h.session, err = h.core.NewSession(15*time.Second, "worker")
+	h.NoError(err)
+	waiter := h.requestLock()
+	h.advanceTime(12 * time.Second)
+	retry := h.expectRequest(operationAcquire)
+	h.Equal(waiter.request.SessionId, retry.SessionId)
+	h.Equal(waiter.request.AcquireId, retry.AcquireId)
+
+	// The refusal does not cover the first transmission.
+	h.answerRequest(retry, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED)
+	h.expectRequest(operationCancel)
+}

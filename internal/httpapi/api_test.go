@@ -169,8 +169,10 @@ func TestRequestIDAtLimitAffectsOnlyItsSession(t *testing.T) {
 	c.proclaimWithRequestID(api, release, math.MaxInt64)
 	_, releaseErr := api.Release(t.Context(), release)
 
-	_, err := c.connect("worker", 1).Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: "orders/other"})
-	require.NoError(t, err)
+	for gatewayIndex, lock := range []string{"orders/first", "orders/second"} {
+		_, err := c.connect("worker", gatewayIndex).Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: lock})
+		require.NoError(t, err)
+	}
 	requireStatus(t, releaseErr, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
 	require.ErrorContains(t, releaseErr, "9223372036854775807")
 }

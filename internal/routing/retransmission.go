@@ -39,7 +39,10 @@ func (g *group) checkBatches() {
 			g.refuseBatch(batch, g.describeUnreachable)
 			continue
 		}
-		oldestAges[kind] = max(oldestAges[kind], age)
+		// The age of a lost batch says nothing about a link that answers later ones quickly.
+		if queue := &g.queues[kind]; batch.message.Id > queue.highestAnsweredID || queue.peakLatency >= slowLatency {
+			oldestAges[kind] = max(oldestAges[kind], age)
+		}
 		if g.leader != "" && isOvertaken && now.Sub(batch.sentAt) >= g.queues[kind].getTimeout() {
 			g.sendBatch(batch)
 		}

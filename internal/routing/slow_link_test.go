@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func newRemoteAcquires(count int) []*meridianv1.Request {
@@ -187,4 +188,30 @@ func TestRenewalsOnASlowLinkArePacedAndUseTwoLanes(t *testing.T) {
 		require.Len(t, batchesByLane[lane], 5)
 		require.Len(t, f.decodeBatches(batchesByLane[lane]), renewalCount)
 	}
+}
+
+func TestOneLostBatchDoesNotShrinkTheWindowOfAFastLink(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	client.send(newAcquire("west"))
+	f.takeBatches()
+	client.send(newAcquire("west"))
+	f.answerBatches(f.takeBatches(), nil)
+	f.advanceClock(slowLatency + actor.TickInterval)
+	client.takeResponses()
+	client.send(newRemoteAcquires(10_000)...)
+	require.Zero(t, len(client.takeResponses()))
+}
+
+func TestRenewalAfterALostOneIsNotDelayed(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	f.declareLeader("west-1", 1, int64(f.now.Add(-250*time.Millisecond)))
+	client.send(newRenewal("west"))
+	f.advanceClock(protocol.MinSessionTTL / 5)
+	f.takeBatches()
+	client.send(newRenewal("west"))
+	f.advanceClock(actor.TickInterval)
+	f.answerBatches(f.takeBatches(), nil)
+	require.EqualValues(t, 2, client.requireResponse(meridianv1.Status_STATUS_OK, "").Id)
 }
