@@ -48,6 +48,7 @@ type Environment interface {
 	// RunInBackground calls work, which may block on the disk, on another
 	// thread, and then calls done with its result on the actor's thread.
 	RunInBackground(work func() error, done func(error))
-	// Fail stops the node. The actor gets no further calls after the current one.
+	// Fail stops the node. The actor gets no further calls after the current one,
+	// in which Send and RunInBackground then do nothing.
 	Fail(err error)
 }

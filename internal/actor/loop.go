@@ -198,6 +198,9 @@ func (l *Loop) Send(envelope *peerpb.Envelope) {
 
 // RunInBackground implements Environment.
 func (l *Loop) RunInBackground(work func() error, done func(error)) {
+	if l.failed {
+		return
+	}
 	l.background.Go(func() {
 		err := work()
 		l.Post(func() { done(err) })

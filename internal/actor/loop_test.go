@@ -114,3 +114,17 @@ func TestPanicEndsTheProcessEvenIfTheCallerRecovers(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "panic: violated invariant")
 }
+
+// A replica that failed to apply an entry must not save a snapshot that covers it.
+func TestFailedActorStartsNoBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, wasCalled := newTestLoop(), false
+		startLoop(t, loop)
+		loop.Post(func() {
+			loop.Fail(errors.New("unknown format version"))
+			loop.RunInBackground(func() error { wasCalled = true; return nil }, func(error) {})
+		})
+		synctest.Wait()
+		require.False(t, wasCalled)
+	})
+}
