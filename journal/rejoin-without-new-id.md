@@ -23,7 +23,8 @@ The new ID had two jobs: to void forgotten promises, and to give the leader a ma
 
 ## Why a rejoin entry is safe
 
-The node draws a request ID after its start. The leader of term T records it in a membership entry B. The node takes no part
+The node draws a request ID after its start. A leader records it in a membership entry B, which is committed in term T (not
+always B's own term: see [safety-review.md](safety-review.md)). The node takes no part
 in Raft until some member has applied B, so a majority Q that excludes it has synced B in term T. The node then adopts T
 without a vote, and B as its vote floor. The argument is an induction over recoveries: assume that every earlier recovery
 left its member bound by each promise that can still decide anything.

@@ -4,8 +4,9 @@ package replication
 // the leader to commit a rejoin entry: a membership that names a random request
 // ID. The entry is created after the member's start, and the member is inactive
 // until it is committed, so a majority has it that does not include the member.
-// Let T be the entry's term. By Raft's leader completeness, every leader of a
-// later term had the entry when it began its campaign. Hence:
+// Let T be the term of that commit, which may follow the entry's own. By Raft's
+// leader completeness, every leader of a later term had the entry when it began
+// its campaign. Hence:
 //
 //   - No vote that the member cast before its start elects a leader after T, and
 //     the member acknowledged no entry of a term after T.
@@ -92,8 +93,10 @@ func (m *Member) completeRejoin() {
 	m.hardState.MemberID = self.Id
 	m.counters.rejoins++
 	m.environment.Logger().Info("the group committed this member's request to join", "member_id", self.Id)
+	// A reply's committed entry is no older than its membership. Release 0.1.0 reports none.
+	commitTerm := max(self.RejoinTerm, state.reportedCommitted.GetCommitTerm())
 	// A committed entry reaches this floor, so it cannot block an election.
-	m.activate(self.RejoinTerm, storage.Position{Term: self.RejoinTerm, Index: state.newestMembership.Index})
+	m.activate(commitTerm, storage.Position{Term: self.RejoinTerm, Index: state.newestMembership.Index})
 }
 
 // cancelRejoin is called when the member may acknowledge entries again. It must

@@ -134,3 +134,26 @@ func TestNodeWithSecondMemberIDReturnsToItsVotingOne(t *testing.T) {
 	require.Equal(t, "follower", node.member.GetStatus().State)
 	require.Len(t, leader.member.Membership().Members, 3)
 }
+
+// A leader may have won a term between the two with the member's forgotten vote.
+func TestRejoinAdoptsTheTermThatCommittedItsEntry(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	erased, other := followers[0], followers[1]
+	erased.fs, other.isIsolated = vfs.NewMemory(), true
+	erased.startMember()
+	g.runFor(exchangeTime)
+	require.True(t, leader.member.changes.isPending)
+	entryTerm := leader.member.Term()
+	erased.isIsolated = true
+	g.runFor(10 * time.Second)
+	other.isIsolated = false
+	g.runFor(10 * time.Second)
+	require.Greater(t, leader.member.Term(), entryTerm)
+
+	erased.member.receiveRecoveryReply(leader.name, &peerpb.RecoveryReply{
+		Nonce: erased.member.recovery.nonce, Membership: leader.member.Membership(), Committed: leader.member.getNewestCommitted(),
+	})
+	require.True(t, erased.member.recovery.isActive)
+	require.Equal(t, leader.member.Term(), erased.member.Term())
+	require.EqualValues(t, reservedMemberID, erased.member.hardState.Vote)
+}

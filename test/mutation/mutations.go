@@ -23,7 +23,7 @@ var safetyMutations = []mutation{
 	{"heartbeat-commit", "replication/progress.go", "heartbeat.Commit = nil", ""},
 	{"rejoin-entry", "replication/rejoin.go", "self := findRequester(state.newestMembership, state.joinRequestID)",
 		"self := findNodeMember(state.newestMembership, m.environment.Node().Name, false)"},
-	{"rejoin-term", "replication/rejoin.go", "m.activate(self.RejoinTerm,", "m.activate(0,"},
+	{"rejoin-term", "replication/rejoin.go", "m.activate(commitTerm,", "m.activate(0,"},
 	{"quorum-size-during-reset", "replication/progress.go", "applyChange(raftpb.ConfChangeAddNode, reservedMemberID)", ""},
 	{"vote-of-earlier-start", "replication/messages.go", "message.CandidateStartId == m.startID", "true"},
 	{"adopted-commit-match", "replication/recovery.go", "term == committed.Term", "term != 0"},
@@ -96,6 +96,7 @@ var livenessMutations = []mutation{
 // produces. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
 	{"adopted-commit-term", "replication/recovery.go", "m.adoptTerm(committed.CommitTerm)", ""},
+	{"rejoin-commit-term", "replication/rejoin.go", "state.reportedCommitted.GetCommitTerm()", "0"},
 	{"rejoin-floor", "replication/rejoin.go", "Term: self.RejoinTerm, Index: state.newestMembership.Index", ""},
 	{"no-vote-with-empty-log", "replication/recovery.go", "return !m.hasEmptyLog() && ", "return "},
 	{"no-attested-empty-log", "replication/recovery.go", "!m.hasCurrentID() || m.hasEmptyLog()", "!m.hasCurrentID()"},
