@@ -98,3 +98,76 @@ are retained and sent on the control lane, whose queue of 16 MiB also carries he
 - Releases and renewals have no rate limit, so an identity with the `lock` right can fill a group's windows.
 
 Three more findings, on reads, peer descriptors and admin calls, were closed later: see `delayed-calls-and-floods.md`.
+
+# Second review: single-use IDs, slow links and rejoin entries
+
+A reading of the changes after 2a54439 (release 0.1.0), by a model that had written none of them. Each named test failed before its fix.
+
+## 8. Two releases applied one log differently
+
+The known case was an old follower that ignores `single_use`. There were three more: an old leader logs an upgraded gateway's
+request, which a new follower honors; a move brings recorded IDs into a mixed group; and an old gateway forwards field 21 with
+another wire type, which only the new decoder rejects. `TestVersion1LogReplaysToTheSameSnapshot` replays a log from 0.1.0 with
+these inputs, and compares the snapshot byte for byte.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Always write version 2 | If the first upgraded replica is elected, both others stop |
+| Version 2 only for entries with `single_use` | The leader does not decode requests, and one HTTP `Cancel` would stop a majority |
+| **The version is replicated state, raised by one entry once every member reports support** | Any order of upgrades works. The price: no `single_use` until the group's last replica is upgraded |
+
+With both real binaries, once, in one region without load: replicas were upgraded and downgraded in turn, an erased one rejoined
+beside an old follower, and the version rose after the last upgrade. The old binary then exited with its version error, at the
+entry and also at a new group's snapshot.
+
+## 9. A replica could save a snapshot past an entry that it had refused
+
+After a failed `Apply`, the current `Flush` continued with the applied index advanced, and could start a snapshot that was due. The
+restarted replica would have lacked those entries, without an error. A failed actor now starts no background work.
+`TestFailedActorStartsNoBackgroundWork` covers that step; the snapshot itself is reasoned. Release 0.1.0 keeps the bug, so an
+entry's version must equal the state's. A replica that skipped the upgrade entry stops at the next one. If it were elected first, the
+others would stop instead.
+
+## 10. A rejoined member could vote twice in a term
+
+The argument assumed that a rejoin entry commits in its own term T. A deposed leader can append it, and commit it after winning T+2.
+Meanwhile another node may have won T+1 with the vote that the member forgot. The member adopted only T, so it could vote in T+1
+again, and with seven voters elect a second leader of that term (on paper). I found no lost write: the majority that elected T+2
+refuses both leaders, so neither commits or serves. The member now adopts the term of the commit, which replies already carried.
+Replies from 0.1.0 lack it. `TestRejoinAdoptsTheTermThatCommittedItsEntry`.
+
+Attacks that failed on paper: a stale match index committing the rejoin entry, a commit between the steps of a progress reset, an old
+disk's earlier membership, two concurrent rejoins, and a vote queued across its candidate's restart. Release 0.1.0 does not stop at
+a rejoin entry, and need not: it changes no voter and keeps the unknown fields.
+
+## 11. One lost batch shrank a healthy link's window
+
+The lost batch was the oldest unanswered one, so the link counted as slow from 1 s until the retransmission at 3 s. A burst of
+10,000 acquires then had 9,452 refusals. An overtaken batch now counts only if recent answers were slow too. The lossy-link
+measurements were not repeated. `TestOneLostBatchDoesNotShrinkTheWindowOfAFastLink`.
+
+## 12. The TypeScript client discarded slow responses
+
+It still sent a request again after 3 s, and restarted an acquisition on expiring attachments without end. The conformance scenarios
+`SlowResponseIsUsed` and `RepeatedExpiryIsReported` passed for Go and failed for TypeScript.
+
+## Replaced tests
+
+| Test | Verdict |
+|---|---|
+| The 2^64-1 case of `TestSessionWorksAfterHigherRequestID` | Stricter at 2^63-1, and a unit test has a stored 2^64-1. It had lost the acquire at the same gateway, which is restored |
+| `TestRefusalIsCanceledOnlyIfOutcomeIsUnknown`, `TestUnconfirmedAttachmentEndsOneTTLAfterFirstSend` | Weaker: both now retry by reconnecting, so a client that never timed out passed the package. `TestUnansweredCallIsSentAgainAfterTheResponseTimeout` catches that mutation |
+| `TestCallsFailWithoutConnection`, `TestUnreachableGroupIsRefusedAndRecovers` | As strict |
+| `TestLostBatchIsRetransmittedAndFinallyRefused` | Its two replacements check both halves, to the tick |
+| The simulator | No check or random schedule is weaker; a liveness exemption is gone |
+
+## Checked, and not changed
+
+- Recorded acquire IDs are at most 16 KiB per session, count toward the group's size, and are in the random snapshot, move and expiry
+  tests. `BenchmarkApply` with 1,000 locks, alternating on a loaded machine: 329, 293, 291, 319 ns in 0.1.0, and 294, 294, 241, 320 ns now.
+- A lost write or reply costs 3 s, as before, or up to twice a recent peak latency. The grant's validity now counts from the first
+  transmission, so a new session with a TTL just above 3 s can lose its first grant (reasoned).
+- A lost renewal delays no later one (`TestRenewalAfterALostOneIsNotDelayed`), so it costs a fifth of any TTL.
+- The loss notice uses only the client's clock, and no client changes gateways on a refused renewal, so the 10 s refusal affects neither.
+- A client counts either copy of a renewal from its one send time. The second copy can only delay the leader's expiry.
+- A reply above 512 KiB is sent in parts, and only the last completes its batch. If an earlier part alone is lost, its callers now wait 12 s.

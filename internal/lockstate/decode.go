@@ -23,8 +23,8 @@ func Restore(snapshot []byte, now clock.Instant) (*State, error) {
 	err := readRecords(snapshot, func() *Table { return table }, func(record *statepb.Record) (err error) {
 		switch {
 		case !hasHeader:
-			if version := record.Header.GetVersion(); version != formatVersion {
-				return fmt.Errorf("format version is %d; this release reads version %d", version, formatVersion)
+			if err := s.setVersion(record.Header.GetVersion()); err != nil {
+				return err
 			}
 			hasHeader, s.unstableTermCount, s.logID = true, record.Header.UnstableTermCount, record.Header.LogId
 			return s.setView(record.Header.View)
@@ -127,8 +127,14 @@ func readRecords(data []byte, getTable func() *Table, load func(*statepb.Record)
 	return nil
 }
 
-func (t *Table) loadRecords(data []byte) error {
-	return readRecords(data, func() *Table { return t }, t.loadRecord)
+// loadRecords drops the fields that version lacks, since data is from another group.
+func (t *Table) loadRecords(data []byte, version uint32) error {
+	return readRecords(data, func() *Table { return t }, func(record *statepb.Record) error {
+		if version < singleUseVersion && record.Session != nil {
+			record.Session.UsedAcquireIds = nil
+		}
+		return t.loadRecord(record)
+	})
 }
 
 func (t *Table) loadRecord(record *statepb.Record) error {

@@ -135,7 +135,7 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 	}
 	progress := arriving.progress
 	if !progress.Complete && progress.StreamId == chunk.StreamId && progress.ChunkCount == chunk.Sequence {
-		if err := arriving.table.loadRecords(chunk.Data); err != nil || s.capacity.size > s.capacity.maxSize {
+		if err := arriving.table.loadRecords(chunk.Data, s.version); err != nil || s.capacity.size > s.capacity.maxSize {
 			// The move makes no progress, so the global group aborts it.
 			delete(s.imports, chunk.Namespace)
 			s.recountCapacity()

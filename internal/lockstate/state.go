@@ -17,16 +17,13 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// formatVersion is the version of log entries and snapshots.
-	formatVersion = 1
-	// maxUnstableTerms is how many short terms in a row may each give every
-	// session a full TTL. After that, renewals are logged instead.
-	maxUnstableTerms = 3
-)
+// maxUnstableTerms is how many short terms in a row may each give every
+// session a full TTL. After that, renewals are logged instead.
+const maxUnstableTerms = 3
 
 // State is the state of one replica. It is not safe for concurrent use.
 type State struct {
+	version uint32
 	// view is the adopted directory: this group, its namespaces, and the
 	// namespaces that are moving to it.
 	view *meridianv1.Directory
@@ -55,7 +52,7 @@ type Counters struct {
 func New() *State {
 	return &State{
 		view: &meridianv1.Directory{}, tablesByName: map[string]*Table{}, imports: map[string]*tableImport{},
-		capacity: groupCapacity{maxSize: maxGroupSize},
+		capacity: groupCapacity{maxSize: maxGroupSize}, version: LatestVersion,
 	}
 }
 
@@ -97,9 +94,9 @@ func (s *State) StartLeading(now clock.Instant) {
 	}
 }
 
-// EncodeEntry returns the log entry for commands.
-func EncodeEntry(commands []*statepb.Command) []byte {
-	return protocol.Marshal(&statepb.Entry{Version: formatVersion, Commands: commands})
+// EncodeEntry returns the log entry for commands, for a state with that version.
+func EncodeEntry(version uint32, commands []*statepb.Command) []byte {
+	return protocol.Marshal(&statepb.Entry{Version: version, Commands: commands})
 }
 
 // Apply applies a log entry. After an error the replica must stop.
@@ -108,8 +105,8 @@ func (s *State) Apply(context *Context, data []byte) error {
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
 		return err
 	}
-	if entry.Version != formatVersion {
-		return fmt.Errorf("log entry has format version %d; this release reads version %d", entry.Version, formatVersion)
+	if err := s.applyEntryVersion(&entry); err != nil {
+		return err
 	}
 	for _, command := range entry.Commands {
 		if err := s.applyCommand(context, command); err != nil {
@@ -170,7 +167,9 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
 			decoded := &s.window[count]
 			*decoded = decodedRequest{}
-			if decoded.request.UnmarshalVTUnsafe(item) != nil {
+			if s.version < singleUseVersion {
+				decodeVersion1Request(&decoded.request, item)
+			} else if decoded.request.UnmarshalVTUnsafe(item) != nil {
 				break
 			}
 			if table == nil || table.namespace.Name != decoded.request.Namespace {

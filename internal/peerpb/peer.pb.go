@@ -264,6 +264,7 @@ type Envelope struct {
 	//	*Envelope_AdminCall
 	//	*Envelope_AdminReply
 	//	*Envelope_LogRegistration
+	//	*Envelope_VersionReport
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -485,6 +486,15 @@ func (x *Envelope) GetLogRegistration() *LogRegistration {
 	return nil
 }
 
+func (x *Envelope) GetVersionReport() *VersionReport {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_VersionReport); ok {
+			return x.VersionReport
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -553,6 +563,10 @@ type Envelope_LogRegistration struct {
 	LogRegistration *LogRegistration `protobuf:"bytes,21,opt,name=log_registration,json=logRegistration,proto3,oneof"`
 }
 
+type Envelope_VersionReport struct {
+	VersionReport *VersionReport `protobuf:"bytes,22,opt,name=version_report,json=versionReport,proto3,oneof"`
+}
+
 func (*Envelope_Replication) isEnvelope_Body() {}
 
 func (*Envelope_Batch) isEnvelope_Body() {}
@@ -585,6 +599,54 @@ func (*Envelope_AdminReply) isEnvelope_Body() {}
 
 func (*Envelope_LogRegistration) isEnvelope_Body() {}
 
+func (*Envelope_VersionReport) isEnvelope_Body() {}
+
+// VersionReport goes from a replica to its leader while their group's log has an
+// earlier format version than the replica reads.
+type VersionReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LatestVersion uint32                 `protobuf:"varint,1,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionReport) Reset() {
+	*x = VersionReport{}
+	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionReport) ProtoMessage() {}
+
+func (x *VersionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
+func (*VersionReport) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VersionReport) GetLatestVersion() uint32 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
 // Batch carries validated requests from a gateway to a regional leader.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +662,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +674,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +687,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Batch) GetId() uint64 {
@@ -674,7 +736,7 @@ type BatchReply struct {
 
 func (x *BatchReply) Reset() {
 	*x = BatchReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +748,7 @@ func (x *BatchReply) String() string {
 func (*BatchReply) ProtoMessage() {}
 
 func (x *BatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +761,7 @@ func (x *BatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchReply.ProtoReflect.Descriptor instead.
 func (*BatchReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BatchReply) GetBatchIds() []uint64 {
@@ -740,7 +802,7 @@ type LockChange struct {
 
 func (x *LockChange) Reset() {
 	*x = LockChange{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +814,7 @@ func (x *LockChange) String() string {
 func (*LockChange) ProtoMessage() {}
 
 func (x *LockChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +827,7 @@ func (x *LockChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockChange.ProtoReflect.Descriptor instead.
 func (*LockChange) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LockChange) GetNamespace() string {
@@ -793,7 +855,7 @@ type LeaderQuery struct {
 
 func (x *LeaderQuery) Reset() {
 	*x = LeaderQuery{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +867,7 @@ func (x *LeaderQuery) String() string {
 func (*LeaderQuery) ProtoMessage() {}
 
 func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +880,7 @@ func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderQuery.ProtoReflect.Descriptor instead.
 func (*LeaderQuery) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaderQuery) GetSentAt() int64 {
@@ -843,7 +905,7 @@ type LeaderInfo struct {
 
 func (x *LeaderInfo) Reset() {
 	*x = LeaderInfo{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +917,7 @@ func (x *LeaderInfo) String() string {
 func (*LeaderInfo) ProtoMessage() {}
 
 func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +930,7 @@ func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderInfo.ProtoReflect.Descriptor instead.
 func (*LeaderInfo) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderInfo) GetGroup() string {
@@ -910,7 +972,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +984,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +997,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectoryQuery) GetKnownIndex() uint64 {
@@ -962,7 +1024,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1036,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1049,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseRequest) GetGroup() string {
@@ -1038,7 +1100,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1112,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1125,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseReply) GetBootId() uint64 {
@@ -1106,7 +1168,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -1165,7 +1227,7 @@ type VoterReport struct {
 
 func (x *VoterReport) Reset() {
 	*x = VoterReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1239,7 @@ func (x *VoterReport) String() string {
 func (*VoterReport) ProtoMessage() {}
 
 func (x *VoterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1252,7 @@ func (x *VoterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
 func (*VoterReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoterReport) GetPromises() []*PromiseReport {
@@ -1220,7 +1282,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1294,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1307,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -1311,7 +1373,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1385,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1398,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -1387,7 +1449,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1461,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1474,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -1457,7 +1519,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1531,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1544,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -1548,7 +1610,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1622,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1635,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -1630,7 +1692,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1704,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1717,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -1706,7 +1768,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1780,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1793,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -1759,7 +1821,8 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\xc7\t\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\x8e\n" +
+	"\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -1787,8 +1850,11 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"admin_call\x18\x13 \x01(\v2\x18.meridian.peer.AdminCallH\x00R\tadminCall\x12<\n" +
 	"\vadmin_reply\x18\x14 \x01(\v2\x19.meridian.peer.AdminReplyH\x00R\n" +
 	"adminReply\x12K\n" +
-	"\x10log_registration\x18\x15 \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\x0flogRegistrationB\x06\n" +
-	"\x04body\"{\n" +
+	"\x10log_registration\x18\x15 \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\x0flogRegistration\x12E\n" +
+	"\x0eversion_report\x18\x16 \x01(\v2\x1c.meridian.peer.VersionReportH\x00R\rversionReportB\x06\n" +
+	"\x04body\"6\n" +
+	"\rVersionReport\x12%\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"{\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -1911,75 +1977,77 @@ func file_internal_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                  // 0: meridian.peer.Lane
 	(BatchKind)(0),             // 1: meridian.peer.BatchKind
 	(BatchOutcome)(0),          // 2: meridian.peer.BatchOutcome
 	(NamespaceReportKind)(0),   // 3: meridian.peer.NamespaceReportKind
 	(*Envelope)(nil),           // 4: meridian.peer.Envelope
-	(*Batch)(nil),              // 5: meridian.peer.Batch
-	(*BatchReply)(nil),         // 6: meridian.peer.BatchReply
-	(*LockChange)(nil),         // 7: meridian.peer.LockChange
-	(*LeaderQuery)(nil),        // 8: meridian.peer.LeaderQuery
-	(*LeaderInfo)(nil),         // 9: meridian.peer.LeaderInfo
-	(*DirectoryQuery)(nil),     // 10: meridian.peer.DirectoryQuery
-	(*LeaseRequest)(nil),       // 11: meridian.peer.LeaseRequest
-	(*LeaseReply)(nil),         // 12: meridian.peer.LeaseReply
-	(*LeaseGrant)(nil),         // 13: meridian.peer.LeaseGrant
-	(*VoterReport)(nil),        // 14: meridian.peer.VoterReport
-	(*PromiseReport)(nil),      // 15: meridian.peer.PromiseReport
-	(*NamespaceReport)(nil),    // 16: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),    // 17: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),        // 18: meridian.peer.ImportChunk
-	(*ImportReply)(nil),        // 19: meridian.peer.ImportReply
-	(*AdminCall)(nil),          // 20: meridian.peer.AdminCall
-	(*AdminReply)(nil),         // 21: meridian.peer.AdminReply
-	(v1.Role)(0),               // 22: meridian.v1.Role
-	(*ReplicationMessage)(nil), // 23: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),       // 24: meridian.v1.Directory
-	(*v1.LockState)(nil),       // 25: meridian.v1.LockState
-	(v1.Policy)(0),             // 26: meridian.v1.Policy
-	(*v1.AdminRequest)(nil),    // 27: meridian.v1.AdminRequest
-	(*v1.Response)(nil),        // 28: meridian.v1.Response
+	(*VersionReport)(nil),      // 5: meridian.peer.VersionReport
+	(*Batch)(nil),              // 6: meridian.peer.Batch
+	(*BatchReply)(nil),         // 7: meridian.peer.BatchReply
+	(*LockChange)(nil),         // 8: meridian.peer.LockChange
+	(*LeaderQuery)(nil),        // 9: meridian.peer.LeaderQuery
+	(*LeaderInfo)(nil),         // 10: meridian.peer.LeaderInfo
+	(*DirectoryQuery)(nil),     // 11: meridian.peer.DirectoryQuery
+	(*LeaseRequest)(nil),       // 12: meridian.peer.LeaseRequest
+	(*LeaseReply)(nil),         // 13: meridian.peer.LeaseReply
+	(*LeaseGrant)(nil),         // 14: meridian.peer.LeaseGrant
+	(*VoterReport)(nil),        // 15: meridian.peer.VoterReport
+	(*PromiseReport)(nil),      // 16: meridian.peer.PromiseReport
+	(*NamespaceReport)(nil),    // 17: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),    // 18: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),        // 19: meridian.peer.ImportChunk
+	(*ImportReply)(nil),        // 20: meridian.peer.ImportReply
+	(*AdminCall)(nil),          // 21: meridian.peer.AdminCall
+	(*AdminReply)(nil),         // 22: meridian.peer.AdminReply
+	(v1.Role)(0),               // 23: meridian.v1.Role
+	(*ReplicationMessage)(nil), // 24: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),       // 25: meridian.v1.Directory
+	(*v1.LockState)(nil),       // 26: meridian.v1.LockState
+	(v1.Policy)(0),             // 27: meridian.v1.Policy
+	(*v1.AdminRequest)(nil),    // 28: meridian.v1.AdminRequest
+	(*v1.Response)(nil),        // 29: meridian.v1.Response
 }
 var file_internal_peerpb_peer_proto_depIdxs = []int32{
-	22, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	22, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	23, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	23, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	23, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
-	5,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
-	6,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
-	8,  // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
-	9,  // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
-	10, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	24, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
-	11, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
-	12, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	14, // 12: meridian.peer.Envelope.voter_report:type_name -> meridian.peer.VoterReport
-	16, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	18, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	19, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	20, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	21, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	17, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
-	1,  // 19: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 20: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	7,  // 21: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	25, // 22: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	13, // 23: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	13, // 24: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	26, // 25: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	15, // 26: meridian.peer.VoterReport.promises:type_name -> meridian.peer.PromiseReport
-	26, // 27: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 28: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	27, // 29: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	28, // 30: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	6,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
+	7,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
+	9,  // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
+	10, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
+	11, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
+	25, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	12, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
+	13, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
+	15, // 12: meridian.peer.Envelope.voter_report:type_name -> meridian.peer.VoterReport
+	17, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	19, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	20, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	21, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	22, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	18, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	5,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
+	1,  // 20: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 21: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	8,  // 22: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	26, // 23: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	14, // 24: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	14, // 25: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	27, // 26: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	16, // 27: meridian.peer.VoterReport.promises:type_name -> meridian.peer.PromiseReport
+	27, // 28: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 29: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	28, // 30: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	29, // 31: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -2005,6 +2073,7 @@ func file_internal_peerpb_peer_proto_init() {
 		(*Envelope_AdminCall)(nil),
 		(*Envelope_AdminReply)(nil),
 		(*Envelope_LogRegistration)(nil),
+		(*Envelope_VersionReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2012,7 +2081,7 @@ func file_internal_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_peer_proto_rawDesc), len(file_internal_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,10 @@ type leadership struct {
 	startedAt        clock.Instant
 	isReportedStable bool
 
+	// version is the format version of the state after the last proposed entry.
+	version                uint32
+	versionReportDeadlines map[string]clock.Instant
+
 	pendingCommands     []*statepb.Command
 	pendingSize         int
 	unappliedEntryCount int
@@ -48,7 +52,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 		return
 	}
 	now := r.environment.Now()
-	r.leadership = &leadership{startedAt: now}
+	r.leadership = &leadership{startedAt: now, version: r.state.Version(), versionReportDeadlines: map[string]clock.Instant{}}
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STARTED)
@@ -155,7 +159,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
-		if !r.member.Propose(lockstate.EncodeEntry(commands)) {
+		if !r.member.Propose(lockstate.EncodeEntry(leader.version, commands)) {
 			return hasProposed
 		}
 		clear(leader.pendingCommands[:count])

@@ -116,6 +116,8 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 		r.receiveImportReply(envelope.From, body.ImportReply)
 	case *peerpb.Envelope_AdminCall:
 		r.receiveAdminCall(body.AdminCall)
+	case *peerpb.Envelope_VersionReport:
+		r.receiveVersionReport(envelope.From, body.VersionReport)
 	}
 }
 
@@ -125,6 +127,7 @@ func (r *Replica) Tick() {
 	r.directory.Tick()
 	now := r.environment.Now()
 	r.tickLeases(now)
+	r.tickUpgrade(now)
 	if r.leadership != nil {
 		r.tickLeadership(now)
 	}

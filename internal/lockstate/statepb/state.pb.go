@@ -77,11 +77,14 @@ func (TermEvent) EnumDescriptor() ([]byte, []int) {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format version of the state after this entry.
+	Version  uint32     `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Set only in the entry that raises the state's format version.
+	PreviousVersion uint32 `protobuf:"varint,3,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -126,6 +129,13 @@ func (x *Entry) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Entry) GetPreviousVersion() uint32 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
 }
 
 type Command struct {
@@ -695,7 +705,7 @@ type Session struct {
 	Revoked           bool                   `protobuf:"varint,11,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Disconnected      bool                   `protobuf:"varint,12,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
 	// The IDs recorded for Request.single_use: the first and last ID of each range
-	// as little-endian uint64s, least recent range first.
+	// as little-endian uint64s, least recent range first. From version 2.
 	UsedAcquireIds []byte `protobuf:"bytes,13,opt,name=used_acquire_ids,json=usedAcquireIds,proto3" json:"used_acquire_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1057,10 +1067,11 @@ var File_internal_lockstate_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1ainternal/peerpb/peer.proto\"Z\n" +
+	"&internal/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1ainternal/peerpb/peer.proto\"\x85\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\"\xe0\x03\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xe0\x03\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +

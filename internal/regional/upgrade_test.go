@@ -1,0 +1,102 @@
+package regional
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// upgradingGroup runs replicas on a simulated clock, with instant messages and disks.
+type upgradingGroup struct {
+	t        *testing.T
+	config   config.Config
+	now      clock.Instant
+	random   *rand.Rand
+	replicas map[string]*Replica
+	events   []func()
+	// oldNode sends no VersionReport, like release 0.1.0.
+	oldNode string
+}
+
+type upgradingNode struct {
+	*upgradingGroup
+	name string
+}
+
+func (n upgradingNode) Node() *config.Node     { return n.config.FindNode(n.name) }
+func (n upgradingNode) Config() *config.Config { return &n.config }
+func (n upgradingNode) Now() clock.Instant     { return n.now }
+func (n upgradingNode) Random() *rand.Rand     { return n.random }
+func (upgradingNode) Logger() *slog.Logger     { return slog.New(slog.DiscardHandler) }
+func (n upgradingNode) Fail(err error)         { n.t.Fatal(err) }
+
+func (n upgradingNode) RunInBackground(work func() error, done func(error)) {
+	n.postEvent(n.name, func(*Replica) { done(work()) })
+}
+
+func (n upgradingNode) Send(envelope *peerpb.Envelope) {
+	if envelope.From = n.name; n.name != n.oldNode || envelope.GetVersionReport() == nil {
+		n.postEvent(envelope.To, func(r *Replica) { r.Receive(envelope) })
+	}
+}
+
+func (g *upgradingGroup) postEvent(node string, handleEvent func(*Replica)) {
+	g.events = append(g.events, func() {
+		handleEvent(g.replicas[node])
+		g.replicas[node].Flush()
+	})
+}
+
+// requireSettledVersion returns the leader.
+func (g *upgradingGroup) requireSettledVersion(expected uint32) string {
+	for range 5 * time.Second / actor.TickInterval {
+		g.now = g.now.Add(actor.TickInterval)
+		for _, node := range g.config.Nodes {
+			g.postEvent(node.Name, (*Replica).Tick)
+		}
+		for ; len(g.events) > 0; g.events = g.events[1:] {
+			g.events[0]()
+		}
+	}
+	for name, replica := range g.replicas {
+		require.Equal(g.t, expected, replica.state.Version(), name)
+	}
+	return g.replicas["a"].member.Leader()
+}
+
+func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
+	snapshot, err := os.ReadFile("../lockstate/testdata/snapshot-v1")
+	require.NoError(t, err)
+	g := &upgradingGroup{
+		t: t, config: config.Config{Timing: config.DefaultTiming()}, now: clock.Instant(time.Hour),
+		random: rand.New(rand.NewPCG(1, 1)), replicas: map[string]*Replica{}, oldNode: "c",
+	}
+	names := []string{"a", "b", "c"}
+	for _, name := range names {
+		g.config.Nodes = append(g.config.Nodes, config.Node{Name: name, Group: "east", DataDirectory: "/data"})
+		node, fs := upgradingNode{g, name}, vfs.NewMemory()
+		require.NoError(t, replication.Initialize(fs, getStoreDirectory(node.Node()), storage.Identity{Group: "east", Node: name}, names, snapshot))
+		g.replicas[name], err = Open(node, fs, replication.Tuning{})
+		require.NoError(t, err)
+	}
+	g.requireSettledVersion(1)
+	g.oldNode = ""
+	leader := g.requireSettledVersion(lockstate.LatestVersion)
+	require.Zero(t, g.replicas[leader].leadership.unappliedEntryCount)
+
+	require.True(t, g.replicas[leader].member.TransferLeadership(nil))
+	require.NotEqual(t, leader, g.requireSettledVersion(lockstate.LatestVersion))
+}
