@@ -136,6 +136,9 @@ again, and with seven voters elect a second leader of that term (on paper). I fo
 refuses both leaders, so neither commits or serves. The member now adopts the term of the commit, which replies already carried.
 Replies from 0.1.0 lack it. `TestRejoinAdoptsTheTermThatCommittedItsEntry`.
 
+The fix let the mutation `rejoin-entry` survive, because its one scenario had failed only through the missing term. The new scenario
+`uncommitted-rejoin` depends on the entry itself.
+
 Attacks that failed on paper: a stale match index committing the rejoin entry, a commit between the steps of a progress reset, an old
 disk's earlier membership, two concurrent rejoins, and a vote queued across its candidate's restart. Release 0.1.0 does not stop at
 a rejoin entry, and need not: it changes no voter and keeps the unknown fields.

@@ -23,7 +23,7 @@ var safetyMutations = []mutation{
 	{"heartbeat-commit", "replication/progress.go", "heartbeat.Commit = nil", ""},
 	{"rejoin-entry", "replication/rejoin.go", "self := findRequester(state.newestMembership, state.joinRequestID)",
 		"self := findNodeMember(state.newestMembership, m.environment.Node().Name, false)"},
-	{"rejoin-term", "replication/rejoin.go", "m.activate(commitTerm,", "m.activate(0,"},
+	{"rejoin-term", "replication/rejoin.go", "m.activate(commitTerm,", "m.activate(0*commitTerm,"},
 	{"quorum-size-during-reset", "replication/progress.go", "applyChange(raftpb.ConfChangeAddNode, reservedMemberID)", ""},
 	{"vote-of-earlier-start", "replication/messages.go", "message.CandidateStartId == m.startID", "true"},
 	{"adopted-commit-match", "replication/recovery.go", "term == committed.Term", "term != 0"},

@@ -28,6 +28,7 @@ var Directed = []Scenario{
 	{"rejoin-known-only-to-leader", (*simulation).runRejoinKnownOnlyToLeader},
 	{"paused-rejoin", (*simulation).runPausedRejoin},
 	{"rejoin-at-deposed-leader", (*simulation).runRejoinAtDeposedLeader},
+	{"uncommitted-rejoin", (*simulation).runUncommittedRejoin},
 	{"reset-progress", (*simulation).runResetProgress},
 	{"removal-known-only-to-removed", (*simulation).runRemovalKnownOnlyToRemovedMember},
 	{"divergent-log-in-recovery", (*simulation).runDivergentLogInRecovery},

@@ -94,6 +94,24 @@ func (s *simulation) runRejoinAtDeposedLeader() {
 	s.finishScript()
 }
 
+// runUncommittedRejoin cuts off a leader that cannot commit a restored member's rejoin
+// entry. That member and one that never had a grant form a majority.
+func (s *simulation) runUncommittedRejoin() {
+	_, leaderNode, followers := s.startGroupScript(3)
+	leader, restored, lagging := newNodeSet(leaderNode), followers[0], newNodeSet(followers[1])
+	restored.saveDiskImage()
+	s.dropMessages(leader, lagging, kindAppend|kindSnapshot)
+	s.holdLock("a", scriptDuration)
+
+	s.dropMessages(leader, allNodes, kindAppend|kindSnapshot)
+	s.dropMessages(lagging, allNodes, kindRecovery)
+	s.restoreLastImage(restored)
+	s.runFor(2 * time.Second) // The member times out on the missing reply, and asks for a rejoin entry.
+	s.separateNodes(leader, newNodeSet(followers...), allKinds)
+	s.runFor(scriptDuration)
+	s.finishScript()
+}
+
 // runResetProgress makes a leader of four discard the match index of a restored
 // member, while a grant is on only two disks.
 func (s *simulation) runResetProgress() {
