@@ -95,8 +95,9 @@ func (s *State) StartLeading(now clock.Instant) {
 }
 
 // EncodeEntry returns the log entry for commands, for a state with that version.
-func EncodeEntry(version uint32, commands []*statepb.Command) []byte {
-	return protocol.Marshal(&statepb.Entry{Version: version, Commands: commands})
+// It reuses buffer, which may be nil.
+func EncodeEntry(buffer []byte, version uint32, commands []*statepb.Command) []byte {
+	return protocol.MarshalInto(buffer, &statepb.Entry{Version: version, Commands: commands})
 }
 
 // Apply applies a log entry. After an error the replica must stop.

@@ -120,6 +120,8 @@ type FrameReader struct {
 	buffer         []byte
 	start, end     int
 	smallReadCount int
+	// readsInPlace keeps the buffer small while it holds only the start of each frame.
+	readsInPlace bool
 }
 
 // NewFrameReader returns a reader that rejects payloads above maxSize bytes.
@@ -133,6 +135,7 @@ func (r *FrameReader) SetMaxSize(maxSize int) { r.maxSize = maxSize }
 // ReadFrame returns the next payload, which is valid until the next call. It
 // returns io.EOF only between frames. It may be called again after a timeout.
 func (r *FrameReader) ReadFrame() ([]byte, error) {
+	r.readsInPlace = false
 	size, err := r.peekSize()
 	if err != nil {
 		return nil, err
@@ -146,8 +149,9 @@ func (r *FrameReader) ReadFrame() ([]byte, error) {
 
 // ReadOwnedFrame returns the next payload in a new slice that the caller owns.
 // It allocates up to maxPreallocationSize before the payload arrives, to read it
-// in place, so it is for authenticated senders. Every error is final.
+// in place, so it is for authenticated senders and buffered readers. Every error is final.
 func (r *FrameReader) ReadOwnedFrame() ([]byte, error) {
+	r.readsInPlace = true
 	size, err := r.peekSize()
 	if err != nil {
 		return nil, err
@@ -205,7 +209,7 @@ func (r *FrameReader) prepareBuffer(requiredSize int) {
 	if r.smallReadCount++; r.end > size/4 {
 		r.smallReadCount = 0
 	}
-	if r.end == size {
+	if r.end == size && !r.readsInPlace {
 		size *= 4
 	} else if r.smallReadCount == shrinkThreshold {
 		size, r.smallReadCount = max(size/4, minReadBufferSize), 0

@@ -37,6 +37,8 @@ type leadership struct {
 	// renewalCopies arrived on the bulk lane of a slow link, and are answered on it.
 	renewalCopies readQueue
 
+	// encodedEntry is the buffer of the last proposal.
+	encodedEntry []byte
 	// queuedDirectoryIndex is the newest directory queued for adoption.
 	queuedDirectoryIndex uint64
 	registrationSentAt   clock.Instant
@@ -159,7 +161,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
-		if !r.member.Propose(lockstate.EncodeEntry(leader.version, commands)) {
+		leader.encodedEntry = lockstate.EncodeEntry(leader.encodedEntry, leader.version, commands)
+		if !r.member.Propose(leader.encodedEntry) {
 			return hasProposed
 		}
 		clear(leader.pendingCommands[:count])

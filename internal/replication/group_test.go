@@ -137,3 +137,15 @@ func (g *testGroup) runFor(duration time.Duration) {
 		}
 	}
 }
+
+// The Raft library does not document this, and package regional relies on it.
+func TestProposeDoesNotRetainData(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	initialState, data := leader.state, []byte("a")
+	require.True(t, leader.member.Propose(data))
+	data[0] = 'b'
+	g.runFor(time.Second)
+	for _, node := range append(followers, leader) {
+		require.Equal(t, initialState+"a", node.state)
+	}
+}

@@ -146,7 +146,7 @@ func (m *Member) startRaft() {
 	m.updateSoftState(raft.SoftState{})
 }
 
-// Propose appends data to the log. It reports false if the member does not lead,
+// Propose appends a copy of data to the log. It reports false if the member does not lead,
 // is handing over, or is committing a membership change. The entry commits unless
 // the member loses its leadership.
 func (m *Member) Propose(data []byte) bool {

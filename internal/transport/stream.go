@@ -87,11 +87,9 @@ func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, conf
 	return s.tls.Handshake()
 }
 
-// enableReadAhead lets one system call read many TLS records.
+// enableReadAhead lets one system call read many TLS records or frames.
 func (s *stream) enableReadAhead() {
-	if s.tls != nil {
-		s.socket.reader = bufio.NewReaderSize(s.socket.direct, readAheadSize)
-	}
+	s.socket.reader = bufio.NewReaderSize(s.socket.direct, readAheadSize)
 }
 
 func (s *stream) Read(buffer []byte) (count int, err error) {
