@@ -18,6 +18,9 @@ import (
 const (
 	// logToSnapshotRatio keeps snapshots to a fraction of the disk's writes.
 	logToSnapshotRatio = 4
+	// Each member extends its snapshot interval by up to maxJitterPercent. Otherwise
+	// all would save at the same index, and no quorum would have idle disks.
+	maxJitterPercent   = 50
 	maxRetentionFactor = 32
 	// minSnapshotBytesPerSecond is the slowest transfer that is not repeated.
 	minSnapshotBytesPerSecond = 4 << 20
@@ -100,7 +103,9 @@ func (m *Member) saveSnapshot() {
 	if state.isSaving {
 		return
 	}
-	if state.unsaved == nil && state.unsavedLogSize > max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize) {
+	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
+	interval += interval / 100 * int(m.startID%maxJitterPercent)
+	if state.unsaved == nil && state.unsavedLogSize > interval {
 		state.unsaved, state.unsavedLogSize = m.captureState(), 0
 	}
 	unsaved, durable := state.unsaved, m.writer.durable
