@@ -6,20 +6,25 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/internal/gcpacing"
 )
 
-// defaultGCPercent makes the generator's collections, which count as latency, rare.
-// It is not set through GOGC, which the servers would inherit.
-const defaultGCPercent = 400
+// paceCollections makes the generator's collections rare. Each stalls thousands of
+// clients that would be separate processes in production, and counts as latency.
+// GOGC is not used, because the servers would inherit it.
+func paceCollections() {
+	var machine syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&machine) // After a failure, MinPercent applies.
+	gcpacing.Policy{MinPercent: 400, Interval: 2 * time.Minute, MaxGarbageSize: machine.Totalram * uint64(machine.Unit) / 16}.Start()
+}
 
 func main() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(defaultGCPercent)
-	}
+	paceCollections()
 	root := &cobra.Command{Use: "meridian-bench", Short: "Load generator and benchmarks for Meridian", SilenceUsage: true}
 	root.AddCommand(newLoadCommand(), newReportCommand(), newFloorCommand(), newCompareCommand(), newScenarioCommand(), newPathsCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
