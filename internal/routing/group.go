@@ -15,9 +15,11 @@ const (
 	maxBatchCost = 256 << 10
 
 	// A local group is congested while its last batch took congestedLatency or
-	// more. Flush then keeps at most maxCongestedBatches of that kind unanswered.
-	congestedLatency    = 5 * time.Millisecond
-	maxCongestedBatches = 2
+	// more. The region's gateways then share regionCongestedBatches unanswered batches
+	// of that kind, with at least minCongestedBatches for each.
+	congestedLatency       = 5 * time.Millisecond
+	regionCongestedBatches = 24
+	minCongestedBatches    = 2
 
 	// On a link with packet loss, each lost packet stalls its connection for a round
 	// trip. Batches of renewals, and searches for a leader, are therefore limited to
@@ -104,7 +106,8 @@ func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, c
 // reply or the next tick. Otherwise many gateways send one packet per request, and
 // saturate the leader's network long before its CPU (journal/separate-machines.md).
 func (g *group) flushBatch(kind peerpb.BatchKind) {
-	if queue := &g.queues[kind]; !queue.isCongested || queue.unansweredCount < maxCongestedBatches {
+	queue := &g.queues[kind]
+	if !queue.isCongested || queue.unansweredCount < max(minCongestedBatches, regionCongestedBatches/g.router.countLocalGateways()) {
 		g.sealBatch(kind)
 	}
 }

@@ -32,9 +32,9 @@ type Router struct {
 	unrouted     []unroutedRun
 	unroutedSize int
 	connections  map[protocol.ConnectionID]*Connection
-	// localWriteWindow is derived from windowConfig.
-	localWriteWindow int
-	windowConfig     *config.Config
+	// localGatewayCount is derived from windowConfig.
+	localGatewayCount int
+	windowConfig      *config.Config
 	// batches holds the unanswered batches of all groups, by ID.
 	batches       map[uint64]*batch
 	watches       *watchTable

@@ -44,17 +44,20 @@ func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 }
 
 func TestOnlyCongestedLocalGroupLimitsUnansweredBatches(t *testing.T) {
-	const requestCount = 5
+	const requestCount = 10
 	for _, test := range []struct {
 		namespace          string
+		gatewayCount       int
 		latency            time.Duration
 		expectedBatchCount int
 	}{
-		{"east", congestedLatency - 1, requestCount},
-		{"east", congestedLatency, maxCongestedBatches},
-		{"west", congestedLatency, requestCount},
+		{"east", 30, congestedLatency - 1, requestCount},
+		{"east", 30, congestedLatency, minCongestedBatches},
+		{"east", 3, congestedLatency, regionCongestedBatches / 3},
+		{"west", 30, congestedLatency, requestCount},
 	} {
 		f := newFixture(t)
+		f.router.windowConfig, f.router.localGatewayCount = f.router.environment.Config(), test.gatewayCount
 		client := f.connect()
 		client.send(newAcquire(test.namespace))
 		f.now = f.now.Add(test.latency)

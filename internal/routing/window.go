@@ -32,7 +32,7 @@ const (
 func (g *group) getWindow(kind peerpb.BatchKind) int {
 	switch isLocal := g.region == g.router.region; {
 	case isLocal && kind == peerpb.BatchKind_BATCH_KIND_WRITE:
-		return g.router.getLocalWriteWindow()
+		return divideWriteWindow(g.router.countLocalGateways())
 	case isLocal:
 		return localWindow
 	case kind == peerpb.BatchKind_BATCH_KIND_READ:
@@ -44,16 +44,16 @@ func (g *group) getWindow(kind peerpb.BatchKind) int {
 	}
 }
 
-func (r *Router) getLocalWriteWindow() int {
+func (r *Router) countLocalGateways() int {
 	if current := r.environment.Config(); current != r.windowConfig {
 		gateways := current.SelectNodes(func(node *config.Node) bool { return node.IsGateway() && node.Region == r.region })
-		r.windowConfig, r.localWriteWindow = current, divideWriteWindow(len(gateways))
+		r.windowConfig, r.localGatewayCount = current, max(len(gateways), 1)
 	}
-	return r.localWriteWindow
+	return r.localGatewayCount
 }
 
 func divideWriteWindow(gatewayCount int) int {
-	return min(max(regionWriteWindow/max(gatewayCount, 1), minWriteWindow), localWindow)
+	return min(max(regionWriteWindow/gatewayCount, minWriteWindow), localWindow)
 }
 
 // admitSegment adds the requests of segment to the next batch, or refuses them.
