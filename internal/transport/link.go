@@ -23,9 +23,9 @@ const (
 	connectionTimeout = 20 * time.Second
 	// idleTimeout is how long after its last message a link dials and probes.
 	idleTimeout = 30 * time.Second
-	// maxInlineSize is the largest message that costs its sender less to write
-	// than to wake the writer for.
-	maxInlineSize = 16 << 10
+	// maxInlineSize is the largest message that its sender writes. On a busy server
+	// the writer goroutine waits longer for a processor than such a write takes.
+	maxInlineSize = 128 << 10
 )
 
 // link sends to one peer on one lane. No goroutine holds two links' mutexes.
