@@ -10,6 +10,7 @@ const (
 	// connectionsPerTask is the number of socket writes that share one wake-up of
 	// a writer. The last of them waits about 0.1 ms for the others.
 	connectionsPerTask = 16
+	minWriterCount     = 2
 	maxQueuedTasks     = 4096
 	// Up to maxInlineWrites of up to maxInlineSize bytes cost the router's thread
 	// about as much as waking a writer.
@@ -28,7 +29,8 @@ type writerPool struct {
 
 func startWriterPool(lifetime context.Context) *writerPool {
 	p := &writerPool{tasks: make(chan *connection, maxQueuedTasks)}
-	for range runtime.GOMAXPROCS(0) {
+	// Writers on every processor would delay the peer messages of the next commit.
+	for range max(minWriterCount, runtime.GOMAXPROCS(0)/2) {
 		go func() {
 			for {
 				select {
