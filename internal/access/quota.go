@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// Quota is the number of requests that an identity may send in one frame. The
-// identity's shared token bucket is read and updated once per frame, not once
-// per request. Concurrent frames can exceed it; the deficit reduces later quotas.
+// Quota is the number of requests that an identity may send in one run of frames. The
+// identity's shared token bucket is read and updated once per run, not once
+// per request. Concurrent runs can exceed it; the deficit reduces later quotas.
 type Quota struct {
 	identity  *Identity
 	now       int64

@@ -14,7 +14,6 @@ import (
 	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
 const (
@@ -27,7 +26,7 @@ const (
 // connection is a client on a socket.
 type connection struct {
 	client
-	socket *socket
+	socket socket
 	// stream is socket, or TLS over it.
 	stream net.Conn
 	frames *protocol.FrameReader
@@ -39,7 +38,7 @@ type connection struct {
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
 	c := &connection{client: client{gateway: g, address: conn.RemoteAddr().String()}}
-	c.socket = &socket{TCPConn: conn}
+	c.socket.TCPConn = conn
 	unregister := context.AfterFunc(g.lifetime, func() { _ = conn.Close() })
 	identity, err := c.performHandshake()
 	unregister()
@@ -58,9 +57,9 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	c.frames = protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
 
 	// TLS may have read frames along with the preface, and no poller reports those.
-	var submission routing.Submission
-	isOpen, violation := c.readFrames(&submission, time.Now())
-	g.inbox.add(&submission)
+	var requests intake
+	isOpen, violation := c.readFrames(&requests, time.Now())
+	g.submitIntake(&requests)
 	if !isOpen {
 		c.finish(violation)
 		return
@@ -85,9 +84,9 @@ func (c *connection) performHandshake() (identity string, err error) {
 	}
 	c.socket.beginHandshake(c.gateway.handshakeSlots)
 	defer c.socket.endHandshake()
-	c.stream, identity = c.socket, access.Anonymous
+	c.stream, identity = &c.socket, access.Anonymous
 	if c.gateway.tlsConfig != nil {
-		stream := tls.Server(c.socket, c.gateway.tlsConfig)
+		stream := tls.Server(&c.socket, c.gateway.tlsConfig)
 		if err := stream.Handshake(); err != nil {
 			return "", err
 		}
@@ -105,9 +104,9 @@ func (c *connection) performHandshake() (identity string, err error) {
 	return identity, c.socket.SetDeadline(time.Time{})
 }
 
-// readFrames adds the frames that the socket has received to submission. If the
+// readFrames adds the frames that the socket has received to requests. If the
 // connection has ended, violation is the client's protocol error, if any.
-func (c *connection) readFrames(submission *routing.Submission, now time.Time) (isOpen bool, violation error) {
+func (c *connection) readFrames(requests *intake, now time.Time) (isOpen bool, violation error) {
 	for {
 		frame, err := c.frames.ReadFrame()
 		if err != nil {
@@ -117,7 +116,7 @@ func (c *connection) readFrames(submission *routing.Submission, now time.Time) (
 			return errors.Is(err, nonblocking.ErrWouldBlock), violation
 		}
 		c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
-		needsWriter, err := c.addFrame(submission, frame, now)
+		needsWriter, err := c.addFrame(requests, frame, now)
 		if needsWriter {
 			c.writeOutput()
 		}
@@ -146,7 +145,7 @@ func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
 		c.socket.discardInput(lingerTimeout)
 	}
 	c.output.close()
-	_ = c.socket.file.Close()
+	c.socket.detached.Close()
 }
 
 // writeOutput writes the queued frames without blocking. The caller must be the
@@ -177,5 +176,5 @@ func (c *connection) finishWrite(err error) {
 // abort makes the reader finish the connection. Any goroutine may call it, repeatedly.
 func (c *connection) abort() {
 	c.output.close()
-	c.socket.shutDown()
+	c.socket.detached.ShutDown()
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,19 +8,22 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/nonblocking"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
-const readBufferSize = 64 << 10
+const (
+	readBufferSize = 64 << 10
+	// Reading up to maxShortRoundSize sockets takes less time than waking a thread.
+	maxShortRoundSize = 2
+)
 
 // reader reads the requests of many connections on one goroutine. Only that
 // goroutine removes a connection, so a descriptor is never reused under it.
 type reader struct {
-	gateway    *Gateway
-	poller     *nonblocking.Poller
-	buffer     [readBufferSize]byte
-	submission routing.Submission
-	readable   []*connection
+	gateway  *Gateway
+	poller   *nonblocking.Poller
+	buffer   [readBufferSize]byte
+	intake   intake
+	readable []*connection
 
 	mutex sync.Mutex
 	// connections is keyed by descriptor. It is nil once the reader has stopped.
@@ -44,9 +46,9 @@ func (g *Gateway) startReader() error {
 func (r *reader) addConnection(c *connection) {
 	c.lastFrameAt.Store(int64(time.Since(r.gateway.startedAt)))
 	r.mutex.Lock()
-	isAdded := r.connections != nil && r.poller.Add(c.socket.descriptor) == nil
+	isAdded := r.connections != nil && r.poller.Add(c.socket.detached.Descriptor()) == nil
 	if isAdded {
-		r.connections[c.socket.descriptor] = c
+		r.connections[c.socket.detached.Descriptor()] = c
 	}
 	r.mutex.Unlock()
 	if !isAdded {
@@ -57,17 +59,14 @@ func (r *reader) addConnection(c *connection) {
 // removeConnection stops reading c, and continues with it on another goroutine.
 func (r *reader) removeConnection(c *connection, next func()) {
 	r.mutex.Lock()
-	delete(r.connections, c.socket.descriptor)
-	_ = r.poller.Remove(c.socket.descriptor) // It fails only after Interrupt.
+	delete(r.connections, c.socket.detached.Descriptor())
+	_ = r.poller.Remove(c.socket.detached.Descriptor()) // It fails only after Interrupt.
 	r.mutex.Unlock()
 	r.submitRequests()
 	r.gateway.goroutines.Go(next)
 }
 
-func (r *reader) submitRequests() {
-	r.gateway.inbox.add(&r.submission)
-	r.submission.Reset()
-}
+func (r *reader) submitRequests() { r.gateway.submitIntake(&r.intake) }
 
 func (r *reader) readRequests() {
 	defer r.closeConnections()
@@ -78,6 +77,9 @@ func (r *reader) readRequests() {
 				panic(fmt.Sprintf("poll client sockets: %v", err))
 			}
 			return
+		}
+		if len(descriptors) > maxShortRoundSize {
+			wakeIdleThread()
 		}
 		now := time.Now()
 		r.mutex.Lock()
@@ -94,14 +96,17 @@ func (r *reader) readRequests() {
 	}
 }
 
+// wakeIdleThread keeps the peer sockets watched. A thread that leaves Go's network
+// poller to run one goroutine wakes no successor, but starting a goroutine wakes an
+// idle thread, which then enters the poller (journal/tail-latency.md).
+func wakeIdleThread() { go func() {}() }
+
 func (r *reader) readConnection(c *connection, now time.Time) {
-	if err := c.socket.receive(r.buffer[:]); err != nil {
-		if !errors.Is(err, nonblocking.ErrWouldBlock) {
-			r.removeConnection(c, func() { c.finish(nil) })
-		}
+	if err := c.socket.detached.Receive(r.buffer[:]); err != nil {
+		r.removeConnection(c, func() { c.finish(nil) })
 		return
 	}
-	if isOpen, violation := c.readFrames(&r.submission, now); !isOpen {
+	if isOpen, violation := c.readFrames(&r.intake, now); !isOpen {
 		r.removeConnection(c, func() { c.finish(violation) })
 	} else if drained := c.output.getCongestion(); drained != nil {
 		r.removeConnection(c, func() {
@@ -111,7 +116,7 @@ func (r *reader) readConnection(c *connection, now time.Time) {
 			}
 			r.addConnection(c)
 		})
-	} else if r.submission.Size() >= readBufferSize {
+	} else if r.intake.submission.Size() >= readBufferSize {
 		r.submitRequests()
 	}
 }

@@ -13,7 +13,7 @@ import (
 // fixture is a detached socket in a poller, and the other end of its connection.
 type fixture struct {
 	poller     *Poller
-	socket     *Socket
+	socket     *DetachedSocket
 	descriptor int
 	remote     net.Conn
 }
@@ -26,16 +26,16 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	file, descriptor, err := Detach(accepted.(*net.TCPConn))
-	require.NoError(t, err)
-	socket, err := NewSocket(file)
-	require.NoError(t, err)
+	socket := &DetachedSocket{}
+	require.NoError(t, socket.Adopt(accepted.(*net.TCPConn)))
+	descriptor := socket.Descriptor()
 	poller, err := NewPoller()
 	require.NoError(t, err)
 	require.NoError(t, poller.Add(descriptor))
 	t.Cleanup(func() {
 		poller.Close()
-		_, _ = file.Close(), remote.Close()
+		socket.Close()
+		_ = remote.Close()
 	})
 	return &fixture{poller, socket, descriptor, remote}
 }
@@ -46,12 +46,19 @@ func (f *fixture) waitUntilReadable(t *testing.T) {
 	require.Equal(t, []int{f.descriptor}, descriptors)
 }
 
+func (f *fixture) readSocket(buffer []byte) (int, error) {
+	if err := f.socket.Receive(make([]byte, len(buffer))); err != nil {
+		return 0, err
+	}
+	return f.socket.Read(buffer)
+}
+
 // Each echo races with the arming of the poller, and is read in two parts.
 func TestWaitMissesNoInput(t *testing.T) {
 	f, buffer := newFixture(t), make([]byte, 1)
 	go func() { _, _ = io.Copy(f.remote, f.remote) }()
 	for round := range 500 {
-		_, err := f.socket.TryRead(buffer)
+		_, err := f.readSocket(buffer)
 		require.ErrorIs(t, err, ErrWouldBlock)
 		_, err = f.socket.TryWrite([]byte("ab"))
 		require.NoError(t, err)
@@ -60,14 +67,14 @@ func TestWaitMissesNoInput(t *testing.T) {
 		}
 		for _, expected := range []string{"a", "b"} {
 			f.waitUntilReadable(t)
-			count, err := f.socket.TryRead(buffer)
+			count, err := f.readSocket(buffer)
 			require.NoError(t, err)
 			require.Equal(t, expected, string(buffer[:count]))
 		}
 	}
 	require.NoError(t, f.remote.Close())
 	f.waitUntilReadable(t)
-	_, err := f.socket.TryRead(buffer)
+	_, err := f.readSocket(buffer)
 	require.ErrorIs(t, err, io.EOF)
 }
 
@@ -96,4 +103,23 @@ func TestTryWriteReturnsExactlyTheUnsentBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, bytes.HasPrefix(data, received))
 	require.Equal(t, "x", string(next))
+}
+
+func TestClosedSocketDoesNotUseItsDescriptor(t *testing.T) {
+	closed := newFixture(t).socket
+	closed.Close()
+	f := newFixture(t)
+	closed.descriptor = f.descriptor // As if the kernel had reused the number.
+
+	_, err := closed.TryWrite([]byte("a"))
+	require.ErrorIs(t, err, net.ErrClosed)
+	closed.ShutDown()
+	closed.Close()
+
+	_, err = f.socket.TryWrite([]byte("b"))
+	require.NoError(t, err)
+	f.socket.ShutDown()
+	received, err := io.ReadAll(f.remote)
+	require.NoError(t, err)
+	require.Equal(t, "b", string(received))
 }
