@@ -17,7 +17,11 @@ func runPeak(ctx context.Context, t *trial) error {
 	}
 	o, total := t.outcome, t.outcome.Load.Total
 	local := total.GetLatency(result.LocalAcquire)
-	o.expectAtLeast("completed share of the offered rate", total.OperationsPerSecond/load.NewPeakWorkload(nil).Scale(t.Scale).Traffic.Rate, 0.98)
+	offered := load.NewPeakWorkload(nil).Scale(t.Scale).Traffic
+	if !t.LoadsAllRegions {
+		offered.Rate *= offered.HotRegionShare
+	}
+	o.expectAtLeast("completed share of the offered rate", total.OperationsPerSecond/offered.Rate, 0.98)
 	o.RecordValue("local acquire p50, ms", local.P50)
 	o.ExpectAtMost("local acquire p99, ms", local.P99, 5)
 	o.RecordValue("local acquire p99.9, ms", local.P999)

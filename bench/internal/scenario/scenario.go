@@ -58,6 +58,7 @@ type Scenario struct {
 func ListScenarios() []Scenario {
 	return []Scenario{
 		{Name: "peak", Description: "T1: the whole peak load", loadsAllRegions: true, run: runPeak},
+		{Name: "hot-peak", Description: "T1: the hot region's share of the peak load", run: runPeak},
 		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
 		{Name: "mass-expiry", Description: "T7: 30,000 sessions die, and their connections close", run: expiryVariant{}.run},
 		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isSilent: true}.run},
