@@ -12,12 +12,18 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/eventloop"
+	"github.com/cinderholt/meridian/internal/knob"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
 // maxMailboxLength bounds the messages that wait for an actor. Further ones are
 // dropped, as the network might have dropped them.
 const maxMailboxLength = 1 << 16
+
+// After a pass of maxHomePassTime, or for a bulk message, the actor has enough work
+// for its own thread, and would delay the other users of its home loop.
+var maxHomePassTime = knob.Micro("HEAVY", 500)
 
 // LoopOptions connects a Loop to its node.
 type LoopOptions struct {
@@ -28,6 +34,9 @@ type LoopOptions struct {
 	// Send must not block.
 	Send func(*peerpb.Envelope)
 	Fail func(error)
+	// Home is the event loop on which the actor prefers to run. Worker, if set, runs
+	// its background work, one call at a time. Both must outlast Run.
+	Home, Worker *eventloop.Loop
 }
 
 // input is a message or a callback.
@@ -39,9 +48,9 @@ type input struct {
 // Loop is the Environment of a real server. It runs one Actor, on one goroutine
 // at a time.
 //
-// Waking a thread costs more than handling a small batch. So the goroutine that
-// brings input to an idle actor runs it, for one pass. Input that arrives
-// meanwhile goes to the goroutine of Run, and the caller returns to its socket.
+// Waking a thread costs more than handling a small batch. So an idle actor that gets
+// input runs on its home loop if that is awake, and otherwise on the goroutine that
+// brings the input, for one pass. The goroutine of Run takes the remaining passes.
 type Loop struct {
 	options    LoopOptions
 	node       *config.Node
@@ -49,13 +58,18 @@ type Loop struct {
 	background sync.WaitGroup
 
 	// These belong to the goroutine that has set isBusy.
-	actor  Actor
-	inputs []input
-	failed bool
+	actor        Actor
+	inputs       []input
+	failed       bool
+	isWorkerBusy bool
+	// passTask is a pass on the home loop, allocated once.
+	passTask func()
 
 	mutex     sync.Mutex
 	mailbox   []input
 	isTickDue bool
+	// isHeavy reserves the next pass for the goroutine of Run.
+	isHeavy bool
 	// isStopping makes a pass on another goroutine end with a handoff.
 	isStopping bool
 	// isBusy is also true before Run starts and after it ends.
@@ -81,7 +95,7 @@ func (l *Loop) Run(ctx context.Context, actor Actor) {
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 
-	l.actor = actor
+	l.actor, l.passTask = actor, func() { l.runPass(false) }
 	l.handoff <- struct{}{}
 	for {
 		select {
@@ -91,10 +105,10 @@ func (l *Loop) Run(ctx context.Context, actor Actor) {
 			}
 			return
 		case <-l.handoff:
-			l.runPass()
+			l.runPass(true)
 		case <-ticker.C:
-			if l.claimActor(func() { l.isTickDue = true }) {
-				l.runPass()
+			if l.claimActor(func() { l.isTickDue = true }) && !l.options.Home.TryPost(l.passTask) {
+				l.runPass(true)
 			}
 		}
 	}
@@ -112,9 +126,10 @@ func (l *Loop) submitInput(next input) {
 		if next.callback != nil || len(l.mailbox) < maxMailboxLength {
 			l.mailbox = append(l.mailbox, next)
 		}
+		l.isHeavy = l.isHeavy || next.envelope.GetLane() == peerpb.Lane_LANE_BULK
 	})
-	if isClaimed {
-		l.runPass()
+	if isClaimed && !l.options.Home.TryPost(l.passTask) {
+		l.runPass(false)
 	}
 }
 
@@ -139,10 +154,17 @@ func exitOnPanic() {
 	}
 }
 
-func (l *Loop) runPass() {
+func (l *Loop) runPass(mayBeHeavy bool) {
 	defer exitOnPanic()
+	startedAt := time.Now()
 	l.mutex.Lock()
+	if l.isHeavy && !mayBeHeavy {
+		l.mutex.Unlock()
+		l.handoff <- struct{}{}
+		return
+	}
 	isTickDue := l.isTickDue
+	l.isHeavy = false
 	l.inputs, l.mailbox, l.isTickDue = l.mailbox, l.inputs[:0], false
 	l.mutex.Unlock()
 
@@ -167,7 +189,9 @@ func (l *Loop) runPass() {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isBusy = len(l.mailbox) > 0 || l.isTickDue || l.isStopping; l.isBusy {
+	l.isHeavy = l.isHeavy || time.Since(startedAt) >= maxHomePassTime
+	l.isBusy = len(l.mailbox) > 0 || l.isTickDue || l.isStopping
+	if l.isBusy && (l.isHeavy || l.isStopping || !l.options.Home.TryPost(l.passTask)) {
 		l.handoff <- struct{}{}
 	}
 }
@@ -198,10 +222,22 @@ func (l *Loop) Send(envelope *peerpb.Envelope) {
 
 // RunInBackground implements Environment.
 func (l *Loop) RunInBackground(work func() error, done func(error)) {
-	l.background.Go(func() {
+	usesWorker := l.options.Worker != nil && !l.isWorkerBusy
+	l.background.Add(1)
+	task := func() {
+		defer l.background.Done()
 		err := work()
-		l.Post(func() { done(err) })
-	})
+		l.Post(func() {
+			l.isWorkerBusy = l.isWorkerBusy && !usesWorker
+			done(err)
+		})
+	}
+	if usesWorker {
+		l.isWorkerBusy = true
+		l.options.Worker.Post(task)
+	} else {
+		go task()
+	}
 }
 
 // Fail implements Environment.

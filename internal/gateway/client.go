@@ -26,9 +26,8 @@ type client struct {
 	deliver           func(items []byte)
 	pendingAuditCount atomic.Int32
 
-	// quota and requestCount belong to the current call of addFrame.
-	quota        access.Quota
-	requestCount uint64
+	// intake is that of the current call of addFrame.
+	intake *intake
 }
 
 // open registers the client until close. On the router's thread, it calls
@@ -63,18 +62,18 @@ func (c *client) close() {
 	c.gateway.counters.closedCount.Add(1)
 }
 
-// addFrame adds a frame's requests to submission, and queues the immediate
+// addFrame adds a frame's requests to destination, and queues the immediate
 // responses. Calls must not overlap.
-func (c *client) addFrame(submission *routing.Submission, frame []byte, now time.Time) (needsWriter bool, err error) {
-	c.quota, c.requestCount = c.identity.OpenQuota(now), 0
-	responses, err := submission.AddFrame(c.route, frame)
-	c.quota.Close()
-	c.gateway.counters.requestCount.Add(c.requestCount)
+func (c *client) addFrame(destination *intake, frame []byte, now time.Time) (needsWriter bool, err error) {
+	destination.selectIdentity(c.identity, now)
+	c.intake = destination
+	responses, err := destination.submission.AddFrame(c.route, frame)
+	c.intake = nil
 	return len(responses) > 0 && c.output.add(responses), err
 }
 
 func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response {
-	c.requestCount++
+	c.intake.requestCount++
 	if err := c.identity.Rights().Authorize(request); err != nil {
 		c.gateway.counters.deniedCount.Add(1)
 		denial := newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED, err)
@@ -86,7 +85,7 @@ func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response 
 	if protocol.HasPriority(request.Operation) {
 		return nil
 	}
-	if retryAfter, err := c.quota.Consume(); err != nil {
+	if retryAfter, err := c.intake.quota.Consume(); err != nil {
 		c.gateway.counters.rateLimitedCount.Add(1)
 		refusal := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err)
 		refusal.RetryAfterMs = clock.ToMilliseconds(retryAfter)

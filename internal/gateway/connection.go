@@ -14,7 +14,6 @@ import (
 	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
 const (
@@ -27,19 +26,18 @@ const (
 // connection is a client on a socket.
 type connection struct {
 	client
-	socket *socket
+	shard  *shard
+	socket socket
 	// stream is socket, or TLS over it.
 	stream net.Conn
 	frames *protocol.FrameReader
 	// lastFrameAt is the time since Gateway.startedAt, in nanoseconds.
 	lastFrameAt atomic.Int64
-	// nextInTask belongs to the writer of the output queue.
-	nextInTask *connection
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
 	c := &connection{client: client{gateway: g, address: conn.RemoteAddr().String()}}
-	c.socket = &socket{TCPConn: conn}
+	c.socket.TCPConn, c.shard = conn, g.shards[g.lastShardIndex.Add(1)%uint64(len(g.shards))]
 	unregister := context.AfterFunc(g.lifetime, func() { _ = conn.Close() })
 	identity, err := c.performHandshake()
 	unregister()
@@ -51,21 +49,21 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 		_ = conn.Close()
 		return
 	}
-	if err := c.open(identity, func() { g.writers.addReady(c) }); err != nil {
+	if err := c.open(identity, func() { c.shard.writer.addReady(c) }); err != nil {
 		c.closeSocket(newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err))
 		return
 	}
 	c.frames = protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
 
 	// TLS may have read frames along with the preface, and no poller reports those.
-	var submission routing.Submission
-	isOpen, violation := c.readFrames(&submission, time.Now())
-	g.inbox.add(&submission)
+	var requests intake
+	isOpen, violation := c.readFrames(&requests, time.Now())
+	g.submitIntake(&requests)
 	if !isOpen {
 		c.finish(violation)
 		return
 	}
-	g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))].addConnection(c)
+	c.shard.addConnection(c)
 }
 
 // reportHandshakeFailure logs at exponentially growing counts, because anyone
@@ -85,9 +83,9 @@ func (c *connection) performHandshake() (identity string, err error) {
 	}
 	c.socket.beginHandshake(c.gateway.handshakeSlots)
 	defer c.socket.endHandshake()
-	c.stream, identity = c.socket, access.Anonymous
+	c.stream, identity = &c.socket, access.Anonymous
 	if c.gateway.tlsConfig != nil {
-		stream := tls.Server(c.socket, c.gateway.tlsConfig)
+		stream := tls.Server(&c.socket, c.gateway.tlsConfig)
 		if err := stream.Handshake(); err != nil {
 			return "", err
 		}
@@ -105,9 +103,9 @@ func (c *connection) performHandshake() (identity string, err error) {
 	return identity, c.socket.SetDeadline(time.Time{})
 }
 
-// readFrames adds the frames that the socket has received to submission. If the
+// readFrames adds the frames that the socket has received to requests. If the
 // connection has ended, violation is the client's protocol error, if any.
-func (c *connection) readFrames(submission *routing.Submission, now time.Time) (isOpen bool, violation error) {
+func (c *connection) readFrames(requests *intake, now time.Time) (isOpen bool, violation error) {
 	for {
 		frame, err := c.frames.ReadFrame()
 		if err != nil {
@@ -117,7 +115,7 @@ func (c *connection) readFrames(submission *routing.Submission, now time.Time) (
 			return errors.Is(err, nonblocking.ErrWouldBlock), violation
 		}
 		c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
-		needsWriter, err := c.addFrame(submission, frame, now)
+		needsWriter, err := c.addFrame(requests, frame, now)
 		if needsWriter {
 			c.writeOutput()
 		}
@@ -127,7 +125,7 @@ func (c *connection) readFrames(submission *routing.Submission, now time.Time) (
 	}
 }
 
-// finish ends a connection that no reader has.
+// finish ends a connection that its shard is not reading.
 func (c *connection) finish(violation error) {
 	c.close()
 	if violation == nil {
@@ -146,7 +144,7 @@ func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
 		c.socket.discardInput(lingerTimeout)
 	}
 	c.output.close()
-	_ = c.socket.file.Close()
+	c.socket.detached.Close()
 }
 
 // writeOutput writes the queued frames without blocking. The caller must be the
@@ -170,12 +168,12 @@ func (c *connection) finishWrite(err error) {
 	if err != nil {
 		c.abort()
 	} else if c.output.finish() {
-		c.gateway.writers.dispatchTask(c)
+		c.shard.writer.enqueue(c)
 	}
 }
 
-// abort makes the reader finish the connection. Any goroutine may call it, repeatedly.
+// abort makes the shard finish the connection. Any goroutine may call it, repeatedly.
 func (c *connection) abort() {
 	c.output.close()
-	c.socket.shutDown()
+	c.socket.detached.ShutDown()
 }

@@ -1,9 +1,8 @@
 // Package gateway accepts client connections and connects them to a router.
 //
-// A few readers, each with many connections, validate and authorize requests
-// and append them to a shared inbox. The router's thread drains the
-// inbox and appends responses to each connection's output queue. A small pool of
-// goroutines writes those queues to the sockets without blocking.
+// A few shards, each with many connections, validate and authorize requests and
+// append them to a shared inbox. The router's thread drains the inbox and appends
+// responses to each connection's output queue, which its shard writes without blocking.
 package gateway
 
 import (
@@ -14,7 +13,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +21,8 @@ import (
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/descriptors"
+	"github.com/cinderholt/meridian/internal/eventloop"
+	"github.com/cinderholt/meridian/internal/knob"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/routing"
 )
@@ -32,8 +32,8 @@ var ErrClosed = errors.New("the gateway connection is closed")
 
 const (
 	defaultIdleTimeout = 10 * time.Second
-	// maxReaderCount readers saturate one router.
-	maxReaderCount = 4
+	// maxShardCount shards saturate one router.
+	maxShardCount = 8
 	// acceptRetryInterval applies when the process is out of file descriptors.
 	acceptRetryInterval = 250 * time.Millisecond
 )
@@ -56,22 +56,21 @@ type Options struct {
 
 // Gateway serves the client address of one node. It is safe for concurrent use.
 type Gateway struct {
-	options         Options
-	tlsConfig       *tls.Config
-	listener        net.Listener
-	router          *routing.Router
-	access          *access.Controller
-	auditLog        *access.AuditLog
-	inbox           *inbox
-	writers         *writerPool
-	readers         []*reader
-	startedAt       time.Time
-	lastReaderIndex atomic.Uint64
-	counters        counters
+	options        Options
+	tlsConfig      *tls.Config
+	listener       net.Listener
+	router         *routing.Router
+	access         *access.Controller
+	auditLog       *access.AuditLog
+	inbox          *inbox
+	shards         []*shard
+	startedAt      time.Time
+	lastShardIndex atomic.Uint64
+	counters       counters
 	// handshakeSlots bounds the handshakes that use a processor at one time.
 	handshakeSlots chan struct{}
 
-	// lifetime ends at Close. goroutines counts the acceptor and the readers.
+	// lifetime ends at Close. goroutines also counts the connections in shards.
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -114,17 +113,17 @@ func Start(options Options) (*Gateway, error) {
 		auditLog:  auditLog,
 		startedAt: time.Now(),
 
-		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		handshakeSlots: make(chan struct{}, max(1, eventloop.GetCoreCount()/2)),
 	}
 	if usesTLS {
 		g.tlsConfig = options.Credentials.ServerConfig()
 	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.inbox = newInbox(options.Loop, g.router)
-	g.writers = startWriterPool(g.lifetime)
 	g.router.SetCounterSource(g.addCounters)
-	for range min(max(1, runtime.GOMAXPROCS(0)/2), maxReaderCount) {
-		if err := g.startReader(); err != nil {
+	// One core is left for the peer connections, the actors and the log.
+	for i := range knob.Int("SHARDS", 3) {
+		if err := g.startShard(eventloop.Partition{Index: i + 1, Count: 4}); err != nil {
 			g.Close()
 			return nil, err
 		}
@@ -134,7 +133,7 @@ func Start(options Options) (*Gateway, error) {
 }
 
 // Actor returns the actor to run on Options.Loop.
-func (g *Gateway) Actor() actor.Actor { return gatewayActor{Router: g.router, writers: g.writers} }
+func (g *Gateway) Actor() actor.Actor { return gatewayActor{Router: g.router, shards: g.shards} }
 
 // Address returns the address of the listener.
 func (g *Gateway) Address() net.Addr { return g.listener.Addr() }
@@ -153,6 +152,9 @@ func (g *Gateway) Close() {
 		_ = g.listener.Close()
 		g.inbox.close()
 		g.goroutines.Wait()
+		for _, s := range g.shards {
+			s.loop.Stop()
+		}
 		g.auditLog.Close()
 	})
 }
@@ -187,10 +189,12 @@ func (g *Gateway) addCounters(counters map[string]uint64) {
 // gatewayActor starts the socket writes after each flush of the router.
 type gatewayActor struct {
 	*routing.Router
-	writers *writerPool
+	shards []*shard
 }
 
 func (a gatewayActor) Flush() {
 	a.Router.Flush()
-	a.writers.dispatchReady()
+	for _, s := range a.shards {
+		s.writer.flushReady()
+	}
 }

@@ -11,7 +11,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
 // LocalConnection is a client inside the gateway's process, such as a protocol
@@ -58,9 +57,9 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	var submission routing.Submission
-	needsWriter, err := c.client.addFrame(&submission, protocol.AppendItem(nil, request), time.Now())
-	c.client.gateway.inbox.add(&submission)
+	var requests intake
+	needsWriter, err := c.client.addFrame(&requests, protocol.AppendItem(nil, request), time.Now())
+	c.client.gateway.submitIntake(&requests)
 	if needsWriter {
 		c.notifyReceiver()
 	}

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/descriptors"
@@ -27,17 +25,13 @@ const (
 // socket is the net.Conn beneath TLS. crypto/tls cannot resume a partial write,
 // so after the handshake Write only collects records, and the connection's writer
 // sends them. That also joins the records of a large frame into one system call.
-// Likewise Read returns only what the connection's reader has received.
+// Likewise Read returns only what the connection's shard has received.
 type socket struct {
-	// TCPConn is closed after the handshake, and the next three fields replace it.
+	// TCPConn is closed after the handshake, and detached replaces it.
 	*net.TCPConn
-	file       *os.File
-	descriptor int
-	direct     *nonblocking.Socket
+	detached nonblocking.DetachedSocket
 	// handshakeSlots is a semaphore. It is nil after the handshake.
 	handshakeSlots chan struct{}
-	// unread is part of the reader's buffer.
-	unread []byte
 
 	// The mutex is needed because a TLS read can write.
 	mutex     sync.Mutex
@@ -48,15 +42,15 @@ type socket struct {
 	unsent  []byte
 }
 
-func (s *socket) detach() (err error) {
-	if s.file, s.descriptor, err = nonblocking.Detach(s.TCPConn); err != nil {
+func (s *socket) detach() error {
+	if err := s.detached.Adopt(s.TCPConn); err != nil {
 		return err
 	}
 	// The listener has checked only the descriptor that this one duplicates.
-	if err := descriptors.CheckReserve(s.descriptor); err != nil {
-		return errors.Join(err, s.file.Close())
+	err := descriptors.CheckReserve(s.detached.Descriptor())
+	if err != nil {
+		s.detached.Close()
 	}
-	s.direct, err = nonblocking.NewSocket(s.file)
 	return err
 }
 
@@ -79,39 +73,16 @@ func (s *socket) Read(data []byte) (int, error) {
 		defer s.beginHandshake(slots)
 		return s.TCPConn.Read(data)
 	}
-	if len(s.unread) == 0 {
-		return 0, nonblocking.ErrWouldBlock
-	}
-	count := copy(data, s.unread)
-	s.unread = s.unread[count:]
-	return count, nil
-}
-
-// receive fills buffer with one system call. The caller must then Read until
-// ErrWouldBlock before it uses buffer again.
-func (s *socket) receive(buffer []byte) error {
-	count, err := s.direct.TryRead(buffer)
-	s.unread = buffer[:count]
-	return err
+	return s.detached.Read(data)
 }
 
 // discardInput returns when the client closes, or after timeout.
 func (s *socket) discardInput(timeout time.Duration) {
 	buffer := make([]byte, 4096)
-	for start := time.Now(); time.Since(start) < timeout; {
-		if err := s.receive(buffer); errors.Is(err, nonblocking.ErrWouldBlock) {
+	for start := time.Now(); time.Since(start) < timeout && s.detached.Receive(buffer) == nil; {
+		if _, err := s.detached.Read(buffer); err != nil {
 			time.Sleep(maxRetryInterval)
-		} else if err != nil {
-			return
 		}
-	}
-}
-
-// shutDown ends reads and writes, and keeps the descriptor reserved.
-func (s *socket) shutDown() {
-	if raw, err := s.file.SyscallConn(); err == nil {
-		// Either call fails only if the connection has already ended.
-		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
 	}
 }
 
@@ -137,7 +108,7 @@ func (s *socket) trySend() (isComplete bool) {
 	s.mutex.Lock()
 	s.sending, s.collected = s.collected, nil
 	s.mutex.Unlock()
-	if s.unsent, _ = s.direct.TryWrite(s.sending.data); len(s.unsent) > 0 {
+	if s.unsent, _ = s.detached.TryWrite(s.sending.data); len(s.unsent) > 0 {
 		return false
 	}
 	s.releaseSending()
@@ -150,7 +121,7 @@ func (s *socket) sendRemainder(timeout time.Duration) error {
 	defer s.releaseSending()
 	progressAt, sizeAtProgress, interval := time.Now(), len(s.unsent), minRetryInterval
 	for {
-		rest, err := s.direct.TryWrite(s.unsent)
+		rest, err := s.detached.TryWrite(s.unsent)
 		if s.unsent = rest; err != nil || len(rest) == 0 {
 			return err
 		}

@@ -39,7 +39,7 @@ func BenchmarkApply(b *testing.B) {
 					revision += 2
 					releases[i] = buildRelease(sessionID, revision, name)
 				}
-				entries = append(entries, EncodeEntry([]*statepb.Command{{Kind: &statepb.Command_Batch{Batch: batch}}}))
+				entries = append(entries, EncodeEntry(nil, []*statepb.Command{{Kind: &statepb.Command_Batch{Batch: batch}}}))
 			}
 
 			f.context.Output = nil

@@ -76,7 +76,7 @@ func (f *fixture) setLease(milliseconds uint32) {
 }
 
 func (f *fixture) apply(commands ...*statepb.Command) {
-	entry := EncodeEntry(commands)
+	entry := EncodeEntry(nil, commands)
 	f.entries = append(f.entries, entry)
 	require.NoError(f.t, f.state.Apply(f.context, entry))
 }

@@ -97,9 +97,9 @@ func (s *State) StartLeading(now clock.Instant) {
 	}
 }
 
-// EncodeEntry returns the log entry for commands.
-func EncodeEntry(commands []*statepb.Command) []byte {
-	return protocol.Marshal(&statepb.Entry{Version: formatVersion, Commands: commands})
+// EncodeEntry returns the log entry for commands. It reuses buffer, which may be nil.
+func EncodeEntry(buffer []byte, commands []*statepb.Command) []byte {
+	return protocol.MarshalInto(buffer, &statepb.Entry{Version: formatVersion, Commands: commands})
 }
 
 // Apply applies a log entry. After an error the replica must stop.

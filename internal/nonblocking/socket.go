@@ -13,7 +13,7 @@ import (
 // of read error after which crypto/tls can read again.
 var ErrWouldBlock = os.ErrDeadlineExceeded
 
-// Socket allows one reader and one writer at a time.
+// Socket is a socket of package net. It allows one reader and one writer at a time.
 type Socket struct {
 	raw         syscall.RawConn
 	read, write transfer
@@ -49,20 +49,15 @@ func NewSocket(conn syscall.Conn) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{raw: raw}
+	s := &Socket{raw: raw, read: transfer{waits: true}}
 	s.read.bind(receiveBytes)
 	s.write.bind(sendBytes)
 	return s, nil
 }
 
-// Read implements io.Reader for a socket of package net. It waits for input.
-func (s *Socket) Read(buffer []byte) (int, error) { return s.readBytes(buffer, true) }
-
-// TryRead is Read, but returns ErrWouldBlock instead of waiting.
-func (s *Socket) TryRead(buffer []byte) (int, error) { return s.readBytes(buffer, false) }
-
-func (s *Socket) readBytes(buffer []byte, waits bool) (int, error) {
-	s.read.data, s.read.waits = buffer, waits
+// Read implements io.Reader. It waits for input.
+func (s *Socket) Read(buffer []byte) (int, error) {
+	s.read.data = buffer
 	err := s.raw.Read(s.read.run)
 	s.read.data = nil
 	switch {

@@ -120,6 +120,9 @@ type FrameReader struct {
 	buffer         []byte
 	start, end     int
 	smallReadCount int
+	// owned is the part of a payload of ownedSize bytes that ReadOwnedFrame has received.
+	owned     []byte
+	ownedSize int
 }
 
 // NewFrameReader returns a reader that rejects payloads above maxSize bytes.
@@ -146,27 +149,30 @@ func (r *FrameReader) ReadFrame() ([]byte, error) {
 
 // ReadOwnedFrame returns the next payload in a new slice that the caller owns.
 // It allocates up to maxPreallocationSize before the payload arrives, to read it
-// in place, so it is for authenticated senders. Every error is final.
+// in place, so it is for authenticated senders. It may be called again after a timeout.
 func (r *FrameReader) ReadOwnedFrame() ([]byte, error) {
-	size, err := r.peekSize()
-	if err != nil {
-		return nil, err
+	if r.owned == nil {
+		size, err := r.peekSize()
+		if err != nil {
+			return nil, err
+		}
+		buffered := r.buffer[r.start+FrameHeaderSize : min(r.end, r.start+FrameHeaderSize+size)]
+		r.owned, r.ownedSize = append(make([]byte, 0, min(size, maxPreallocationSize)), buffered...), size
+		r.start += FrameHeaderSize + len(buffered)
 	}
-	payload := make([]byte, min(size, max(maxPreallocationSize, r.end-r.start)))
-	received := copy(payload, r.buffer[r.start+FrameHeaderSize:r.end])
-	r.start += FrameHeaderSize + received
-	for {
-		if _, err := io.ReadFull(r.reader, payload[received:]); err != nil {
+	for len(r.owned) < r.ownedSize {
+		if len(r.owned) == cap(r.owned) {
+			// One step, because the runtime cannot preempt the copy of a larger prefix.
+			r.owned = append(make([]byte, 0, r.ownedSize), r.owned...)
+		}
+		count, err := io.ReadFull(r.reader, r.owned[len(r.owned):min(cap(r.owned), r.ownedSize)])
+		if r.owned = r.owned[:len(r.owned)+count]; err != nil {
 			return nil, convertEOF(err)
 		}
-		if len(payload) == size {
-			return payload, nil
-		}
-		// One step, because the runtime cannot preempt the copy of a larger prefix.
-		grown := make([]byte, size)
-		received = copy(grown, payload)
-		payload = grown
 	}
+	payload := r.owned
+	r.owned = nil
+	return payload, nil
 }
 
 // peekSize returns the payload size of the next frame, without consuming it.
@@ -205,7 +211,7 @@ func (r *FrameReader) prepareBuffer(requiredSize int) {
 	if r.smallReadCount++; r.end > size/4 {
 		r.smallReadCount = 0
 	}
-	if r.end == size {
+	if r.end == size && r.ownedSize == 0 { // An owned payload is read in place.
 		size *= 4
 	} else if r.smallReadCount == shrinkThreshold {
 		size, r.smallReadCount = max(size/4, minReadBufferSize), 0

@@ -34,8 +34,12 @@ func AppendItem(buffer []byte, message Message) []byte {
 }
 
 // Marshal returns the encoding of message.
-func Marshal(message Message) []byte {
-	buffer := make([]byte, message.SizeVT())
+func Marshal(message Message) []byte { return MarshalInto([]byte{}, message) }
+
+// MarshalInto is Marshal, but overwrites buffer if that has the capacity.
+func MarshalInto(buffer []byte, message Message) []byte {
+	size := message.SizeVT()
+	buffer = slices.Grow(buffer[:0], size)[:size]
 	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
 		panic(err) // Generated proto3 encoders have no failure path.
 	}

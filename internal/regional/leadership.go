@@ -31,6 +31,8 @@ type leadership struct {
 	reclaims            reclaimPacer
 	reads, renewals     readQueue
 
+	// encodedEntry is reused, because the Raft library copies a proposal.
+	encodedEntry []byte
 	// queuedDirectoryIndex is the newest directory queued for adoption.
 	queuedDirectoryIndex uint64
 	registrationSentAt   clock.Instant
@@ -152,7 +154,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
-		if !r.member.Propose(lockstate.EncodeEntry(commands)) {
+		leader.encodedEntry = lockstate.EncodeEntry(leader.encodedEntry, commands)
+		if !r.member.Propose(leader.encodedEntry) {
 			return hasProposed
 		}
 		clear(leader.pendingCommands[:count])

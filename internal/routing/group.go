@@ -1,5 +1,7 @@
 package routing
 
+import "github.com/cinderholt/meridian/internal/knob"
+
 import (
 	"fmt"
 	"slices"
@@ -185,7 +187,7 @@ func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, c
 // reply or the next tick. Otherwise many gateways send one packet per request, and
 // saturate the leader's network long before its CPU (journal/separate-machines.md).
 func (g *group) flushBatch(kind peerpb.BatchKind) {
-	if queue := &g.queues[kind]; !queue.isCongested || queue.unansweredCount < maxCongestedBatches {
+	if queue := &g.queues[kind]; (!queue.isCongested && queue.unansweredCount < win) || queue.unansweredCount < cwin {
 		g.sealBatch(kind)
 	}
 }
@@ -327,3 +329,5 @@ func (g *group) describeRejectedWrite(namespace string) *meridianv1.Response {
 func (g *group) describeOverload(namespace string) *meridianv1.Response {
 	return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "group %q, which owns namespace %q, is overloaded", g.name, namespace)
 }
+
+var win, cwin = knob.Int("WIN", 6), knob.Int("CWIN", 6)

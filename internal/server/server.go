@@ -10,13 +10,16 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/eventloop"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/httpapi"
+	"github.com/cinderholt/meridian/internal/knob"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/regional"
@@ -89,6 +92,10 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 			return err
 		}
 	}
+	home, err := s.startEventLoop(knob.Micro("SPIN", 1000), 4)
+	if err != nil {
+		return err
+	}
 	var openers []func() error
 	for _, candidate := range []struct {
 		kind      meridianv1.Role
@@ -101,8 +108,14 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		{meridianv1.Role_ROLE_GATEWAY, "gateway", s.node.IsGateway(), s.openGateway},
 	} {
 		if candidate.isEnabled {
+			var worker *eventloop.Loop
+			if candidate.kind == meridianv1.Role_ROLE_REPLICA && knob.Int("WORKER", 1) > 0 {
+				if worker, err = s.startEventLoop(knob.Micro("DSPIN", 0), knob.Int("DPIN", 0)); err != nil {
+					return err
+				}
+			}
 			enabled := &role{loop: actor.NewLoop(actor.LoopOptions{
-				Role: candidate.kind, Node: s.node.Name, Config: s.config.Load,
+				Role: candidate.kind, Node: s.node.Name, Config: s.config.Load, Home: home, Worker: worker,
 				Logger: s.logger.With("role", candidate.name), Send: s.sendEnvelope, Fail: s.cancel,
 			})}
 			s.roles[candidate.kind] = enabled
@@ -111,7 +124,7 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	}
 
 	s.transport, err = transport.Start(transport.Options{
-		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope,
+		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, EventLoop: home, Deliver: s.deliverEnvelope,
 	})
 	if err != nil {
 		return err
@@ -123,6 +136,14 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		}
 	}
 	return nil
+}
+
+func (s *Server) startEventLoop(spinLimit time.Duration, n int) (*eventloop.Loop, error) {
+	loop, err := eventloop.Start(eventloop.Options{SpinLimit: spinLimit, Partition: eventloop.Partition{Count: n}})
+	if err == nil {
+		s.closers = append(s.closers, func() error { loop.Stop(); return nil })
+	}
+	return loop, err
 }
 
 func (s *Server) openVoter(opened *role) error {

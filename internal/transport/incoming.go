@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/descriptors"
+	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -67,7 +68,7 @@ func (t *Transport) serveConnection(socket net.Conn, endHandshake func()) {
 		link.handleIncomingConnection(time.Now())
 	}
 	connection := &incomingConnection{transport: t, stream: stream, sender: sender, lane: lane}
-	if err := connection.readMessages(); !isDisconnection(err) {
+	if err := connection.serve(); !isDisconnection(err) {
 		t.logRateLimited("closed a peer connection", "peer", sender.name, "error", err)
 	}
 }
@@ -78,7 +79,7 @@ func isDisconnection(err error) bool {
 	return slices.ContainsFunc(routine, func(target error) bool { return errors.Is(err, target) })
 }
 
-// incomingConnection reads the messages of an authenticated peer, on one goroutine.
+// incomingConnection reads the messages of an authenticated peer.
 type incomingConnection struct {
 	transport *Transport
 	stream    *stream
@@ -87,15 +88,51 @@ type incomingConnection struct {
 	// unacknowledgedSince is when bytes first arrived after the last
 	// acknowledgement, or zero.
 	unacknowledgedSince time.Time
+	// timeout interrupts a connection that has needed no acknowledgement for connectionTimeout.
+	timeout *time.Timer
+	// failure receives the error that ends reading on the event loop.
+	failure chan error
+}
+
+// serve returns when the connection ends.
+func (c *incomingConnection) serve() error {
+	c.stream.afterRead = c.acknowledgeProgress
+	c.stream.frames.SetMaxSize(maxMessageSize)
+	c.timeout = time.AfterFunc(connectionTimeout, c.stream.interrupt)
+	defer c.timeout.Stop()
+	if c.lane == peerpb.Lane_LANE_BULK {
+		// Allocating a snapshot's frame would stall the event loop.
+		c.stream.enableReadAhead()
+		return c.readMessages()
+	}
+	if err := c.stream.socket.detach(); err != nil {
+		return err
+	}
+	// No poller reports the frames that were read along with the hello.
+	if err := c.readMessages(); !errors.Is(err, nonblocking.ErrWouldBlock) {
+		return err
+	}
+	c.failure = make(chan error, 1)
+	if err := c.transport.eventLoop.Add(c.stream.socket.detached.Descriptor(), c); err != nil {
+		return err
+	}
+	return <-c.failure
+}
+
+// HandleInput implements eventloop.Handler.
+func (c *incomingConnection) HandleInput() {
+	socket := &c.stream.socket.detached
+	err := socket.Receive(c.transport.readBuffer[:])
+	if err == nil {
+		err = c.readMessages()
+	}
+	if !errors.Is(err, nonblocking.ErrWouldBlock) {
+		c.transport.eventLoop.Remove(socket.Descriptor())
+		c.failure <- err
+	}
 }
 
 func (c *incomingConnection) readMessages() error {
-	if c.lane != peerpb.Lane_LANE_CONTROL {
-		c.stream.enableReadAhead()
-	}
-	c.stream.afterRead = c.acknowledgeProgress
-	c.stream.frames.SetMaxSize(maxMessageSize)
-	c.extendDeadline()
 	for {
 		payload, err := c.stream.frames.ReadOwnedFrame()
 		if err != nil {
@@ -163,10 +200,6 @@ func (c *incomingConnection) acknowledgeProgress() {
 // delivered, and a later read reports the failure.
 func (c *incomingConnection) sendAcknowledgement() {
 	c.unacknowledgedSince = time.Time{}
-	c.extendDeadline()
+	c.timeout.Reset(connectionTimeout)
 	_ = c.stream.writeAll(protocol.AppendFrame(nil, nil))
-}
-
-func (c *incomingConnection) extendDeadline() {
-	_ = c.stream.socket.SetDeadline(time.Now().Add(connectionTimeout)) // It fails only on a closed socket.
 }

@@ -19,7 +19,7 @@ const (
 	targetWriteSize = 256 << 10
 	// maxSocketBatchSize bounds the TLS records that wait for one system call.
 	maxSocketBatchSize = 2 * targetWriteSize
-	// readAheadSize is the buffer below TLS on incoming data and bulk connections.
+	// readAheadSize is the buffer below TLS on incoming connections.
 	readAheadSize = 128 << 10
 	// maxPooledBufferSize keeps the buffers of snapshots out of bufferPool.
 	maxPooledBufferSize = 8 << 20
@@ -66,7 +66,7 @@ func newStream(ctx context.Context, socket net.Conn) *stream {
 	if err != nil {
 		panic(err) // SyscallConn fails only for a nil connection.
 	}
-	s := &stream{socket: &batchingSocket{Conn: socket, direct: direct, reader: direct}}
+	s := &stream{socket: &batchingSocket{Conn: socket, direct: direct, reader: direct, writer: socket}}
 	s.frames = protocol.NewFrameReader(s, maxHandshakeFrameSize)
 	s.setContext(ctx)
 	return s
@@ -77,7 +77,13 @@ func (s *stream) setContext(ctx context.Context) {
 	if s.releaseContext != nil {
 		s.releaseContext()
 	}
-	s.releaseContext = context.AfterFunc(ctx, func() { s.socket.Close() })
+	s.releaseContext = context.AfterFunc(ctx, s.interrupt)
+}
+
+// interrupt makes reads and writes fail. Any goroutine may call it.
+func (s *stream) interrupt() {
+	s.socket.Close()
+	s.socket.detached.ShutDown()
 }
 
 // startTLS adds TLS, with tls.Client or tls.Server as wrapSocket.
@@ -87,11 +93,9 @@ func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, conf
 	return s.tls.Handshake()
 }
 
-// enableReadAhead lets one system call read many TLS records.
+// enableReadAhead lets one system call read many TLS records or frames.
 func (s *stream) enableReadAhead() {
-	if s.tls != nil {
-		s.socket.reader = bufio.NewReaderSize(s.socket.direct, readAheadSize)
-	}
+	s.socket.reader = bufio.NewReaderSize(s.socket.direct, readAheadSize)
 }
 
 func (s *stream) Read(buffer []byte) (count int, err error) {
@@ -134,17 +138,40 @@ func (s *stream) addToBatch(data []byte) (err error) {
 func (s *stream) close() {
 	s.releaseContext()
 	s.socket.Close()
+	s.socket.detached.Close()
 }
 
 // batchingSocket joins the writes of crypto/tls, which makes one for each 16 KiB record.
 type batchingSocket struct {
 	net.Conn
 	direct *nonblocking.Socket
-	reader io.Reader
+	// detached replaces Conn and direct after detach.
+	detached nonblocking.DetachedSocket
+	reader   io.Reader
+	writer   io.Writer
 	// mutex guards batch, because crypto/tls also writes alerts while it reads.
 	mutex sync.Mutex
 	// batch is nil outside beginBatch and endBatch.
 	batch *[]byte
+}
+
+// detach prepares the socket for an event loop. No later read or write blocks.
+func (s *batchingSocket) detach() error {
+	s.reader, s.writer = &s.detached, acknowledgementWriter{&s.detached}
+	return s.detached.Adopt(s.Conn.(*net.TCPConn))
+}
+
+// acknowledgementWriter ends a connection whose socket is full: that peer has not
+// read thousands of acknowledgements.
+type acknowledgementWriter struct{ socket *nonblocking.DetachedSocket }
+
+func (w acknowledgementWriter) Write(data []byte) (int, error) {
+	rest, err := w.socket.TryWrite(data)
+	if err == nil && len(rest) > 0 {
+		w.socket.ShutDown()
+		err = io.ErrShortWrite
+	}
+	return len(data) - len(rest), err
 }
 
 func (s *batchingSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
@@ -153,7 +180,7 @@ func (s *batchingSocket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.batch == nil {
-		return s.Conn.Write(data)
+		return s.writer.Write(data)
 	}
 	if *s.batch = append(*s.batch, data...); len(*s.batch) < maxSocketBatchSize {
 		return len(data), nil
@@ -192,7 +219,7 @@ func (s *batchingSocket) endBatch() error {
 }
 
 func (s *batchingSocket) flushLocked() error {
-	_, err := s.Conn.Write(*s.batch)
+	_, err := s.writer.Write(*s.batch)
 	*s.batch = (*s.batch)[:0]
 	return err
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/eventloop"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	Credentials *pki.Credentials
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// EventLoop reads the data and control lanes. It must outlast the Transport.
+	EventLoop *eventloop.Loop
 	// Deliver receives each envelope. It is called concurrently and must not block.
 	// The strings and byte slices of the body alias one buffer that is never
 	// reused: retaining any of them retains the whole envelope's bytes.
@@ -56,7 +59,10 @@ type Transport struct {
 	credentials  *pki.Credentials
 	logger       *slog.Logger
 	deliver      func(*peerpb.Envelope)
-	listener     net.Listener
+	eventLoop    *eventloop.Loop
+	// readBuffer belongs to eventLoop.
+	readBuffer [readAheadSize]byte
+	listener   net.Listener
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -76,15 +82,15 @@ func Start(options Options) (*Transport, error) {
 	if node == nil {
 		return nil, fmt.Errorf("start transport: node %q is not in the configuration", options.Node)
 	}
-	if options.Deliver == nil {
-		return nil, errors.New("start transport: Deliver must be set")
+	if options.Deliver == nil || options.EventLoop == nil {
+		return nil, errors.New("start transport: Deliver and EventLoop must be set")
 	}
 	listener, err := pki.Listen(cmp.Or(node.PeerListenAddress, node.PeerAddress), options.Credentials != nil, options.Config.TLS.AllowPlaintext)
 	if err != nil {
 		return nil, fmt.Errorf("start transport: %w", err)
 	}
 	t := &Transport{
-		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
+		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region, eventLoop: options.EventLoop,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

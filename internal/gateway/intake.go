@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/access"
+	"github.com/cinderholt/meridian/internal/routing"
+)
+
+// intake collects the requests that one goroutine reads in one round. It updates
+// shared counters once per round, because each update moves a cache line between cores.
+type intake struct {
+	submission   routing.Submission
+	requestCount uint64
+	// quota is open for identity, unless that is nil.
+	identity *access.Identity
+	quota    access.Quota
+}
+
+func (i *intake) selectIdentity(identity *access.Identity, now time.Time) {
+	if i.identity != identity {
+		i.quota.Close()
+		i.identity, i.quota = identity, identity.OpenQuota(now)
+	}
+}
+
+// submitIntake passes the requests of i to the router, and empties i.
+func (g *Gateway) submitIntake(i *intake) {
+	if i.identity == nil {
+		return
+	}
+	i.quota.Close()
+	g.counters.requestCount.Add(i.requestCount)
+	g.inbox.add(&i.submission)
+	i.submission.Reset()
+	i.requestCount, i.identity, i.quota = 0, nil, access.Quota{}
+}
