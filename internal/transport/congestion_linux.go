@@ -26,16 +26,28 @@ type congestionSelector struct {
 	initialControl string
 }
 
-// updateSocket ignores errors. The kernel may lack lossTolerantControl or reserve it
-// for privileged processes, and the connection works without it.
-func (s *congestionSelector) updateSocket(socket net.Conn) {
-	raw, err := socket.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return
+// controlSocket ignores errors, as do its callers. The kernel may lack a congestion
+// control or reserve it for privileged processes, and the connection works without it.
+func controlSocket(socket net.Conn, control func(descriptor int)) {
+	if raw, err := socket.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
 	}
-	_ = raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			s.selectControl(int(descriptor), info)
+}
+
+// initializeSocket replaces lossTolerantControl if that is the system's default.
+func (*congestionSelector) initializeSocket(socket net.Conn) {
+	controlSocket(socket, func(descriptor int) {
+		control, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		if control == lossTolerantControl && unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
+}
+
+func (s *congestionSelector) updateSocket(socket net.Conn) {
+	controlSocket(socket, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			s.selectControl(descriptor, info)
 		}
 	})
 }

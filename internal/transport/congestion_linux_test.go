@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,5 +35,30 @@ func TestCongestionControlFollowsPacketLoss(t *testing.T) {
 		control, err := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		require.NoError(t, err)
 		require.Equal(t, step.expectedControl, control, step)
+	}
+}
+
+func TestOnlyALossTolerantDefaultIsReplaced(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+
+	for defaultControl, expectedControls := range map[string][]string{"reno": {"reno"}, lossTolerantControl: {"cubic", "reno"}} {
+		controlSocket(socket, func(descriptor int) {
+			err = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, defaultControl)
+		})
+		if err != nil {
+			t.Skipf("congestion control %q is unavailable: %v", defaultControl, err)
+		}
+		new(congestionSelector).initializeSocket(socket)
+		var control string
+		controlSocket(socket, func(descriptor int) {
+			control, err = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		})
+		require.NoError(t, err)
+		require.Contains(t, expectedControls, control)
 	}
 }

@@ -96,6 +96,10 @@ func (c *outgoingConnection) encodeBatch(batch []message, includesPing bool) *[]
 
 func (c *outgoingConnection) readAcknowledgements() error {
 	var congestion congestionSelector
+	isRemote := c.link.peer.region != c.link.transport.region
+	if isRemote {
+		congestion.initializeSocket(c.stream.socket.Conn)
+	}
 	for {
 		if err := c.stream.socket.SetReadDeadline(time.Now().Add(connectionTimeout)); err != nil {
 			return err
@@ -104,7 +108,7 @@ func (c *outgoingConnection) readAcknowledgements() error {
 			return err
 		}
 		c.link.handleAcknowledgement(c)
-		if c.link.peer.region != c.link.transport.region {
+		if isRemote {
 			congestion.updateSocket(c.stream.socket.Conn)
 		}
 	}
