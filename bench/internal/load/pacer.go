@@ -18,7 +18,7 @@ const (
 	// maxOutstandingCycles bounds a worker's memory, release queues included, when
 	// the cluster does not keep up.
 	maxOutstandingCycles = 500_000
-	// arrivalRatePerPacer leaves a pacer time for bursts and releases.
+	// arrivalRatePerPacer leaves a pacer time for releases.
 	arrivalRatePerPacer = 25_000
 	// minPacerSleep limits a pacer's wake-ups to 20,000 per second.
 	minPacerSleep = 50 * time.Microsecond
@@ -48,7 +48,11 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 		cumulativeShares = append(cumulativeShares, totalShare)
 	}
 	arrivalRate := r.traffic.Rate / 2 * totalShare
-	pacerCount := min(int(math.Ceil(arrivalRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)/2, 1))
+	peakRate := arrivalRate
+	if r.traffic.BurstDuration > 0 {
+		peakRate *= r.traffic.BurstFactor
+	}
+	pacerCount := min(int(math.Ceil(peakRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)/2, 1))
 	for range pacerCount {
 		p := &pacer{run: r, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
 			traffic: &r.traffic, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
