@@ -11,6 +11,15 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
+const (
+	// fullEntrySize is the size at which an entry takes no more commands.
+	fullEntrySize = 128 << 10
+	// Commands wait, and so form larger entries, while maxPartialEntries are
+	// unapplied. Full entries may fill a deeper pipeline.
+	maxPartialEntries = 4
+	maxFullEntries    = 16
+)
+
 // leadership is what a replica keeps only for one term as leader.
 type leadership struct {
 	startedAt        clock.Instant
@@ -20,11 +29,11 @@ type leadership struct {
 	version                uint32
 	versionReportDeadlines map[string]clock.Instant
 
-	pendingCommands []*statepb.Command
-	pendingSize     int
-	pipeline        pipeline
-	reclaims        reclaimPacer
-	reads, renewals readQueue
+	pendingCommands     []*statepb.Command
+	pendingSize         int
+	unappliedEntryCount int
+	reclaims            reclaimPacer
+	reads, renewals     readQueue
 	// renewalCopies arrived on the bulk lane of a slow link, and are answered on it.
 	renewalCopies readQueue
 
@@ -129,7 +138,17 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		r.leadership.reclaims = reclaimPacer{}
 	}
 	for leader := r.leadership; ; hasProposed = true {
-		if leader.pendingSize == 0 && !r.state.MayNeedReclaim() || !leader.pipeline.admitsEntry(leader.pendingSize) {
+		maxEntries := maxPartialEntries
+		switch {
+		case leader.pendingSize >= fullEntrySize:
+			maxEntries = maxFullEntries
+		case len(leader.pendingCommands) > 0:
+		case r.state.MayNeedReclaim():
+			maxEntries = 1
+		default:
+			return hasProposed
+		}
+		if leader.unappliedEntryCount >= maxEntries {
 			return hasProposed
 		}
 
@@ -138,8 +157,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			size += leader.pendingCommands[count].SizeVT()
 		}
 		commands := leader.pendingCommands[:count:count]
-		hasReclaim := r.state.MayNeedReclaim() && leader.pipeline.admitsReclaim(size)
-		if hasReclaim {
+		if r.state.MayNeedReclaim() {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
@@ -149,6 +167,6 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		clear(leader.pendingCommands[:count])
 		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
-		leader.pipeline.addEntry(pipelineEntry{size: size, hasReclaim: hasReclaim})
+		leader.unappliedEntryCount++
 	}
 }

@@ -151,7 +151,7 @@ func (r *Replica) Apply(index uint64, data []byte) {
 		return
 	}
 	if r.leadership != nil {
-		r.leadership.pipeline.removeOldestEntry()
+		r.leadership.unappliedEntryCount--
 		r.outbox.flush(peerpb.Lane_LANE_DATA)
 	}
 }

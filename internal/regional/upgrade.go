@@ -25,7 +25,7 @@ func (r *Replica) tickUpgrade(now clock.Instant) {
 	case leader.version < lockstate.LatestVersion && r.areFollowersUpgraded(now) && r.member.Propose(lockstate.EncodeUpgradeEntry(leader.version)):
 		r.environment.Logger().Info("raising the group's format version", "version", lockstate.LatestVersion)
 		leader.version = lockstate.LatestVersion
-		leader.pipeline.addEntry(pipelineEntry{})
+		leader.unappliedEntryCount++
 	}
 }
 
