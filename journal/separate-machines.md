@@ -44,6 +44,16 @@ takeover) and 3 of all servers, without partitions or clock jumps. The check fou
 39,609 grants; the tolerance was 5 ms, and the clocks ended within 4.7 ms. All servers were restarted 2 s after their loss.
 The first grant came 4.7, 4.4 and 4.9 s after the loss began, and every namespace had one by 5.8 s. The controls were not repeated.
 
+**Repeated at 84bb38b**, after the redesign of recovery. All five workloads ran on one machine, with no delay to their
+gateways, so they shared a clock and the tolerance was 1 ms. The controls were not repeated.
+
+| Run | Faults | Records | Grants | Violations |
+|---|---|---|---|---|
+| Minorities, 125 s | 28 power losses of one random server; 7 clock jumps on every server | 185,098 | 34,570 | 0 |
+| Regions, 150 s | the same list as above, again with one takeover | 196,275 | 33,557 | 0 |
+
+After each loss of all servers the first grant came at 4.9 s, and every namespace had one by 5.1 s. No server logged an error.
+
 ## Batches from 30 gateways
 
 The hot region needs 30 gateways on this network. Each sent a batch as soon as it had a request, so at 6,000 operations/s
@@ -147,6 +157,106 @@ The control's leader kills and first closed loop were discarded: some workers st
 
 The 8 MiB windows for remote groups are not divided. By their sizes, four or five remote gateways can still fill a leader's
 queue. That was not measured.
+
+## Attempts at T1 and T4
+
+New machines ran the hot region's share (3 replicas, 30 gateways, 30 workers) and a second region 90 ms away, on 2bf1726.
+Runs took 6 to 10 s, each with empty data directories and the leader on the same machine. None had a violation.
+
+**Where the time goes.** In the first run the p50 was 24 ms and the p99 47 ms; the floor at the leader had 7 and 15 ms.
+85% of requests spent 10 to 25 ms between gateway and leader. A commit took about 7 ms (4 entries in flight, 540 per second).
+`ss -ti` showed round trips of 7 to 13 ms between the leader and gateways, and 5.5 to 6 ms to followers, against minimums of
+1 to 2 ms. Those sockets had at most 3 packets in flight, with windows of 17 or more, and each machine averaged under one
+retransmission per second. So the queue is below TCP, in the tunnel.
+
+| Machine | Packets per operation | Busy cores | Of which Meridian |
+|---|---|---|---|
+| Leader | 0.17 | 2.4 | 0.9 |
+| Follower | 0.02 | 1.0 | 0.5 |
+| Gateway | 2.8 | 1.3 | 0.3 |
+| Worker | 2.6 | 1.4 | |
+
+### Congestion control (kept: c96e500)
+
+These machines default to BBR. Three alternating pairs, with CUBIC on all peer sockets:
+
+| ms | Local p99 | Remote p99 | Remote p99.9 |
+|---|---|---|---|
+| BBR | 51, 34, 39 | 158, 129, 141 | 190, 171, 181 |
+| CUBIC | 54, 36, 43 | 141, 127, 124 | 154, 136, 140 |
+
+**Wrong guess:** BBR was the first suspect for T1, and has no part in it. Only connections between regions now replace a BBR
+default, with CUBIC or, if that is not permitted, Reno. They still switch to BBR during loss. Reno was not measured here.
+`lossy-links.md` lost more sessions in `delay` with a Reno default than with BBR, so this change may cost sessions on a link with
+seconds of delay, on hosts that default to BBR. That scenario was not repeated.
+
+### Batching (nothing kept)
+
+**Wrong guess:** a limit of 8 partial entries, not 4, lowered the p99 from 36 to 28 ms in its first run, and 64 gave 37 ms against
+57 ms. So a pipeline of 64 entries, bounded by bytes, was built (commit cff29d2). In three alternating pairs it had 52, 44 and 38 ms
+against 54, 36 and 43 ms. The first results were noise: an unchanged build ranged from 34 to 51 ms within two minutes.
+
+To remove that noise, one 100 s run changed its settings every second, so each row has ten interleaved seconds. The figures are
+geometric means of the per-second percentiles, whose resolution is 6.25%.
+
+| Partial entries | Unanswered batches per gateway | Other | p50, ms | p99, ms | Range of p99 |
+|---|---|---|---|---|---|
+| **4** | **2** | | 22.7 | 41.0 | 33 to 47 |
+| 8 | 2 | | 21.9 | 42.3 | 35 to 51 |
+| 16 | 2 | | 21.8 | 43.5 | 35 to 94 |
+| 64 | 2 | | 22.8 | 42.8 | 37 to 51 |
+| 4 | 4 | | 22.1 | 39.8 | 35 to 45 |
+| 64 | 4 | | 23.3 | 42.7 | 32 to 53 |
+| 64 | 1 | | 20.7 | 41.8 | 32 to 49 |
+| 64 | 16 | one batch per 4 ms | 22.0 | 42.1 | 32 to 59 |
+| 64 | 2 | renewals batched for 100 ms, not 20 | 20.9 | 38.9 | 35 to 47 |
+| 64 | 2 | S2 compression of messages above 1,500 bytes | 21.1 | 42.2 | 39 to 51 |
+
+No row can be told from the first. The probable reason is that the leader's tunnel stays saturated: a stage that waits less sends
+more packets, which then wait in the tunnel.
+
+`TCP_QUICKACK=0` after each read, with an acknowledgement forced at every sixth, left the leader at 33,000 packets/s against
+34,000, and the p99 at 40 ms against 36 ms (one run). The kernel already sent only one acknowledgement per two messages.
+
+### Sizing
+
+One run each, mostly with a deeper pipeline, so only large differences count. No layout clearly beat the first. Cores are the hot
+region's replicas and gateways as provisioned, then those that the servers of both regions used.
+
+| Hot region | Cores | Used | p50, ms | p99, ms | Highest floor p99, ms |
+|---|---|---|---|---|---|
+| 30 gateways, 30 workers (five runs, unchanged build) | 102 | 14 | 19 to 27 | 34 to 51 | 12 to 21 |
+| 2 groups on the same replica machines, with different leaders | 102 | 15 | 22 | 44 | 19 |
+| 8-core replicas | 114 | 15 | 25 | 48 | 19 |
+| 8-core replicas, 60 workers | 114 | 15 | 26 | 73 | 21 |
+| 8-core replicas, 60 workers, 60 gateways | 204 | 17 | 35 | 65 | 34 |
+| the same, 4 unanswered batches (two runs) | 204 | 18 | 23, 45 | 42, 81 | 23, 60 |
+| 8-core replicas, 60 workers, 15 6-core gateways, 4 unanswered batches | 114 | 16 | 17 | 49 | 12 |
+| 15 6-core gateways, 4 unanswered batches | 102 | 15 | 21 | 65 | 17 |
+| 15 6-core gateways, each worker on one of them | 102 | 16 | 17 | 48 | 14 |
+| 10 6-core gateways, each worker on one of them | 72 | 14 | 16 | 53 | 15 |
+
+Fewer gateways lower the median but not the p99. **With 60 gateways the ratio is below 2, but only because they load the leader's
+tunnel and so raise the floor.** That was not counted as meeting T1. Four groups were not tried.
+
+### Five sites
+
+The builds alternated on the same 130 machines, with the same generator.
+
+| ms | 2a54439 | c96e500 |
+|---|---|---|
+| T1: hot region's p99 | 43, 39, 45 | 36, 254, 45 |
+| Its highest floor p99 | 17, 15, 19 | 14, 16, 15 |
+| Local p99 of all regions | 44, 43, 43 | 48, 179, 46 |
+| Remote p99.9 at peak | 407, 420, 413 | 293, 553, 290 |
+| T4: p99 | 130, 121, 118 | 110, 108, 107 |
+| T4: p99.9 | 169, 159, 159 | 115, 114, 114 |
+
+**No code change improved T1.** The fall from the earlier 59 and 75 ms comes with other machines, and runs of 30 s instead of 120 s.
+
+The 254 ms came from one gateway, which had all of the hot region's batches above 100 ms. For 19 s the region's p99 was 170 to 510 ms.
+Over the run that machine retransmitted 103 packets/s, and Meridian used 0.47 cores there, not the usual 0.3, for fewer packets. A slow
+host would explain that, but a cause in the new build was not excluded.
 
 ## Scaling out
 
