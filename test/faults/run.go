@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ type localRun struct {
 	delegationDuration time.Duration
 	replicaCount       int
 	binary             string
+	previousBinary     string
 	jumpsWallClock     bool
 	directory          string
 	output             io.Writer
@@ -41,6 +43,7 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&run.delegationDuration, "delegation-duration", 5*time.Second, "the cluster's delegation duration, which scales TTLs and outages")
 	flags.IntVar(&run.replicaCount, "replicas", 3, "replicas in each region: 3 or 5")
 	flags.StringVar(&run.binary, "binary", "", "meridian executable (default: build it)")
+	flags.StringVar(&run.previousBinary, "upgrade-from", "", "meridian executable that the cluster starts with, and that a rolling restart replaces")
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
@@ -73,7 +76,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	err = recordHistory(ctx, *r.workload, historyPath, func(clients *workload.Workload, writer *history.Writer) error {
 		return schedule.Run(ctx, schedule.Config{
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
-			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output,
+			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "",
 		})
 	})
 	if err == nil {
@@ -91,8 +94,12 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	if err != nil {
 		return nil, err
 	}
-	return devcluster.Start(ctx, devcluster.Options{
-		Binary:        binary,
+	linkPath := filepath.Join(r.directory, "meridian-installed")
+	if err := installBinary(cmp.Or(r.previousBinary, binary), linkPath); err != nil {
+		return nil, err
+	}
+	cluster, err := devcluster.Start(ctx, devcluster.Options{
+		Binary:        linkPath,
 		DataDirectory: filepath.Join(r.directory, "cluster"),
 		ReplicaCount:  r.replicaCount,
 		Timing:        config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
@@ -103,6 +110,14 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 			}
 		},
 	})
+	if err != nil {
+		return nil, err
+	}
+	if err := installBinary(binary, linkPath); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
 }
 
 func (r *localRun) buildBinary(ctx context.Context) (string, error) {

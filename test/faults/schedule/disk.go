@@ -22,17 +22,21 @@ func (i *injection) drawMinority(ctx context.Context, members []string) ([]strin
 		role = meridianv1.Role_ROLE_VOTER
 	}
 	for _, member := range members {
-		if err := workload.RetryUntilSuccess(ctx, func() error {
-			status, err := i.Cluster.GetNodeStatus(ctx, member, role)
-			if state := status.GetConsensus().GetState(); err == nil && state != "leader" && state != "follower" {
-				return fmt.Errorf("node %s has state %q", member, state)
-			}
-			return err
-		}); err != nil {
+		if err := i.waitUntilVoting(ctx, member, role); err != nil {
 			return nil, wrapSkipped(err)
 		}
 	}
 	return i.drawSubset(members, 1+i.random.IntN(len(members)/2)), nil
+}
+
+func (i *injection) waitUntilVoting(ctx context.Context, member string, role meridianv1.Role) error {
+	return workload.RetryUntilSuccess(ctx, func() error {
+		status, err := i.Cluster.GetNodeStatus(ctx, member, role)
+		if state := status.GetConsensus().GetState(); err == nil && state != "leader" && state != "follower" {
+			return fmt.Errorf("node %s has state %q", member, state)
+		}
+		return err
+	})
 }
 
 func (i *injection) wipeDisks(ctx context.Context, members []string) error {

@@ -48,6 +48,9 @@ type Config struct {
 	Duration    time.Duration
 	Clock       history.Clock
 	WriteRecord func(*history.Record)
+	// HasRollingRestart makes a rolling restart precede the process faults. It
+	// overlaps the other sequences, and completes even after Duration.
+	HasRollingRestart bool
 	// Log receives a line for each fault, from several goroutines.
 	Log io.Writer
 }
@@ -75,6 +78,11 @@ func Run(ctx context.Context, config Config) error {
 	sequences, ctx := errgroup.WithContext(ctx)
 	for index, faults := range [][]fault{processFaults, networkFaults, operatorActions} {
 		sequences.Go(func() error {
+			if index == 0 && config.HasRollingRestart {
+				if err := config.runRollingRestart(ctx, random); err != nil {
+					return err
+				}
+			}
 			return config.runSequence(ctx, faults, rand.New(rand.NewPCG(config.Seed, uint64(index+1))), deadline)
 		})
 	}
