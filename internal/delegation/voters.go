@@ -26,7 +26,7 @@ func (s *State) findVoter(node string) *meridianv1.Voter {
 }
 
 // listVotingMembers returns the voters that the directory should have. A voter
-// stays while it rejoins as a learner; a new node is added once it votes.
+// stays while its node is in the membership; a new node is added once it votes.
 func (s *State) listVotingMembers(cfg *config.Config, membership *peerpb.Membership) (voters []*meridianv1.Voter, changed bool) {
 	for _, name := range membership.GetNodes() {
 		isVoting := slices.ContainsFunc(membership.Members, func(member *peerpb.Member) bool { return member.Node == name && !member.Learner })

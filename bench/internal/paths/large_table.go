@@ -102,7 +102,7 @@ func (t *largeTable) measureRestart(ctx context.Context, name string, wipesDisk 
 	t.report.RecordValue(name+": leader's peak RSS, MiB", leaderRSS)
 	status, err := t.cluster.GetNodeStatus(ctx, t.follower, meridianv1.Role_ROLE_REPLICA)
 	if !wipesDisk {
-		t.report.ExpectAtMost(name+": changes of member ID", float64(status.GetCounters()["rejoins"]), 0)
+		t.report.ExpectAtMost(name+": rejoins", float64(status.GetCounters()["rejoins"]), 0)
 	}
 	return errors.Join(followerErr, leaderErr, err)
 }
