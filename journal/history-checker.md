@@ -122,8 +122,41 @@ value, so renewals are still scheduled at most TTL/5 + 10 ms apart. Deadlines co
 the phase, and a reconnect still schedules an immediate renewal. The deleted test exercised the removed `AlignRenewals`.
 The simulator was not rerun for this check.
 
+## Independent check of commit ec91725
+
+This followed the changes to rejoin, retransmission, the group's format version and the gateway's sockets. The seeds were
+chosen beforehand and each ran once, on 5 or 6 cores, up to six at a time. The rules for P1 to P8 are those listed above.
+Every run passed. All 75 sessions passed the liveness check, at most 14.1 s after the last recorded fault.
+
+| Seed | Variant | Records | Grants | Epoch changes | Faults injected (skipped) | Disk wipes | Old-disk restores | Rejoins | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 9301 | | 227,859 | 38,140 | 41 | 93 (11) | 3 | 2 | 5 | 0 |
+| 9302 | 5 replicas | 170,664 | 27,153 | 37 | 90 (10) | 2 | 2 | 3 | 0 |
+| 9303 | | 234,868 | 38,492 | 29 | 84 (8) | 3 | 2 | 4 | 0 |
+| 9304 | | 214,969 | 33,203 | 24 | 82 (12) | 3 | 2 | 3 | 0 |
+| 9305 | 5 replicas | 150,526 | 23,880 | 30 | 81 (11) | 2 | 3 | 6 | 0 |
+| 9306 | | 225,141 | 35,093 | 22 | 79 (15) | 3 | 3 | 5 | 0 |
+| 9311 | upgrade | 225,930 | 36,525 | 36 | 100 (11) | 1 | 1 | 1 | 0 |
+| 9312 | upgrade, clients of 2a54439 | 248,415 | 40,141 | 27 | 96 (13) | 0 | 0 | 0 | 0 |
+| 9313 | upgrade, 5 replicas, 4 min | 405,160 | 69,326 | 48 | 138 (9) | 1 | 2 | 1 | 0 |
+| 9321 | mixed, 4 min | 344,164 | 55,838 | 47 | 126 (15) | 1 | 3 | 3 | 0 |
+| 9322 | mixed, 4 min | 338,956 | 55,124 | 37 | 123 (18) | 3 | 2 | 2 | 0 |
+
+- The first six are `make check-faults`: 3 minutes of faults, with wall-clock jumps. The others have no wall-clock jumps.
+- **Upgrade** is `--upgrade-from` with a build of 2a54439. Each restart counts as a fault.
+- **Mixed** used a temporary wrapper that upgraded one or two replicas of each group and one witness. The process and disk
+  faults then hit groups with both releases, and the other nodes were upgraded before the liveness check. So these runs
+  check safety with mixed versions, but not liveness.
+- Each of the five runs with two releases logged five raises of a group's format version.
+
+On the same commit, random simulator seeds 0 to 99,999 had no violation (4,959,409 grants, 1,204,361 elections, 182,476
+damaged disks), nor did seeds 0 to 49,999 of `random-rejoins`. `make mutation` caught 68 of 68.
+
 ## Not covered
 
+- gRPC, HTTP and TypeScript callers. So `single_use`, the rule that format version 2 adds, is in no checked history, and
+  the simulator does not set it either.
+- Real packet loss. The WAN emulator is a TCP proxy, so it does not trigger the switch of congestion control.
 - Availability during faults. Liveness is checked only afterwards, so a slow takeover passes.
 - Regional snapshots are not forced, and the load is light for their 64 MiB interval.
 - Membership changes, backup and restore, clock rate errors, and power loss in the local run.

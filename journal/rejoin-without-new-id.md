@@ -96,7 +96,7 @@ Four new mutations survived at first. Each time the scenario had missed the stat
 The new fields are additive. A leader without rejoin entries answers the same request with a new learner, which the node
 accepts. A newer leader removes a second ID of a node, which then rejoins under its voting one. An older node that needs a
 rejoin at a newer leader waits until it is upgraded, and a newer follower that has lost entries waits for an older leader's
-term to end. A unit test covers the second ID; no test runs two versions together.
+term to end. A unit test covers the second ID; [history-checker.md](history-checker.md) has the runs with both versions.
 
 ## The mutation that survived
 
