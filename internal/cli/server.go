@@ -5,19 +5,11 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/gcpacing"
 	"github.com/cinderholt/meridian/internal/server"
-)
-
-// A busy server uses up to maxGarbageSize bytes to collect only once per collectionInterval.
-const (
-	collectionInterval = 5 * time.Second
-	maxGarbageSize     = 256 << 20
 )
 
 // nodeFlags selects one node of a configuration file.
@@ -56,7 +48,6 @@ func runServer(flags nodeFlags, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	gcpacing.Policy{MinPercent: 100, Interval: collectionInterval, MaxGarbageSize: maxGarbageSize}.Start()
 	node, err := server.Start(cfg, flags.node, logger)
 	if err != nil {
 		return err

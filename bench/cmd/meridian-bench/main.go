@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cinderholt/meridian/internal/gcpacing"
+	"github.com/cinderholt/meridian/bench/internal/gcpacing"
 )
 
 // paceCollections makes the generator's collections rare. Each stalls thousands of

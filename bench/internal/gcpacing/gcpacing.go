@@ -1,9 +1,8 @@
 // Package gcpacing makes garbage collections rare while a process allocates
 // quickly, and leaves a quiet process its small heap.
 //
-// A collection scans the state of every TLS connection, which delays requests for
-// tens of milliseconds (journal/tail-latency.md). With a small live heap, Go's default
-// would start several per second.
+// It is for the load generator. Servers gained no latency from it
+// (journal/tail-latency.md).
 package gcpacing
 
 import (
@@ -28,7 +27,8 @@ type Policy struct {
 	MinPercent int
 	// Interval is the intended time between collections.
 	Interval time.Duration
-	// MaxGarbageSize bounds the bytes that are allocated to achieve Interval.
+	// MaxGarbageSize bounds the bytes that are allocated to achieve Interval. A live
+	// heap that grows quickly can exceed it until the next sample.
 	MaxGarbageSize uint64
 }
 
