@@ -63,7 +63,7 @@ a snapshot. A collection took about 40 ms of CPU: each TLS connection keeps 11 k
 **The larger heap did not pay.** `GOGC=1000` lowered the prototype's p99 from 11.9, 12.0, 14.2 to 11.1, 8.7, 6.4 ms.
 On the old code it gained nothing: 11.2, 9.7, 9.4 against 10.1, 12.5, 9.6.
 With the scheduling changes, 12 s runs at 240,000 gave 8.7, 10.0 and 11.5 ms with the larger heap, and 12.9, 10.2 and 9.5
-without; both follow the host's load. Meanwhile RSS under single-use names rose from 60 to 360 MiB, and to 1.3 GiB in overload.
+without; both follow the host's load. Meanwhile RSS under single-use names rose from 60 to 360 MiB.
 Collections hurt the prototype, whose threads competed with the collector, and that did not carry over.
 
 ## The generator was the limit in bursts
@@ -87,6 +87,8 @@ The highest rate with a p99 of 10 ms, in thousand operations/s, on two machines,
 On the first machine both used the new generator. The host withheld CPU during the low runs. On the first machine the baseline
 `798cdef` had a p99 of 44, 30 and 26 ms at 200,000 operations/s, against 12.6, 12.3 and 7.2 ms; 1.05, 1.44 and 1.20 million
 pipelined operations/s against 1.25, 1.48 and 1.55; and 788, 979 and 897 handoffs/s against 835, 870 and 961, which is no gain.
+
+At `89cacb2`, without the larger heap and on a quiet host, the rates were 259, 259 and 283, against 48 for ZooKeeper in all three runs.
 
 **Wrong guess:** a 40 ms stall once in every run was taken for segment zeroing, then for a leader's timer. It was the end of the
 closed-loop warm-up, which the temporary log had not excluded.
