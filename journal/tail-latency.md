@@ -92,3 +92,9 @@ At `89cacb2`, without the larger heap and on a quiet host, the rates were 259, 2
 
 **Wrong guess:** a 40 ms stall once in every run was taken for segment zeroing, then for a leader's timer. It was the end of the
 closed-loop warm-up, which the temporary log had not excluded.
+
+## Open: memory in overload
+
+`scenario overload` peaked at 1,282 MiB on one replica, where an older commit had 367. We blamed the larger heap, but without it
+the peak was still 1,185 MiB. One run each on a noisy machine gave 567 MiB at `2a54439`, 792 at `2bf1726` (before the changes in
+this entry) and 722 at `89cacb2`, with a goodput of only 39, 68 and 51%. The cause is not known.
