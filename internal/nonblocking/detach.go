@@ -73,14 +73,7 @@ func (s *DetachedSocket) TryWrite(data []byte) (rest []byte, err error) {
 		return data, net.ErrClosed
 	}
 	count, err := sendBytes(uintptr(s.descriptor), data)
-	switch {
-	case err == nil:
-		return data[count:], nil
-	case errors.Is(err, unix.EAGAIN):
-		return data, nil
-	default:
-		return data, err
-	}
+	return getUnsentBytes(data, count, err)
 }
 
 // ShutDown ends reads and writes, and keeps the descriptor reserved.

@@ -35,11 +35,7 @@ func (t *transfer) bind(call func(descriptor uintptr, data []byte) (int, error))
 			return true
 		}
 		t.count = 0
-		if errors.Is(t.err, syscall.EAGAIN) {
-			t.err = ErrWouldBlock
-			return !t.waits
-		}
-		return true
+		return !t.waits || !errors.Is(t.err, syscall.EAGAIN)
 	}
 }
 
@@ -75,12 +71,20 @@ func (s *Socket) TryWrite(data []byte) (rest []byte, err error) {
 	s.write.data = data
 	err = s.raw.Write(s.write.run)
 	s.write.data = nil
-	switch {
-	case err != nil:
+	if err != nil {
 		return data, err
-	case s.write.err == nil || errors.Is(s.write.err, ErrWouldBlock):
-		return data[s.write.count:], nil
+	}
+	return getUnsentBytes(data, s.write.count, s.write.err)
+}
+
+// getUnsentBytes takes the results of sendBytes. A full socket is not an error.
+func getUnsentBytes(data []byte, count int, sendErr error) (rest []byte, err error) {
+	switch {
+	case sendErr == nil:
+		return data[count:], nil
+	case errors.Is(sendErr, syscall.EAGAIN):
+		return data, nil
 	default:
-		return data, s.write.err
+		return data, sendErr
 	}
 }
