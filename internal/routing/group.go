@@ -84,6 +84,8 @@ func newGroup(router *Router, entry *meridianv1.Group) *group {
 	return g
 }
 
+func (g *group) isLocal() bool { return g.region == g.router.region }
+
 func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
 	queue := &g.queues[kind]
 	if queue.openCost+cost+protocol.SegmentHeaderSize > maxBatchCost {
@@ -114,7 +116,7 @@ func (g *group) flushBatch(kind peerpb.BatchKind) {
 
 // getPacingInterval returns the minimum time between control messages of one type.
 func (g *group) getPacingInterval() time.Duration {
-	if g.region == g.router.region {
+	if g.isLocal() {
 		return 0
 	}
 	return min(g.roundTrip/controlMessagesPerRoundTrip, maxPacingInterval)
@@ -168,7 +170,7 @@ func (g *group) sendBatch(batch *batch) {
 		return
 	}
 	g.sendOnLane(batch, peerpb.Lane_LANE_CONTROL)
-	if g.roundTrip >= slowLatency && g.region != g.router.region {
+	if g.roundTrip >= slowLatency && !g.isLocal() {
 		// Two losses can stall a connection for most of a TTL, but rarely two connections at once.
 		g.sendOnLane(batch, peerpb.Lane_LANE_BULK)
 	}
@@ -198,7 +200,7 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
 		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
 		queue.latencies.addRequests(latency, batch.requestCount)
-		queue.isCongested = latency >= congestedLatency && g.region == g.router.region
+		queue.isCongested = latency >= congestedLatency && g.isLocal()
 		queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
 		if !batch.isRetransmitted {
 			queue.peakLatency = max(queue.peakLatency, latency)
@@ -279,7 +281,7 @@ func (g *group) describeRejectedWrite(namespace string) *meridianv1.Response {
 
 // describeFullWindow names the link if that is why the window for kind is small.
 func (g *group) describeFullWindow(kind peerpb.BatchKind, namespace string) *meridianv1.Response {
-	if g.region == g.router.region || !g.queues[kind].window.isSlow {
+	if g.isLocal() || !g.queues[kind].window.isSlow {
 		return g.describeOverload(namespace)
 	}
 	return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,

@@ -34,16 +34,17 @@ func (g *group) checkBatches() {
 	g.batches = slices.DeleteFunc(g.batches, func(batch *batch) bool { return batch.message == nil })
 	for _, batch := range g.batches {
 		kind, age := batch.message.Kind, now.Sub(batch.createdAt)
-		isOvertaken := g.queues[kind].highestAnsweredID > batch.lastIDAtSend
+		queue := &g.queues[kind]
+		isOvertaken := queue.highestAnsweredID > batch.lastIDAtSend
 		if age >= maxBatchAge || isOvertaken && batch.requestCount == 0 {
 			g.refuseBatch(batch, g.describeUnreachable)
 			continue
 		}
 		// The age of a lost batch says nothing about a link that answers later ones quickly.
-		if queue := &g.queues[kind]; batch.message.Id > queue.highestAnsweredID || queue.peakLatency >= slowLatency {
+		if batch.message.Id > queue.highestAnsweredID || queue.peakLatency >= slowLatency {
 			oldestAges[kind] = max(oldestAges[kind], age)
 		}
-		if g.leader != "" && isOvertaken && now.Sub(batch.sentAt) >= g.queues[kind].getTimeout() {
+		if g.leader != "" && isOvertaken && now.Sub(batch.sentAt) >= queue.getTimeout() {
 			g.sendBatch(batch)
 		}
 	}

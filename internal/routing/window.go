@@ -30,7 +30,7 @@ const (
 // queue for their responses is no larger: see stateCost. The window for renewals
 // never shrinks.
 func (g *group) getWindow(kind peerpb.BatchKind) int {
-	switch isLocal := g.region == g.router.region; {
+	switch isLocal := g.isLocal(); {
 	case isLocal && kind == peerpb.BatchKind_BATCH_KIND_WRITE:
 		return divideWriteWindow(g.router.countLocalGateways())
 	case isLocal:
