@@ -36,6 +36,8 @@ var scenarios = map[string]func(*fixture){
 	"CancelRacesGrant":              checkCancelRacesGrant,
 	"RefusedReleaseIsRetried":       checkRefusedReleaseIsRetried,
 	"RefusedCancelIsRetried":        checkRefusedCancelIsRetried,
+	"IndefiniteRefusalIsCanceled":   checkIndefiniteRefusalIsCanceled,
+	"LaterIncarnationEndsGrants":    checkLaterIncarnationEndsGrants,
 	"EarlierIncarnationIsIgnored":   checkEarlierIncarnationIsIgnored,
 	"ReconnectKeepsState":           checkReconnectKeepsState,
 	"FailoverKeepsLocks":            checkFailoverKeepsLocks,

@@ -71,6 +71,35 @@ func checkRefusedCancelIsRetried(f *fixture) {
 	}
 }
 
+// A gateway can deliver one transmission twice. After these statuses the other copy
+// may hold the lock, even if the client sent the ACQUIRE only once.
+func checkIndefiniteRefusalIsCanceled(f *fixture) {
+	gateway := f.startInterceptor()
+	session := f.createSession(longTTL, "")
+	for _, status := range []meridianv1.Status{meridianv1.Status_STATUS_INVALID_ARGUMENT, meridianv1.Status_STATUS_UNAVAILABLE} {
+		request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+		cancellation := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_CANCEL)
+		acquisition := session.callMethod(command.TryAcquire, f.path)
+		request.sendResponse(&meridianv1.Response{Status: status})
+		acquisition.requireError(strings.TrimPrefix(status.String(), "STATUS_"))
+		cancellation.waitForArrival()
+	}
+}
+
+// A higher incarnation proves that the attachment has ended, whatever the status.
+func checkLaterIncarnationEndsGrants(f *fixture) {
+	gateway := f.startInterceptor()
+	for _, status := range []meridianv1.Status{meridianv1.Status_STATUS_LOCKED, meridianv1.Status_STATUS_FAILED_PRECONDITION} {
+		session := f.createSession(longTTL, "")
+		grant := session.callMethod(command.TryAcquire, f.otherPath+status.String()).requireSuccess()
+		request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+		restarted := session.callMethod(command.TryAcquire, f.path+status.String())
+		request.sendResponse(&meridianv1.Response{Status: status, Incarnation: math.MaxInt64})
+		restarted.requireSuccess()
+		require.Zero(f.t, grant.getRemaining(), status)
+	}
+}
+
 // A second transmission would reach the gateway, and supersede the slow response.
 func checkSlowResponseIsUsed(f *fixture) {
 	request := f.startInterceptor().interceptNextRequest(meridianv1.Operation_OPERATION_GET)

@@ -106,8 +106,10 @@ export class Acquisition implements Dependent, Waiter {
       this.#wasQueued = true;
       this.#call.park();
     } else {
-      // LOCKED covers all transmissions. Any other refusal covers only the last.
-      this.#abandon(createResponseError(response), response.status !== Status.LOCKED && this.#call.sendCount > 1);
+      // LOCKED covers all transmissions. Any other refusal covers only the last, and INVALID_ARGUMENT, which can come
+      // from the owner, only the copy of it that a gateway happened to deliver.
+      const mayHaveCopies = this.#call.sendCount > 1 || response.status === Status.INVALID_ARGUMENT;
+      this.#abandon(createResponseError(response), response.status !== Status.LOCKED && mayHaveCopies);
     }
   }
 

@@ -155,13 +155,14 @@ export class Attachment {
 
   #applyResponse(response: Response, sentAt: number): void {
     if (response.status === Status.SESSION_EXPIRED) this.#expire("the session has expired or was revoked");
-    if (!STATUSES_WITH_VALIDITY.includes(response.status)) return;
+    const hasValidity = STATUSES_WITH_VALIDITY.includes(response.status);
     const isConfirmation = this.incarnation === 0n;
     if (isConfirmation) {
+      if (!hasValidity) return;
       this.incarnation = response.incarnation;
       this.#endsAt = -Infinity; // The provisional deadline ignored the delegation lease.
     }
-    if (!this.#checkIncarnation(response)) return;
+    if (!this.#checkIncarnation(response) || !hasValidity) return;
     this.#extendDeadline(sentAt, response.validityMs);
     if (isConfirmation) this.scheduleRenewal(this.#getRenewalDelay(readClock()));
   }
