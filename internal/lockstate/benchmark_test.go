@@ -37,7 +37,7 @@ func BenchmarkApply(b *testing.B) {
 						batch.Segments = append(batch.Segments, f.buildBatch(request).Segments...)
 					}
 					revision += 2
-					releases[i] = buildRelease(sessionID, revision, name)
+					releases[i] = buildRelease(sessionID, int64(revision), name)
 				}
 				entries = append(entries, EncodeEntry(nil, LatestVersion, []*statepb.Command{{Kind: &statepb.Command_Batch{Batch: batch}}}))
 			}

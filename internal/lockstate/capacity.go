@@ -41,7 +41,7 @@ func (s *State) recountCapacity() {
 }
 
 // addSize charges size, which may be negative, to the identity of a session.
-func (t *Table) addSize(sessionIndex slot, size int) {
+func (t *Table) addSize(sessionIndex sessionSlot, size int) {
 	t.sizesByIdentity[t.sessions.get(sessionIndex).identity] += size
 	t.size += size
 	t.capacity.size += size

@@ -24,7 +24,7 @@ type call struct {
 	logsRenewals       bool
 	// names and lockSlots are reused across requests.
 	names     []string
-	lockSlots []slot
+	lockSlots []lockSlot
 }
 
 func (c *call) refuse(status meridianv1.Status, format string, values ...any) {
@@ -39,6 +39,8 @@ func (c *call) listNames() []string {
 	c.names = append(append(c.names[:0], c.request.Name), c.request.AdditionalNames...)
 	return c.names
 }
+
+func (c *call) getToken() protocol.Token { return protocol.Token(c.request.Token) }
 
 func (c *call) getAcquireID() uint64 { return cmp.Or(c.request.AcquireId, c.request.Id) }
 
@@ -98,7 +100,7 @@ func (t *Table) applySessionCommand(c *call) {
 
 // resolveSession finds or attaches the request's session. It returns 0 after
 // refusing the request.
-func (t *Table) resolveSession(c *call) slot {
+func (t *Table) resolveSession(c *call) sessionSlot {
 	request := c.request
 	isAttaching := request.Incarnation == 0 && request.Attach != nil
 	index := t.findSession(request.SessionId)
@@ -122,7 +124,7 @@ func (t *Table) resolveSession(c *call) slot {
 	return 0
 }
 
-func (t *Table) attachSession(c *call) slot {
+func (t *Table) attachSession(c *call) sessionSlot {
 	attach := c.request.Attach
 	if attach.TtlMs > c.maxTTLMilliseconds {
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
@@ -139,13 +141,13 @@ func (t *Table) attachSession(c *call) slot {
 	return index
 }
 
-func (t *Table) acquireLocks(c *call, sessionIndex slot) {
+func (t *Table) acquireLocks(c *call, sessionIndex sessionSlot) {
 	names, acquireID := c.listNames(), c.getAcquireID()
 	if t.hasEndedSessions() {
 		t.reclaimNames(names)
 	}
 
-	var token int64
+	var token protocol.Token
 	var grantedCount, queuedCount, freeCount int
 	c.lockSlots = c.lockSlots[:0]
 	for _, name := range names {
@@ -164,7 +166,7 @@ func (t *Table) acquireLocks(c *call, sessionIndex slot) {
 	owner, isFree := t.sessions.get(sessionIndex), freeCount == len(names)
 	switch {
 	case grantedCount == len(names):
-		c.response.Token = token
+		c.response.Token = int64(token)
 	case queuedCount == len(names):
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:
@@ -183,13 +185,13 @@ func (t *Table) acquireLocks(c *call, sessionIndex slot) {
 }
 
 // startAcquisition grants c.names if they are free, and queues for them if not.
-func (t *Table) startAcquisition(c *call, sessionIndex slot, isFree bool) {
+func (t *Table) startAcquisition(c *call, sessionIndex sessionSlot, isFree bool) {
 	if c.request.SingleUse {
 		t.recordUsedID(sessionIndex, c.getAcquireID())
 	}
 	revision, allNames := t.advanceRevision(), ""
 	if isFree {
-		c.response.Token = revision
+		c.response.Token = int64(revision)
 	} else {
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 		if len(c.names) > 1 {
@@ -202,8 +204,7 @@ func (t *Table) startAcquisition(c *call, sessionIndex slot, isFree bool) {
 			key.lock = t.createLock(name)
 		}
 		if isFree {
-			t.setHolder(key, revision, storeBytes(&t.cells, c.request.Value))
-			t.prioritizeElection(key.lock)
+			t.grantLock(key, storeBytes(&t.cells, c.request.Value))
 		} else {
 			t.createWaiter(key, revision, c.request.Value, allNames)
 			t.markUrgent(key.lock)
@@ -217,7 +218,7 @@ func (t *Table) isGrantedTo(key waiterKey) bool {
 
 // findHeldLock returns the lock name if a live session holds it, under token
 // unless that is 0.
-func (t *Table) findHeldLock(name string, token int64) slot {
+func (t *Table) findHeldLock(name string, token protocol.Token) lockSlot {
 	index := t.findLock(name)
 	if index == 0 {
 		return 0
@@ -229,16 +230,16 @@ func (t *Table) findHeldLock(name string, token int64) slot {
 }
 
 // findOwnLock returns the lock name if the session holds it under token.
-func (t *Table) findOwnLock(sessionIndex slot, name string, token int64) slot {
+func (t *Table) findOwnLock(sessionIndex sessionSlot, name string, token protocol.Token) lockSlot {
 	if index := t.findLock(name); index != 0 && t.locks.get(index).holder == sessionIndex && t.locks.get(index).token == token {
 		return index
 	}
 	return 0
 }
 
-func (t *Table) releaseLocks(c *call, sessionIndex slot) {
+func (t *Table) releaseLocks(c *call, sessionIndex sessionSlot) {
 	for _, name := range c.listNames() {
-		index := t.findOwnLock(sessionIndex, name, c.request.Token)
+		index := t.findOwnLock(sessionIndex, name, c.getToken())
 		if index == 0 {
 			continue
 		}
@@ -250,7 +251,7 @@ func (t *Table) releaseLocks(c *call, sessionIndex slot) {
 	}
 }
 
-func (t *Table) cancelAcquisition(c *call, sessionIndex slot) {
+func (t *Table) cancelAcquisition(c *call, sessionIndex sessionSlot) {
 	for _, name := range c.listNames() {
 		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
 		if t.isGrantedTo(key) {
@@ -264,8 +265,8 @@ func (t *Table) cancelAcquisition(c *call, sessionIndex slot) {
 	}
 }
 
-func (t *Table) replaceValue(c *call, sessionIndex slot) {
-	index := t.findOwnLock(sessionIndex, c.request.Name, c.request.Token)
+func (t *Table) replaceValue(c *call, sessionIndex sessionSlot) {
+	index := t.findOwnLock(sessionIndex, c.request.Name, c.getToken())
 	if index == 0 {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
@@ -286,7 +287,7 @@ func (t *Table) replaceValue(c *call, sessionIndex slot) {
 // revokeHolder stops the renewals of a lock's holder. The holder may not hear of
 // it, so the lock stays held until the session expires.
 func (t *Table) revokeHolder(c *call) {
-	index := t.findHeldLock(c.request.Name, c.request.Token)
+	index := t.findHeldLock(c.request.Name, c.getToken())
 	if index == 0 {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
@@ -297,7 +298,7 @@ func (t *Table) revokeHolder(c *call) {
 
 // markDisconnected counts as a notification, so that a client that is still
 // alive sends its acquisitions again, which clears the mark.
-func (t *Table) markDisconnected(index slot) {
+func (t *Table) markDisconnected(index sessionSlot) {
 	record := t.sessions.edit(index)
 	record.isDisconnected = true
 	record.notificationCount++

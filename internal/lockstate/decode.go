@@ -59,7 +59,7 @@ func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
 	if namespace == nil || s.tablesByName[name] != nil {
 		return nil, fmt.Errorf("table %q is repeated or has no namespace", name)
 	}
-	table.frozenMoveID = start.FrozenMoveId
+	table.frozenMoveID = protocol.MoveID(start.FrozenMoveId)
 	s.addTable(namespace, table)
 	return table, nil
 }
@@ -96,7 +96,7 @@ func (w *recordWindow) decodeRecords(data []byte) (rest []byte, err error) {
 // prefetchIndex is prefetchRecords for the locks that will be added to table.
 //
 //go:noinline
-func (w *recordWindow) prefetchIndex(table *Table) (sum slot) {
+func (w *recordWindow) prefetchIndex(table *Table) (sum uint32) {
 	var hashes [prefetchWindow]uint32
 	for i := range w.count {
 		hashes[i] = hashNameBytes(w.locks[i].Name)
@@ -181,7 +181,7 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 	}
 	index := t.createLock(name)
 	if holder != 0 {
-		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, encoded.Token, storeBytes(&t.cells, encoded.Value))
+		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 	}
 	if encoded.Urgent {
 		t.markUrgent(index)
@@ -200,7 +200,7 @@ func (t *Table) loadWaiter(encoded *statepb.Waiter) error {
 			return fmt.Errorf("waiter for %q has the invalid list of names %q", encoded.Name, encoded.AllNames)
 		}
 	}
-	t.createWaiter(key, encoded.Revision, encoded.Value, string(encoded.AllNames))
+	t.createWaiter(key, protocol.Token(encoded.Revision), encoded.Value, string(encoded.AllNames))
 	return nil
 }
 
@@ -231,8 +231,8 @@ func (t *Table) unloadSession(id uint64) error {
 }
 
 func (t *Table) loadEnd(encoded *statepb.TableEnd) error {
-	var indexes []slot
-	isQueued := map[slot]bool{}
+	var indexes []sessionSlot
+	isQueued := map[sessionSlot]bool{}
 	urgentCount := len(encoded.UrgentSessionIds)
 	for i, id := range slices.Concat(encoded.UrgentSessionIds, encoded.RemainingSessionIds) {
 		index := t.findSession(id)
@@ -242,6 +242,6 @@ func (t *Table) loadEnd(encoded *statepb.TableEnd) error {
 		}
 		indexes, isQueued[index] = append(indexes, index), true
 	}
-	t.revision, t.urgentSessions, t.remainingSessions = encoded.Revision, slices.Clip(indexes[:urgentCount]), indexes[urgentCount:]
+	t.revision, t.urgentSessions, t.remainingSessions = protocol.Token(encoded.Revision), slices.Clip(indexes[:urgentCount]), indexes[urgentCount:]
 	return nil
 }

@@ -36,12 +36,12 @@ func (w *recordWriter) flush() {
 // TableCapture is an immutable copy of a table, which any thread may read. The
 // zero value is an empty table.
 type TableCapture struct {
-	revision                          int64
+	revision                          protocol.Token
 	sessions                          pages[session]
 	locks                             pages[lock]
 	waiters                           pages[waiter]
 	cells                             pages[cell]
-	urgentSessions, remainingSessions []slot
+	urgentSessions, remainingSessions []sessionSlot
 }
 
 // Capture copies one pointer for each page of records.
@@ -58,7 +58,7 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 	var starts []*statepb.TableStart
 	var captures []*TableCapture
 	for _, table := range s.tables {
-		starts = append(starts, &statepb.TableStart{Namespace: table.namespace.Name, FrozenMoveId: table.frozenMoveID})
+		starts = append(starts, &statepb.TableStart{Namespace: table.namespace.Name, FrozenMoveId: uint64(table.frozenMoveID)})
 		captures = append(captures, table.Capture())
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.imports)) {
@@ -100,11 +100,11 @@ func (c *TableCapture) writeChanges(writer *recordWriter, base *TableCapture) {
 	c.writeSessions(writer, base)
 	c.writeLocks(writer, base)
 	writer.writeRecord(&statepb.Record{TableEnd: &statepb.TableEnd{
-		Revision: c.revision, UrgentSessionIds: c.listSessionIDs(c.urgentSessions), RemainingSessionIds: c.listSessionIDs(c.remainingSessions),
+		Revision: int64(c.revision), UrgentSessionIds: c.listSessionIDs(c.urgentSessions), RemainingSessionIds: c.listSessionIDs(c.remainingSessions),
 	}})
 }
 
-func (c *TableCapture) listSessionIDs(indexes []slot) []uint64 {
+func (c *TableCapture) listSessionIDs(indexes []sessionSlot) []uint64 {
 	ids := make([]uint64, len(indexes))
 	for i, index := range indexes {
 		ids[i] = c.sessions.get(index).id
@@ -133,14 +133,14 @@ func (c *TableCapture) writeSessions(writer *recordWriter, base *TableCapture) {
 // session's locks in the same order as the others.
 func (c *TableCapture) writeLocks(writer *recordWriter, base *TableCapture) {
 	encodedLock, encodedWaiter := &statepb.Record{Lock: &statepb.Lock{}}, &statepb.Record{Waiter: &statepb.Waiter{}}
-	writeLock := func(index slot) {
+	writeLock := func(index lockSlot) {
 		record := c.locks.get(index)
 		if *record == base.locks.getOrZero(index) {
 			return
 		}
 		*encodedLock.Lock = statepb.Lock{
 			Name: record.name.appendTo(encodedLock.Lock.Name[:0], c.cells), SessionId: c.sessions.getOrZero(record.holder).id,
-			AcquireId: record.acquireID, Token: record.token,
+			AcquireId: record.acquireID, Token: int64(record.token),
 			Value: appendBytes(encodedLock.Lock.Value[:0], c.cells, record.value), Urgent: record.isUrgent,
 		}
 		writer.writeRecord(encodedLock)
@@ -148,7 +148,7 @@ func (c *TableCapture) writeLocks(writer *recordWriter, base *TableCapture) {
 			queued := c.waiters.get(waiterIndex)
 			*encodedWaiter.Waiter = statepb.Waiter{
 				Name: encodedLock.Lock.Name, SessionId: c.sessions.get(queued.session).id,
-				AcquireId: queued.acquireID, Revision: queued.revision,
+				AcquireId: queued.acquireID, Revision: int64(queued.revision),
 				Value:    appendBytes(encodedWaiter.Waiter.Value[:0], c.cells, queued.value),
 				AllNames: appendBytes(encodedWaiter.Waiter.AllNames[:0], c.cells, queued.allNames),
 			}
@@ -166,18 +166,18 @@ func (c *TableCapture) writeLocks(writer *recordWriter, base *TableCapture) {
 
 // listLocksByHolder returns each session's lists, and then the locks without a holder.
 // It follows a compact copy of the links, because each record would be a cache miss.
-func (c *TableCapture) listLocksByHolder() []slot {
-	var unheld []slot
-	nextSlots := make([]slot, c.locks.getCapacity())
+func (c *TableCapture) listLocksByHolder() []lockSlot {
+	var unheld []lockSlot
+	nextSlots := make([]lockSlot, c.locks.getCapacity())
 	for index, record := range c.locks.iterate(0, c.locks.getCapacity()) {
 		if nextSlots[index] = record.holderLinks.next; record.holder == 0 {
 			unheld = append(unheld, index)
 		}
 	}
-	ordered := make([]slot, 0, len(nextSlots))
+	ordered := make([]lockSlot, 0, len(nextSlots))
 	for _, holder := range c.sessions.iterate(0, c.sessions.getCapacity()) {
-		for _, first := range [...]slot{holder.urgentLocks, holder.otherLocks} {
-			ordered = slices.AppendSeq(ordered, iterateList(first, func(index slot) slot { return nextSlots[index] }))
+		for _, first := range [...]lockSlot{holder.urgentLocks, holder.otherLocks} {
+			ordered = slices.AppendSeq(ordered, iterateList(first, func(index lockSlot) lockSlot { return nextSlots[index] }))
 		}
 	}
 	return append(ordered, unheld...)
@@ -186,10 +186,10 @@ func (c *TableCapture) listLocksByHolder() []slot {
 // prefetchLocks is prefetchRecords for the locks that are encoded next.
 //
 //go:noinline
-func (c *TableCapture) prefetchLocks(indexes []slot) (sum slot) {
+func (c *TableCapture) prefetchLocks(indexes []lockSlot) (sum uint32) {
 	for _, index := range indexes {
 		record := c.locks.get(index)
-		sum += record.name.overflow + slot(record.version)
+		sum += uint32(record.name.overflow) + record.version
 	}
 	return sum
 }

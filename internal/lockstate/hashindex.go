@@ -7,24 +7,24 @@ const (
 	minShardCapacity = 8
 )
 
-type indexEntry struct {
+type indexEntry[T any] struct {
 	hash   uint32
-	record slot
+	record slot[T]
 }
 
 // indexShard uses linear probing. Its capacity is a power of two.
-type indexShard struct {
-	entries []indexEntry
+type indexShard[T any] struct {
+	entries []indexEntry[T]
 	count   int
 }
 
 // hashIndex finds slab records by a hash of their key. Unlike a map keyed by
 // string it holds no pointers, and it leaves no tombstones under single-use keys.
-type hashIndex [1 << shardBits]indexShard
+type hashIndex[T any] [1 << shardBits]indexShard[T]
 
-func (h *hashIndex) getShard(hash uint32) *indexShard { return &h[hash>>(32-shardBits)] }
+func (h *hashIndex[T]) getShard(hash uint32) *indexShard[T] { return &h[hash>>(32-shardBits)] }
 
-func (h *hashIndex) find(hash uint32, matches func(slot) bool) slot {
+func (h *hashIndex[T]) find(hash uint32, matches func(slot[T]) bool) slot[T] {
 	entries := h.getShard(hash).entries
 	if len(entries) == 0 {
 		return 0
@@ -37,29 +37,29 @@ func (h *hashIndex) find(hash uint32, matches func(slot) bool) slot {
 	}
 }
 
-// getFirstProbe returns the record, if any, where the search for hash starts.
-func (h *hashIndex) getFirstProbe(hash uint32) slot {
+// getFirstProbe returns the number of the slot, if any, where the search for hash starts.
+func (h *hashIndex[T]) getFirstProbe(hash uint32) uint32 {
 	if entries := h.getShard(hash).entries; len(entries) > 0 {
-		return entries[hash&uint32(len(entries)-1)].record
+		return uint32(entries[hash&uint32(len(entries)-1)].record)
 	}
 	return 0
 }
 
-func (h *hashIndex) insert(hash uint32, record slot) {
+func (h *hashIndex[T]) insert(hash uint32, record slot[T]) {
 	shard := h.getShard(hash)
 	if shard.count++; shard.count*3 > len(shard.entries)*2 {
 		previous := shard.entries
-		shard.entries = make([]indexEntry, max(2*len(previous), minShardCapacity))
+		shard.entries = make([]indexEntry[T], max(2*len(previous), minShardCapacity))
 		for _, entry := range previous {
 			if entry.record != 0 {
 				shard.storeEntry(entry)
 			}
 		}
 	}
-	shard.storeEntry(indexEntry{hash, record})
+	shard.storeEntry(indexEntry[T]{hash, record})
 }
 
-func (s *indexShard) storeEntry(entry indexEntry) {
+func (s *indexShard[T]) storeEntry(entry indexEntry[T]) {
 	mask := uint32(len(s.entries) - 1)
 	i := entry.hash & mask
 	for s.entries[i].record != 0 {
@@ -69,7 +69,7 @@ func (s *indexShard) storeEntry(entry indexEntry) {
 }
 
 // remove deletes record, which must be present under hash.
-func (h *hashIndex) remove(hash uint32, record slot) {
+func (h *hashIndex[T]) remove(hash uint32, record slot[T]) {
 	shard := h.getShard(hash)
 	entries, mask := shard.entries, uint32(len(shard.entries)-1)
 	vacant := hash & mask
@@ -82,6 +82,6 @@ func (h *hashIndex) remove(hash uint32, record slot) {
 			entries[vacant], vacant = entries[i], i
 		}
 	}
-	entries[vacant] = indexEntry{}
+	entries[vacant] = indexEntry[T]{}
 	shard.count--
 }

@@ -4,29 +4,29 @@ import "iter"
 
 // links makes a record an element of a circular doubly linked list. A list is
 // the slot of its first element.
-type links struct{ previous, next slot }
+type links[T any] struct{ previous, next slot[T] }
 
 // listEditor returns, for writing, the links that one kind of list uses.
-type listEditor func(slot) *links
+type listEditor[T any] func(slot[T]) *links[T]
 
-func (edit listEditor) pushBack(first *slot, element slot) {
+func (edit listEditor[T]) pushBack(first *slot[T], element slot[T]) {
 	if *first == 0 {
-		*first, *edit(element) = element, links{element, element}
+		*first, *edit(element) = element, links[T]{element, element}
 		return
 	}
 	head := edit(*first)
-	*edit(element) = links{head.previous, *first}
+	*edit(element) = links[T]{head.previous, *first}
 	edit(head.previous).next = element
 	head.previous = element
 }
 
-func (edit listEditor) moveToFront(first *slot, element slot) {
+func (edit listEditor[T]) moveToFront(first *slot[T], element slot[T]) {
 	edit.remove(first, element)
 	edit.pushBack(first, element)
 	*first = element
 }
 
-func (edit listEditor) remove(first *slot, element slot) {
+func (edit listEditor[T]) remove(first *slot[T], element slot[T]) {
 	neighbors := *edit(element)
 	if neighbors.next == element {
 		*first = 0
@@ -40,8 +40,8 @@ func (edit listEditor) remove(first *slot, element slot) {
 }
 
 // iterateList yields the elements of a list that does not change meanwhile.
-func iterateList(first slot, getNext func(slot) slot) iter.Seq[slot] {
-	return func(yield func(slot) bool) {
+func iterateList[T any](first slot[T], getNext func(slot[T]) slot[T]) iter.Seq[slot[T]] {
+	return func(yield func(slot[T]) bool) {
 		for element := first; element != 0 && yield(element); {
 			if element = getNext(element); element == first {
 				return

@@ -32,10 +32,10 @@ func (t *Table) listRecords(c *call) {
 	}
 
 	page, prefix := &meridianv1.ListPage{}, []byte(query.GetPrefix())
-	var next slot
+	var next uint32
 	switch query.GetKind() {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
-		page.Locks, next = scanPage(t.locks.pages, slot(start), query, func(index slot, _ *lock) (*meridianv1.LockState, bool) {
+		page.Locks, next = scanPage(t.locks.pages, uint32(start), query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
 			name := t.getLockName(index)
 			if !bytes.HasPrefix(name, prefix) {
 				return nil, false
@@ -44,15 +44,15 @@ func (t *Table) listRecords(c *call) {
 			return state, state.Held
 		})
 	case meridianv1.ListKind_LIST_KIND_WAITERS:
-		page.Waiters, next = scanPage(t.waiters.pages, slot(start), query, func(_ slot, record *waiter) (*meridianv1.WaiterState, bool) {
+		page.Waiters, next = scanPage(t.waiters.pages, uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
 			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
 			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
 				return nil, false
 			}
-			return &meridianv1.WaiterState{Name: string(name), SessionId: owner.id, Label: t.getLabel(owner), Revision: record.revision}, true
+			return &meridianv1.WaiterState{Name: string(name), SessionId: owner.id, Label: t.getLabel(owner), Revision: int64(record.revision)}, true
 		})
 	case meridianv1.ListKind_LIST_KIND_SESSIONS:
-		page.Sessions, next = scanPage(t.sessions.pages, slot(start), query, func(index slot, record *session) (*meridianv1.SessionState, bool) {
+		page.Sessions, next = scanPage(t.sessions.pages, uint32(start), query, func(index sessionSlot, record *session) (*meridianv1.SessionState, bool) {
 			label := t.getLabel(record)
 			if record.hasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
 				return nil, false
@@ -73,21 +73,21 @@ func (t *Table) listRecords(c *call) {
 
 // scanPage returns the matching items from start, and the next slot or 0.
 func scanPage[Record comparable, Item protocol.Message](
-	records pages[Record], start slot, query *meridianv1.ListQuery, describe func(slot, *Record) (Item, bool),
-) (items []Item, next slot) {
+	records pages[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
+) (items []Item, next uint32) {
 	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
 	size, end := 0, start+maxScannedSlots
-	for index, record := range records.iterate(start, end) {
+	for index, record := range records.iterate(slot[Record](start), slot[Record](end)) {
 		item, matches := describe(index, record)
 		if !matches {
 			continue
 		}
 		if len(items) == maxCount || size > maxPageBytes {
-			return items, index
+			return items, uint32(index)
 		}
 		items, size = append(items, item), size+item.SizeVT()
 	}
-	if end >= records.getCapacity() {
+	if end >= uint32(records.getCapacity()) {
 		return items, 0
 	}
 	return items, end

@@ -34,7 +34,7 @@ func (t *Table) ExpireWatchers(now clock.Instant) {
 	}
 }
 
-func (t *Table) recordChange(lockIndex slot) {
+func (t *Table) recordChange(lockIndex lockSlot) {
 	if len(t.watchers) == 0 {
 		return
 	}
@@ -54,7 +54,7 @@ func (t *Table) sendNotifications(context *Context) {
 			owner := t.sessions.get(event.session)
 			context.event = meridianv1.Response{
 				Event: meridianv1.Event_EVENT_GRANTED, SessionId: owner.id, Incarnation: owner.incarnation,
-				AcquireId: event.acquireID, Token: event.token, NotificationCount: event.notificationCount,
+				AcquireId: event.acquireID, Token: int64(event.token), NotificationCount: event.notificationCount,
 			}
 			if route := t.presences[event.session].route; route.Gateway != 0 {
 				context.Output.SendResponse(route, &context.event)

@@ -83,7 +83,7 @@ func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) er
 func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now clock.Instant) *Table {
 	switch arriving := s.imports[namespace.Name]; {
 	case current != nil && current.namespace.TableId == namespace.TableId:
-		if current.IsFrozen() && current.frozenMoveID != namespace.Move.GetId() {
+		if current.IsFrozen() && current.frozenMoveID != protocol.MoveID(namespace.Move.GetId()) {
 			current.frozenMoveID = 0
 			current.renewAllPresences(now)
 		}
@@ -101,7 +101,7 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 
 func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
 	table.namespace = namespace
-	table.revision = max(table.revision, protocol.GetTokenFloor(namespace.Epoch))
+	table.revision = max(table.revision, protocol.GetTokenFloor(protocol.NamespaceEpoch(namespace.Epoch)))
 	s.tables, s.tablesByName[namespace.Name] = append(s.tables, table), table
 	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 }
@@ -115,7 +115,7 @@ func (s *State) hasMoveEnded(name string, moveID uint64) bool {
 
 func (s *State) freezeTable(freeze *statepb.Freeze) {
 	if table := s.tablesByName[freeze.Namespace]; table != nil && table.namespace.Move.GetId() == freeze.MoveId {
-		table.frozenMoveID = freeze.MoveId
+		table.frozenMoveID = protocol.MoveID(freeze.MoveId)
 	}
 }
 

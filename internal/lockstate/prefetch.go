@@ -17,16 +17,19 @@ type decodedRequest struct {
 	table *Table
 }
 
+func matchesAny[T any](slot[T]) bool { return true }
+
 // prefetchRecords reads the memory that requests will probably use. Executing a
 // request is a chain of dependent cache misses; each short loop here has one
 // independent load per request, so their misses overlap. The result only keeps
 // the compiler from removing the loads.
-func prefetchRecords(requests []decodedRequest) (sum slot) {
+func prefetchRecords(requests []decodedRequest) (sum uint32) {
 	var targets [prefetchWindow]struct {
 		table                 *Table
 		lockHash, sessionHash uint32
-		lock, session         slot
-		neighbors             links
+		lock                  lockSlot
+		session               sessionSlot
+		neighbors             links[lock]
 	}
 	count := 0
 	for i := range requests {
@@ -40,7 +43,6 @@ func prefetchRecords(requests []decodedRequest) (sum slot) {
 		target := &targets[i]
 		sum += target.table.lockIndex.getFirstProbe(target.lockHash) + target.table.sessionIndex.getFirstProbe(target.sessionHash)
 	}
-	matchesAny := func(slot) bool { return true }
 	for i := range count {
 		target := &targets[i]
 		target.lock = target.table.lockIndex.find(target.lockHash, matchesAny)
@@ -51,20 +53,20 @@ func prefetchRecords(requests []decodedRequest) (sum slot) {
 		target := &targets[i]
 		if target.lock != 0 {
 			record := target.table.locks.get(target.lock)
-			target.neighbors, sum = record.holderLinks, sum+record.name.overflow+slot(record.version)
+			target.neighbors, sum = record.holderLinks, sum+uint32(record.name.overflow)+record.version
 		}
 		if target.session != 0 {
 			record := target.table.sessions.get(target.session)
-			sum += slot(record.id) + slot(record.waiterCount) + slot(target.table.presences[target.session].route.Gateway)
+			sum += uint32(record.id) + uint32(record.waiterCount) + uint32(target.table.presences[target.session].route.Gateway)
 			if target.lock == 0 {
-				target.neighbors = links{record.otherLocks, record.otherLocks}
+				target.neighbors = links[lock]{record.otherLocks, record.otherLocks}
 			}
 		}
 	}
 	for i := range count {
 		if target := &targets[i]; target.neighbors.next != 0 {
 			locks := target.table.locks.pages
-			sum += locks.get(target.neighbors.previous).holderLinks.next + locks.get(target.neighbors.next).holderLinks.previous
+			sum += uint32(locks.get(target.neighbors.previous).holderLinks.next + locks.get(target.neighbors.next).holderLinks.previous)
 		}
 	}
 	return sum

@@ -32,7 +32,7 @@ func (p *presence) recordRenewal(now clock.Instant) {
 	p.renewedAt, p.hasProbedWaiters, p.probeDeadline = now, false, 0
 }
 
-func (t *Table) resetPresence(index slot) {
+func (t *Table) resetPresence(index sessionSlot) {
 	for int(index) >= len(t.presences) {
 		t.presences, t.checkTimes = append(t.presences, presence{}), append(t.checkTimes, 0)
 	}
@@ -41,7 +41,7 @@ func (t *Table) resetPresence(index slot) {
 }
 
 // renewPresence reports whether the client may be told that it is renewed.
-func (t *Table) renewPresence(index slot, c *call) bool {
+func (t *Table) renewPresence(index sessionSlot, c *call) bool {
 	known := &t.presences[index]
 	known.recordRenewal(c.Now)
 	known.route = c.route
@@ -57,13 +57,13 @@ func (t *Table) renewAllPresences(now clock.Instant) {
 }
 
 // cancelExpiry is for a session whose proposed expiry cannot take effect any more.
-func (t *Table) cancelExpiry(index slot) {
+func (t *Table) cancelExpiry(index sessionSlot) {
 	t.presences[index].isExpiring = false
 	t.scheduleCheck(index, 0)
 }
 
 // scheduleCheck makes AppendTimeoutCommands check a session no later than checkTime.
-func (t *Table) scheduleCheck(index slot, checkTime clock.Instant) {
+func (t *Table) scheduleCheck(index sessionSlot, checkTime clock.Instant) {
 	t.checkTimes[index], t.nextScanTime = min(t.checkTimes[index], checkTime), min(t.nextScanTime, checkTime)
 }
 
@@ -82,16 +82,16 @@ func (t *Table) renewSessions(c *call) {
 	}
 }
 
-func (t *Table) getTTL(index slot) time.Duration {
+func (t *Table) getTTL(index sessionSlot) time.Duration {
 	return clock.FromMilliseconds(t.sessions.get(index).ttlMilliseconds)
 }
 
-func (t *Table) getExpiryTime(index slot, drift clock.Drift) clock.Instant {
+func (t *Table) getExpiryTime(index sessionSlot, drift clock.Drift) clock.Instant {
 	return t.presences[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
 }
 
 // getSilenceTime returns when a session's waiters stop being eligible, unless it is renewed.
-func (t *Table) getSilenceTime(index slot) clock.Instant {
+func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
 	known := &t.presences[index]
 	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never))
 }
@@ -108,13 +108,13 @@ func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Cont
 		return commands
 	}
 	t.nextScanTime = clock.Never
-	var expiredLeaders, expired, silent []slot
+	var expiredLeaders, expired, silent []sessionSlot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
 			t.nextScanTime = min(t.nextScanTime, checkTime)
 			continue
 		}
-		index := slot(i)
+		index := sessionSlot(i)
 		record, known := t.sessions.get(index), &t.presences[index]
 		t.checkTimes[index] = clock.Never
 		switch {
@@ -141,7 +141,7 @@ func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Cont
 }
 
 // checkUnexpiredSession sends the probes that are due, and schedules the next check.
-func (t *Table) checkUnexpiredSession(index slot, context *Context) (isSilent bool) {
+func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSilent bool) {
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
 		nextCheckTime = probeTime
@@ -160,7 +160,7 @@ func (t *Table) checkUnexpiredSession(index slot, context *Context) (isSilent bo
 	return context.Now >= silenceTime
 }
 
-func (t *Table) buildSessionList(indexes []slot) *statepb.SessionList {
+func (t *Table) buildSessionList(indexes []sessionSlot) *statepb.SessionList {
 	list := &statepb.SessionList{Namespace: t.namespace.Name, TableId: t.namespace.TableId}
 	for _, index := range indexes {
 		record := t.sessions.get(index)

@@ -22,8 +22,8 @@ const (
 	minProbeInterval = 250 * time.Millisecond
 )
 
-func (t *Table) probeWaiters(holder slot, context *Context) {
-	for lockIndex := range iterateList(t.sessions.get(holder).urgentLocks, func(index slot) slot { return t.locks.get(index).holderLinks.next }) {
+func (t *Table) probeWaiters(holder sessionSlot, context *Context) {
+	for lockIndex := range iterateList(t.sessions.get(holder).urgentLocks, func(index lockSlot) lockSlot { return t.locks.get(index).holderLinks.next }) {
 		for waiterIndex := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 			index := t.waiters.get(waiterIndex).session
 			known := &t.presences[index]
@@ -39,12 +39,12 @@ func (t *Table) probeWaiters(holder slot, context *Context) {
 
 // disconnectSilentSession also asks for a renewal, whose answer tells a client that
 // was only slow to send its acquisitions again.
-func (t *Table) disconnectSilentSession(index slot, context *Context) {
+func (t *Table) disconnectSilentSession(index sessionSlot, context *Context) {
 	t.markDisconnected(index)
 	t.requestRenewal(index, context)
 }
 
-func (t *Table) requestRenewal(index slot, context *Context) {
+func (t *Table) requestRenewal(index sessionSlot, context *Context) {
 	if route := t.presences[index].route; context.Output != nil && route.Gateway != 0 {
 		context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC}
 		context.Output.SendResponse(route, &context.event)

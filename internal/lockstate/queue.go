@@ -8,6 +8,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+
+	"github.com/cinderholt/meridian/internal/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // nameSeparator joins the names of an acquisition. No valid name contains it.
@@ -15,24 +18,28 @@ const nameSeparator = "\x00"
 
 // grantEvent is a grant from a queue that its session has yet to be told about.
 type grantEvent struct {
-	session                      slot
+	session                      sessionSlot
 	acquireID, notificationCount uint64
-	token                        int64
+	token                        protocol.Token
 }
 
-func iterateQueue(waiters pages[waiter], first slot) iter.Seq[slot] {
-	return iterateList(first, func(index slot) slot { return waiters.get(index).queueLinks.next })
+func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] {
+	return iterateList(first, func(index waiterSlot) waiterSlot { return waiters.get(index).queueLinks.next })
 }
 
 // releaseLock must be followed by settleLocks.
-func (t *Table) releaseLock(index slot) {
+func (t *Table) releaseLock(index lockSlot) {
+	if record := t.locks.get(index); record.holder == 0 || record.token > t.revision {
+		// The next token of the lock would not exceed this one.
+		invariant.Failf("released lock %q has token %d, which must be from 1 to the revision %d", t.getLockName(index), record.token, t.revision)
+	}
 	t.advanceRevision()
 	t.clearHolder(index)
 	t.unsettledLocks = append(t.unsettledLocks, index)
 }
 
 // appendAcquisition appends every waiter of the acquisition that index is part of.
-func (t *Table) appendAcquisition(waiters []slot, index slot) []slot {
+func (t *Table) appendAcquisition(waiters []waiterSlot, index waiterSlot) []waiterSlot {
 	record := t.waiters.get(index)
 	if record.allNames == 0 {
 		return append(waiters, index)
@@ -47,8 +54,8 @@ func (t *Table) appendAcquisition(waiters []slot, index slot) []slot {
 
 // dropAcquisition removes the acquisition that the waiter index is part of. It
 // must be followed by settleLocks.
-func (t *Table) dropAcquisition(index slot) {
-	for _, sibling := range t.appendAcquisition(make([]slot, 0, 1), index) {
+func (t *Table) dropAcquisition(index waiterSlot) {
+	for _, sibling := range t.appendAcquisition(make([]waiterSlot, 0, 1), index) {
 		t.unsettledLocks = append(t.unsettledLocks, t.waiters.get(sibling).lock)
 		t.deleteWaiter(sibling)
 	}
@@ -73,16 +80,16 @@ func (t *Table) settleLocks() {
 	t.unsettledLocks = t.unsettledLocks[:0]
 }
 
-func (t *Table) isEligible(waiterIndex slot) bool {
+func (t *Table) isEligible(waiterIndex waiterSlot) bool {
 	owner := t.sessions.get(t.waiters.get(waiterIndex).session)
 	return !owner.hasEnded && !owner.isRevoked && !owner.isDisconnected
 }
 
 // grantIfFirst grants an acquisition that is first for each of its locks, if
 // they are all free.
-func (t *Table) grantIfFirst(waiterIndex slot) {
-	siblings := t.appendAcquisition(make([]slot, 0, 1), waiterIndex)
-	if slices.ContainsFunc(siblings, func(sibling slot) bool {
+func (t *Table) grantIfFirst(waiterIndex waiterSlot) {
+	siblings := t.appendAcquisition(make([]waiterSlot, 0, 1), waiterIndex)
+	if slices.ContainsFunc(siblings, func(sibling waiterSlot) bool {
 		awaited := t.locks.get(t.waiters.get(sibling).lock)
 		return awaited.holder != 0 || awaited.waiters != sibling
 	}) {
@@ -96,8 +103,7 @@ func (t *Table) grantIfFirst(waiterIndex slot) {
 		key, record.value = record.waiterKey, 0
 		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
-		t.setHolder(key, token, value)
-		t.prioritizeElection(key.lock)
+		t.grantLock(key, value)
 	}
 	owner := t.sessions.edit(key.session)
 	owner.notificationCount++
@@ -106,7 +112,7 @@ func (t *Table) grantIfFirst(waiterIndex slot) {
 
 // promoteSuccessor moves the first eligible single-lock waiter whose session has
 // label to the front of the queue. It reports whether there is one.
-func (t *Table) promoteSuccessor(lockIndex slot, label string) bool {
+func (t *Table) promoteSuccessor(lockIndex lockSlot, label string) bool {
 	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 		record := t.waiters.get(index)
 		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {

@@ -25,8 +25,8 @@ func (t *Table) answerRead(c *call) {
 }
 
 func (t *Table) validateToken(c *call) {
-	index := t.findHeldLock(c.request.Name, c.request.Token)
-	if index == 0 || c.request.Token == 0 {
+	index := t.findHeldLock(c.request.Name, c.getToken())
+	if index == 0 || c.getToken() == 0 {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
@@ -43,8 +43,8 @@ func (t *Table) describeLock(name, region string) *meridianv1.LockState {
 }
 
 // describeSlot describes the lock at index, or a free one if index is 0.
-func (t *Table) describeSlot(index slot, name, region string) *meridianv1.LockState {
-	state := &meridianv1.LockState{Name: name, Region: region, Revision: t.revision}
+func (t *Table) describeSlot(index lockSlot, name, region string) *meridianv1.LockState {
+	state := &meridianv1.LockState{Name: name, Region: region, Revision: int64(t.revision)}
 	if index == 0 {
 		return state
 	}
@@ -54,7 +54,7 @@ func (t *Table) describeSlot(index slot, name, region string) *meridianv1.LockSt
 		return state
 	}
 	holder := t.sessions.get(record.holder)
-	state.Held, state.Token, state.SessionId = true, record.token, holder.id
+	state.Held, state.Token, state.SessionId = true, int64(record.token), holder.id
 	state.Value, state.Label = appendBytes(nil, t.cells.pages, record.value), t.getLabel(holder)
 	return state
 }

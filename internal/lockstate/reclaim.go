@@ -16,7 +16,7 @@ const closeBudget = 1024
 
 func (t *Table) hasEndedSessions() bool { return len(t.urgentSessions)+len(t.remainingSessions) > 0 }
 
-func (t *Table) endSession(index slot) {
+func (t *Table) endSession(index sessionSlot) {
 	t.advanceRevision()
 	t.sessions.edit(index).hasEnded = true
 	t.urgentSessions = append(t.urgentSessions, index)
@@ -24,19 +24,19 @@ func (t *Table) endSession(index slot) {
 
 // prioritizeElection makes a held lock that has a value the first to be reclaimed.
 // It is not part of setHolder, because loading a snapshot must keep the order.
-func (t *Table) prioritizeElection(index slot) {
+func (t *Table) prioritizeElection(index lockSlot) {
 	if record := t.locks.get(index); record.value != 0 {
 		t.holderList.moveToFront(&t.sessions.edit(record.holder).urgentLocks, index)
 	}
 }
 
-func (t *Table) leadsElection(sessionIndex slot) bool {
+func (t *Table) leadsElection(sessionIndex sessionSlot) bool {
 	first := t.sessions.get(sessionIndex).urgentLocks
 	return first != 0 && t.locks.get(first).value != 0
 }
 
 // closeSession hands a session's contended locks on in the same command.
-func (t *Table) closeSession(index slot) {
+func (t *Table) closeSession(index sessionSlot) {
 	t.endSession(index)
 	t.reclaimLocks(index, true, closeBudget-t.reclaimWaiters(index))
 }
@@ -63,7 +63,7 @@ func (t *Table) reclaimSessions(isUrgent bool, budget int) int {
 }
 
 // reclaimLocks returns what is left of budget.
-func (t *Table) reclaimLocks(sessionIndex slot, isUrgent bool, budget int) int {
+func (t *Table) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int) int {
 	for list := t.sessions.edit(sessionIndex).getLockList(isUrgent); *list != 0 && budget > 0; budget-- {
 		t.releaseLock(*list)
 		t.settleLocks()
@@ -72,15 +72,15 @@ func (t *Table) reclaimLocks(sessionIndex slot, isUrgent bool, budget int) int {
 }
 
 // reclaimWaiters removes all of a session's waiters, and returns their number.
-func (t *Table) reclaimWaiters(sessionIndex slot) int {
+func (t *Table) reclaimWaiters(sessionIndex sessionSlot) int {
 	first := t.sessions.get(sessionIndex).waiters
 	if first == 0 {
 		return 0
 	}
 	// A snapshot does not keep the order of this list, so it is sorted.
 	indexes := slices.SortedFunc(
-		iterateList(first, func(index slot) slot { return t.waiters.get(index).sessionLinks.next }),
-		func(a, b slot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
+		iterateList(first, func(index waiterSlot) waiterSlot { return t.waiters.get(index).sessionLinks.next }),
+		func(a, b waiterSlot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
 	for _, index := range indexes {
 		if t.waiters.get(index).session != 0 {
 			t.dropAcquisition(index)

@@ -3,11 +3,20 @@ package lockstate
 import (
 	"iter"
 	"slices"
+
+	"github.com/cinderholt/meridian/internal/invariant"
 )
 
 // slot is the index of a record in a slab. 0 is no record. Slot numbers differ
 // between replicas, so no replicated behavior may depend on their order.
-type slot uint32
+type slot[T any] uint32
+
+type (
+	sessionSlot = slot[session]
+	lockSlot    = slot[lock]
+	waiterSlot  = slot[waiter]
+	cellSlot    = slot[cell]
+)
 
 const recordsPerPage = 128
 
@@ -16,12 +25,12 @@ type pages[T comparable] []*[recordsPerPage]T
 
 // get returns a record for reading. The pointer is stale after the next edit,
 // allocate or free in the same slab.
-func (p pages[T]) get(index slot) *T { return &p[index/recordsPerPage][index%recordsPerPage] }
+func (p pages[T]) get(index slot[T]) *T { return &p[index/recordsPerPage][index%recordsPerPage] }
 
-func (p pages[T]) getCapacity() slot { return slot(len(p) * recordsPerPage) }
+func (p pages[T]) getCapacity() slot[T] { return slot[T](len(p) * recordsPerPage) }
 
 // getOrZero is get for an index that may exceed the capacity.
-func (p pages[T]) getOrZero(index slot) (record T) {
+func (p pages[T]) getOrZero(index slot[T]) (record T) {
 	if index < p.getCapacity() {
 		record = *p.get(index)
 	}
@@ -29,8 +38,8 @@ func (p pages[T]) getOrZero(index slot) (record T) {
 }
 
 // iterate yields the records in use from start up to end.
-func (p pages[T]) iterate(start, end slot) iter.Seq2[slot, *T] {
-	return func(yield func(slot, *T) bool) {
+func (p pages[T]) iterate(start, end slot[T]) iter.Seq2[slot[T], *T] {
+	return func(yield func(slot[T], *T) bool) {
 		var zero T
 		for index := start; index < min(end, p.getCapacity()); index++ {
 			if record := p.get(index); *record != zero && !yield(index, record) {
@@ -46,21 +55,21 @@ type slab[T comparable] struct {
 	pages[T]
 	// isShared[i] is true if a capture may still read pages[i].
 	isShared  []bool
-	freeSlots []slot
-	lastSlot  slot
+	freeSlots []slot[T]
+	lastSlot  slot[T]
 }
 
 func (s *slab[T]) getCount() int { return int(s.lastSlot) - len(s.freeSlots) }
 
 // edit returns a record for writing. The pointer is valid until capture.
-func (s *slab[T]) edit(index slot) *T {
+func (s *slab[T]) edit(index slot[T]) *T {
 	if pageIndex := index / recordsPerPage; s.isShared[pageIndex] {
 		s.pages[pageIndex], s.isShared[pageIndex] = new(*s.pages[pageIndex]), false
 	}
 	return s.get(index)
 }
 
-func (s *slab[T]) allocate() (slot, *T) {
+func (s *slab[T]) allocate() (slot[T], *T) {
 	if count := len(s.freeSlots); count > 0 {
 		index := s.freeSlots[count-1]
 		s.freeSlots = s.freeSlots[:count-1]
@@ -72,9 +81,13 @@ func (s *slab[T]) allocate() (slot, *T) {
 	return s.lastSlot, s.edit(s.lastSlot)
 }
 
-func (s *slab[T]) free(index slot) {
+func (s *slab[T]) free(index slot[T]) {
 	var zero T
-	*s.edit(index) = zero
+	record := s.edit(index)
+	if *record == zero {
+		invariant.Failf("%T record %d is already free", zero, index)
+	}
+	*record = zero
 	s.freeSlots = append(s.freeSlots, index)
 }
 

@@ -38,7 +38,7 @@ type State struct {
 	// The fields below are local to this replica.
 	mayNeedReclaim bool
 	window         [prefetchWindow]decodedRequest
-	prefetchSum    slot
+	prefetchSum    uint32
 	call           call
 	counters       Counters
 }
@@ -86,7 +86,7 @@ func (s *State) StartLeading(now clock.Instant) {
 	for _, table := range s.tables {
 		table.watchers = nil
 		for index := range table.presences {
-			table.cancelExpiry(slot(index))
+			table.cancelExpiry(sessionSlot(index))
 		}
 		if !s.LogsRenewals() {
 			table.renewAllPresences(now)
@@ -124,13 +124,13 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	case *statepb.Command_Adopt:
 		return s.adoptDirectory(kind.Adopt, context.Now)
 	case *statepb.Command_Expire:
-		s.applyToSessions(kind.Expire, func(table *Table, index slot) {
+		s.applyToSessions(kind.Expire, func(table *Table, index sessionSlot) {
 			s.counters.ExpiredSessions++
 			s.mayNeedReclaim = true
 			table.endSession(index)
 		}, (*Table).cancelExpiry)
 	case *statepb.Command_Disconnect:
-		s.applyToSessions(kind.Disconnect, func(table *Table, index slot) { table.disconnectSilentSession(index, context) }, func(*Table, slot) {})
+		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectSilentSession(index, context) }, func(*Table, sessionSlot) {})
 	case *statepb.Command_Reclaim:
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_Freeze:
@@ -211,7 +211,8 @@ func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
 	execute(table, c)
 	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 	if c.leaseMilliseconds == 0 && c.Output != nil {
-		// Another region may own the namespace by now.
+		// Another region may own the namespace by now. Only the response is replaced:
+		// the lease is local knowledge, so skipping execute would make replicas diverge.
 		c.refuse(c.NoLeaseStatus, "region %s has no delegation lease for namespace %s", c.Region, c.request.Namespace)
 	}
 	c.sendResponse()
@@ -226,7 +227,7 @@ func (c *call) sendResponse() {
 
 // applyToSessions calls apply for each live session of list, or skip if its
 // table is frozen.
-func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Table, slot)) {
+func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Table, sessionSlot)) {
 	table := s.tablesByName[list.Namespace]
 	if table == nil || table.namespace.TableId != list.TableId {
 		return

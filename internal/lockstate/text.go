@@ -3,19 +3,19 @@ package lockstate
 // cell holds part of a byte string. A byte string is the slot of its first
 // cell, or 0 if it is empty.
 type cell struct {
-	next slot
+	next cellSlot
 	size uint8
 	data [59]byte
 }
 
 // lockName keeps a typical name inside its lock record, and the rest in cells.
 type lockName struct {
-	overflow slot
+	overflow cellSlot
 	size     uint8
 	prefix   [27]byte
 }
 
-func storeBytes[T string | []byte](cells *slab[cell], data T) (first slot) {
+func storeBytes[T string | []byte](cells *slab[cell], data T) (first cellSlot) {
 	for link := &first; len(data) > 0; {
 		index, record := cells.allocate()
 		record.size = uint8(copy(record.data[:], data))
@@ -25,7 +25,7 @@ func storeBytes[T string | []byte](cells *slab[cell], data T) (first slot) {
 	return first
 }
 
-func freeBytes(cells *slab[cell], first slot) {
+func freeBytes(cells *slab[cell], first cellSlot) {
 	for first != 0 {
 		next := cells.get(first).next
 		cells.free(first)
@@ -33,14 +33,14 @@ func freeBytes(cells *slab[cell], first slot) {
 	}
 }
 
-func countBytes(cells pages[cell], first slot) (size int) {
+func countBytes(cells pages[cell], first cellSlot) (size int) {
 	for ; first != 0; first = cells.get(first).next {
 		size += int(cells.get(first).size)
 	}
 	return size
 }
 
-func appendBytes(buffer []byte, cells pages[cell], first slot) []byte {
+func appendBytes(buffer []byte, cells pages[cell], first cellSlot) []byte {
 	for first != 0 {
 		record := cells.get(first)
 		buffer, first = append(buffer, record.data[:record.size]...), record.next
@@ -48,7 +48,7 @@ func appendBytes(buffer []byte, cells pages[cell], first slot) []byte {
 	return buffer
 }
 
-func equalsBytes(cells pages[cell], first slot, text string) bool {
+func equalsBytes(cells pages[cell], first cellSlot, text string) bool {
 	for first != 0 {
 		record := cells.get(first)
 		if len(text) < int(record.size) || text[:record.size] != string(record.data[:record.size]) {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
-	LatestVersion    = 2
+	LatestVersion    = 3
 	singleUseVersion = 2
 )
 

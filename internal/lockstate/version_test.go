@@ -38,7 +38,7 @@ func TestSingleUseStartsAtTheUpgradeEntry(t *testing.T) {
 	var err error
 	f.state, err = Restore(encodeSnapshot(t, f.state), f.context.Now)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, f.state.Version())
+	require.EqualValues(t, LatestVersion, f.state.Version())
 	require.Equal(t, statusOK, f.cycleSingleUse(7))
 	require.Equal(t, statusNotHeld, f.cycleSingleUse(7))
 }
@@ -51,7 +51,7 @@ func TestEntryOfAnotherVersionIsRefused(t *testing.T) {
 	}{
 		{1, &statepb.Entry{Version: 2}, "the state has version 1"},
 		{2, &statepb.Entry{Version: 1}, "the state has version 2"},
-		{2, &statepb.Entry{Version: 3, PreviousVersion: 2}, "format version is 3"},
+		{2, &statepb.Entry{Version: 4, PreviousVersion: 2}, "format version is 4"},
 	} {
 		state := New()
 		state.version = test.stateVersion

@@ -15,4 +15,4 @@ const (
 
 // GetTokenFloor returns a value below every token of epoch and above every
 // token of earlier epochs.
-func GetTokenFloor(epoch uint64) int64 { return int64(epoch << SequenceBits) }
+func GetTokenFloor(epoch NamespaceEpoch) Token { return Token(epoch << SequenceBits) }

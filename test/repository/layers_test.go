@@ -18,7 +18,7 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 // layers lists directory trees from the lowest layer to the highest. Outside its
 // tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
-	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/descriptors", "internal/poll", "internal/vfs"},
+	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
 	{"internal/backup", "internal/nonblocking", "internal/peerpb", "internal/pki", "internal/protocol", "internal/supervisor"},
 	{"internal/clientcore", "internal/config", "internal/storage"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},

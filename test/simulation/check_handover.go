@@ -35,7 +35,7 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
 	s.countEvent("dropped tables")
 	history := s.getHistory(namespace.Name)
-	history.tokenFloor = protocol.GetTokenFloor(namespace.Epoch + 1)
+	history.tokenFloor = int64(protocol.GetTokenFloor(protocol.NamespaceEpoch(namespace.Epoch + 1)))
 	for _, g := range history.listProtectedGrants() {
 		s.failCheck(checkHandover, "the table of %s in group %s was dropped during %s", namespace.Name, namespace.Group, g)
 	}
