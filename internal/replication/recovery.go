@@ -37,7 +37,7 @@ import (
 const reservedMemberID = math.MaxInt64
 
 type recoveryState struct {
-	isActive bool
+	isActive, isHistoryUnproven bool
 	// voteFloor is the least log position that this member may support.
 	voteFloor storage.Position
 	// newestMembership and reportedCommitted include what other nodes have reported.
