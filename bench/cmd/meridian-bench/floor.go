@@ -1,7 +1,7 @@
 package main
 
 import (
-	"encoding/json"
+	"context"
 	"net"
 	"time"
 
@@ -11,43 +11,36 @@ import (
 )
 
 func newFloorCommand() *cobra.Command {
-	command := &cobra.Command{Use: "floor", Short: "Measure two TCP round trips plus one fdatasync"}
-	command.AddCommand(newFloorProbeCommand(), &cobra.Command{
-		Use:   "echo HOST:PORT",
-		Short: "Answer probes until interrupted",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			listener, err := net.Listen("tcp", arguments[0])
-			if err != nil {
-				return err
-			}
-			command.PrintErrln("listening on", listener.Addr())
-			return floor.ServeEcho(command.Context(), listener)
-		},
-	})
+	command := &cobra.Command{Use: "floor", Short: "Run a server of the null pipeline, for load --floor, until interrupted"}
+	directory := command.PersistentFlags().String("data-dir", ".", "`DIRECTORY` for the log of a leader or follower")
+	interval := command.PersistentFlags().Duration("interval", time.Millisecond, "least time between a gateway's batches or a leader's entries")
+	command.AddCommand(
+		newFloorServerCommand("gateway LISTEN_ADDRESS LEADER_ADDRESS", "Batch clients' requests", cobra.ExactArgs(2),
+			func(ctx context.Context, listener net.Listener, peers []string) error {
+				return floor.ServeGateway(ctx, listener, peers[0], *interval)
+			}),
+		newFloorServerCommand("leader LISTEN_ADDRESS FOLLOWER_ADDRESS...", "Replicate gateways' batches", cobra.MinimumNArgs(2),
+			func(ctx context.Context, listener net.Listener, peers []string) error {
+				return floor.ServeLeader(ctx, listener, *directory, peers, *interval)
+			}),
+		newFloorServerCommand("follower LISTEN_ADDRESS", "Sync the leader's entries", cobra.ExactArgs(1),
+			func(ctx context.Context, listener net.Listener, _ []string) error {
+				return floor.ServeFollower(ctx, listener, *directory)
+			}))
 	return command
 }
 
-func newFloorProbeCommand() *cobra.Command {
-	var options floor.Options
-	var startAt int64
-	command := &cobra.Command{
-		Use:   "probe HOST:PORT",
-		Short: "Probe an echo server and the local disk, and print percentiles as JSON",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			options.EchoAddress, options.StartTime = arguments[0], time.Unix(startAt, 0)
-			report, err := floor.MeasureFloor(command.Context(), options)
-			if err != nil {
-				return err
-			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(report)
-		},
-	}
-	flags := command.Flags()
-	flags.StringVar(&options.Directory, "data-dir", ".", "`DIRECTORY` on the disk to measure")
-	flags.Int64Var(&startAt, "start-at", 0, "start time in Unix `SECONDS` (default: now)")
-	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time")
-	flags.DurationVar(&options.Interval, "interval", 5*time.Millisecond, "time between probes")
-	return command
+func newFloorServerCommand(usage, summary string, checkArguments cobra.PositionalArgs, serve func(ctx context.Context, listener net.Listener, peers []string) error) *cobra.Command {
+	return &cobra.Command{Use: usage, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, addresses []string) error {
+		listener, err := net.Listen("tcp", addresses[0])
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		command.PrintErrln("listening on", listener.Addr())
+		if err := serve(command.Context(), listener, addresses[1:]); command.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}}
 }

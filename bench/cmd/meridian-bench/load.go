@@ -12,6 +12,7 @@ import (
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/driver"
+	"github.com/cinderholt/meridian/bench/internal/floor"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/client"
 )
@@ -25,7 +26,7 @@ type loadFlags struct {
 	outputPath                string
 	getWorkload               func(regions []string) load.Workload
 	report                    reportFlags
-	readsStartTime            bool
+	readsStartTime, isFloor   bool
 	cohorts                   cohort.Options
 }
 
@@ -50,6 +51,7 @@ func newLoadCommand() *cobra.Command {
 	flags.BoolVar(&f.readsStartTime, "read-start-at", false, "after the setup, print a line \"ready\" and read the value of --start-at from standard input")
 	flags.DurationVar(&f.setupTimeout, "setup-timeout", 5*time.Minute, "limit on opening the connections, sessions and standing locks")
 	flags.StringVar(&f.outputPath, "output", "", "write the result to `FILE`, for the report command")
+	flags.BoolVar(&f.isFloor, "floor", false, "the endpoints are gateways of the null pipeline; omits elections and shared keys")
 	f.report.addFlags(flags)
 	f.getWorkload = addWorkloadFlags(flags)
 	addCohortFlags(flags, &f.cohorts)
@@ -73,17 +75,21 @@ func (f *loadFlags) configureDriver() (err error) {
 			return err
 		}
 	}
-	configs := map[string]client.Config{}
+	configs, endpoints := map[string]client.Config{}, map[string][]string{}
 	for _, value := range f.endpoints {
 		region, addresses, _ := strings.Cut(value, "=")
 		if _, isRepeated := configs[region]; region == "" || addresses == "" || isRepeated {
 			return fmt.Errorf("--endpoints (%q) must have the form REGION=HOST:PORT[,HOST:PORT...], once per region", value)
 		}
 		config.Endpoints = strings.Split(addresses, ",")
+		endpoints[region] = config.Endpoints
 		configs[region], f.options.LocalRegions = config, append(f.options.LocalRegions, region)
 	}
 	f.cohorts.Namespace, f.cohorts.Config = f.options.LocalRegions[0], configs[f.options.LocalRegions[0]]
 	f.options.Driver = driver.Meridian{Regions: configs}
+	if f.isFloor {
+		f.options.Driver = &floor.Driver{Endpoints: endpoints}
+	}
 	return nil
 }
 
@@ -95,6 +101,9 @@ func (f *loadFlags) runWorker(command *cobra.Command) error {
 		f.regions = f.options.LocalRegions
 	}
 	workload := f.getWorkload(f.regions)
+	if f.isFloor {
+		workload.Traffic.ElectionCount, workload.Traffic.SharedKeyShare = 0, 0
+	}
 	f.cohorts.SessionTTL, f.cohorts.RunDuration = workload.Population.SessionTTL, workload.Traffic.Duration
 	if err := errors.Join(workload.Traffic.Validate(), f.cohorts.Validate()); err != nil {
 		return err

@@ -1,135 +1,97 @@
-// Package floor measures the least latency that a durable, replicated acquire can
-// have: a round trip to the leader, one to a follower, and one fdatasync.
+// Package floor is a null pipeline: Meridian's hops and syncs with no lock service.
+// Its latency under a load is the floor for Meridian's on the same machines.
+//
+// A request goes from a client to a gateway, in a batch to the leader, and in a
+// log entry to the followers. It is answered once a majority has synced the entry.
+// Messages have about the size of Meridian's and no content. Every connection
+// answers in order, so they need no IDs. There is no TLS, lock table, renewal,
+// heartbeat or retry.
 package floor
 
 import (
+	"bufio"
 	"context"
-	"crypto/rand"
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/bench/internal/load"
-	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/internal/nonblocking"
 )
 
 const (
-	messageSize = 64
-	blockSize   = 4 << 10
-	blockCount  = 4096
+	// clientMessageSize is the payload of a client's request and of its response.
+	clientMessageSize = 88
+	// requestSize and responseSize are the bytes per request between servers.
+	requestSize  = 68
+	responseSize = 22
+
+	headerSize       = 4
+	clientBufferSize = 1 << 10
+	peerBufferSize   = 1 << 20
+	redialDelay      = 20 * time.Millisecond
 )
 
-// ServeEcho returns to each client what it sends, until ctx ends. It closes listener.
-func ServeEcho(ctx context.Context, listener net.Listener) error {
-	defer listener.Close()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for {
-		connection, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		go func() {
-			defer connection.Close()
-			message := make([]byte, messageSize)
-			for err == nil {
-				if _, err = io.ReadFull(connection, message); err == nil {
-					_, err = connection.Write(message)
-				}
-			}
-		}()
+// writeFrame sends size bytes of payload. The reader of connection reports a failure.
+func writeFrame(connection net.Conn, size int) {
+	frame := make([]byte, headerSize+size)
+	binary.LittleEndian.PutUint32(frame, uint32(size))
+	if _, err := connection.Write(frame); err != nil {
+		connection.Close()
 	}
 }
 
-// Options configures MeasureFloor.
-type Options struct {
-	// EchoAddress is where ServeEcho listens, on another machine of the region.
-	EchoAddress string
-	// Directory is on the same kind of disk as the replicas' logs.
-	Directory string
-	// StartTime delays the first probe. The file is prepared before it.
-	StartTime          time.Time
-	Duration, Interval time.Duration
-}
-
-// Report holds the floor and its parts.
-type Report struct {
-	Floor     result.Percentiles `json:"floor"`
-	RoundTrip result.Percentiles `json:"round_trip"`
-	Sync      result.Percentiles `json:"fdatasync"`
-}
-
-// MeasureFloor sends one probe per interval. A probe is timed from its actual
-// start, so a stall counts once: the error is towards a lower floor.
-func MeasureFloor(ctx context.Context, options Options) (Report, error) {
-	if options.Interval <= 0 || options.Duration < options.Interval {
-		return Report{}, fmt.Errorf("interval (%v) must be positive and at most the duration (%v)", options.Interval, options.Duration)
-	}
-	file, err := createZeroedFile(options.Directory)
-	if err != nil {
-		return Report{}, err
-	}
-	defer file.Close()
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", options.EchoAddress)
-	if err != nil {
-		return Report{}, err
-	}
+// readFrames calls handleFrame with the size of each payload, until connection
+// fails or ctx ends. It closes connection.
+func readFrames(ctx context.Context, connection net.Conn, bufferSize int, handleFrame func(size int)) error {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-
-	block := make([]byte, blockSize)
-	rand.Read(block)
-	var total, roundTrips, syncs result.Histogram
-	var probeCount int64
-	exchangeMessage := func() error {
-		_, err := connection.Write(block[:messageSize])
+	reader, header := bufio.NewReaderSize(connection, bufferSize), make([]byte, headerSize)
+	for {
+		size, err := io.ReadFull(reader, header)
 		if err == nil {
-			_, err = io.ReadFull(connection, block[:messageSize])
+			size, err = reader.Discard(int(binary.LittleEndian.Uint32(header)))
 		}
-		return err
+		if err != nil {
+			return fmt.Errorf("read from %s: %w", connection.RemoteAddr(), err)
+		}
+		handleFrame(size)
 	}
-	syncBlock := func() error {
-		_, err := file.WriteAt(block, probeCount%blockCount*blockSize)
-		return errors.Join(err, unix.Fdatasync(int(file.Fd())))
-	}
-	load.SleepUntil(ctx, options.StartTime)
-	ticks := time.Tick(options.Interval)
-	for start := time.Now(); err == nil && time.Since(start) < options.Duration; probeCount++ {
-		<-ticks
-		err = timeCall(&total, func() error {
-			return errors.Join(timeCall(&roundTrips, exchangeMessage), timeCall(&roundTrips, exchangeMessage), timeCall(&syncs, syncBlock))
-		})
-	}
-	return Report{total.ComputePercentiles(), roundTrips.ComputePercentiles(), syncs.ComputePercentiles()}, err
 }
 
-func timeCall(histogram *result.Histogram, call func() error) error {
-	start := time.Now()
-	err := call()
-	histogram.Record(time.Since(start))
-	return err
+// dialUntilConnected lets the pipeline's processes start in any order.
+func dialUntilConnected(ctx context.Context, address string) (net.Conn, error) {
+	for {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			return nonblocking.WrapConn(connection), nil
+		}
+		if !load.SleepUntil(ctx, time.Now().Add(redialDelay)) {
+			return nil, err
+		}
+	}
 }
 
-// createZeroedFile returns an unlinked file whose blocks are written and synced, so
-// that overwriting one changes no metadata.
-func createZeroedFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(directory, "meridian-floor-")
-	if err != nil {
-		return nil, err
-	}
-	zeros := make([]byte, blockSize)
-	for index := 0; index < blockCount && err == nil; index++ {
-		_, err = file.Write(zeros)
-	}
-	if err := errors.Join(err, os.Remove(file.Name()), file.Sync()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+// serveFrames reads the frames of each connection that listener accepts, and
+// returns the first error of tasks once all have ended. ctx must be that of tasks.
+func serveFrames(ctx context.Context, tasks *errgroup.Group, listener net.Listener, bufferSize int, handleFrame func(sender net.Conn, size int)) error {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	tasks.Go(func() error {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return err
+			}
+			sender := nonblocking.WrapConn(accepted)
+			tasks.Go(func() error {
+				_ = readFrames(ctx, sender, bufferSize, func(size int) { handleFrame(sender, size) }) // A sender may disconnect.
+				return nil
+			})
+		}
+	})
+	return tasks.Wait()
 }
