@@ -1,6 +1,6 @@
 // Package pgfence fences PostgreSQL transactions. It keeps each lock's high-water
-// mark in the table meridian_fence, which is resolved through search_path. All
-// holders of a lock must use the same table.
+// mark in the table meridian_fence. A database has one such table, in any schema,
+// and every role uses it regardless of search_path.
 package pgfence
 
 import (
@@ -13,22 +13,14 @@ import (
 	"github.com/cinderholt/meridian/fence"
 )
 
-// Schema is the statement that CreateTable runs, for use in a migration tool.
-const Schema = `CREATE TABLE IF NOT EXISTS meridian_fence (
-	lock_name text COLLATE "C" PRIMARY KEY,
-	token bigint NOT NULL CHECK (token > 0)
-)`
-
-// lockSchema serializes CreateTable calls, because concurrent CREATE TABLE IF NOT
-// EXISTS statements can fail with a unique violation. The key is "meridian" in ASCII.
-const lockSchema = `SELECT pg_advisory_xact_lock(x'6d6572696469616e'::bigint)`
-
 // raiseMark locks the row until the transaction ends. It writes the row even if
 // the token is unchanged: above READ COMMITTED, that is what fails a successor
 // whose snapshot predates this transaction's commit.
-const raiseMark = `INSERT INTO meridian_fence AS mark (lock_name, token) VALUES ($1, $2)
-	ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)
-	RETURNING token`
+const raiseMark = `INSERT INTO %s AS mark (lock_name, token) VALUES ($1, $2) ` + keepHigherMark + ` RETURNING token`
+
+// unpreparedMode leaves no prepared statement on the server connection, which a
+// pooler in transaction mode shares among clients.
+const unpreparedMode = pgx.QueryExecModeExec
 
 // Database starts transactions. *pgx.Conn and *pgxpool.Pool implement it.
 type Database interface {
@@ -36,18 +28,6 @@ type Database interface {
 }
 
 var readCommitted = pgx.TxOptions{IsoLevel: pgx.ReadCommitted}
-
-// CreateTable creates meridian_fence if it is missing. Concurrent calls are safe.
-func CreateTable(ctx context.Context, database Database) error {
-	err := pgx.BeginTxFunc(ctx, database, readCommitted, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, lockSchema+";"+Schema)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("create table meridian_fence: %w", err)
-	}
-	return nil
-}
 
 // Check fences tx. Call it first in the transaction, and not inside a savepoint.
 // It waits for other fenced transactions on lock, raises the mark to token, and
@@ -66,8 +46,12 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 	if err := fence.CompareToken(lock, token, 0); err != nil {
 		return err
 	}
+	table, err := findTable(ctx, tx)
+	if err != nil {
+		return err
+	}
 	var mark int64
-	if err := tx.QueryRow(ctx, raiseMark, lock, token).Scan(&mark); err != nil {
+	if err := tx.QueryRow(ctx, fmt.Sprintf(raiseMark, table), unpreparedMode, lock, token).Scan(&mark); err != nil {
 		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, token, err)
 	}
 	return fence.CompareToken(lock, token, mark)
@@ -76,8 +60,18 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 // Advance commits Check in a transaction of its own. Once it has returned nil, no
 // fenced transaction with a lower token can commit. A new holder calls it before
 // any read that is not part of a fenced transaction that commits.
+//
+// The mark is then on disk, and the synchronous standbys that acknowledged it have
+// applied it, regardless of synchronous_commit. After an error other than
+// fence.ErrStaleToken the mark may or may not be raised; call Advance again.
 func Advance(ctx context.Context, database Database, lock string, token int64) error {
 	return pgx.BeginTxFunc(ctx, database, readCommitted, func(tx pgx.Tx) error {
-		return Check(ctx, tx, lock, token)
+		if err := Check(ctx, tx, lock, token); err != nil {
+			return err
+		}
+		if err := commitReplicated(ctx, tx.Conn().PgConn()); err != nil {
+			return fmt.Errorf("commit the high-water mark %d of lock %q: %w", token, lock, err)
+		}
+		return nil
 	})
 }

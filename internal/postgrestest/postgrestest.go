@@ -32,26 +32,51 @@ const (
 	stopSignal = syscall.SIGQUIT
 )
 
-// ErrNotInstalled reports that the PostgreSQL server programs were not found.
-var ErrNotInstalled = errors.New("PostgreSQL is not installed: found no initdb in PATH or at " +
-	debianInitdbPattern + "; on Debian, run `apt-get install postgresql`")
+// ErrNotInstalled reports that the programs of PostgreSQL or PgBouncer were not found.
+var ErrNotInstalled = errors.New("not installed")
 
-// Server is a running PostgreSQL server.
+// Server is a running PostgreSQL server or connection pooler.
 type Server struct {
-	// URL connects to an empty database as a superuser.
+	// URL connects to the database "postgres" as a superuser.
 	URL string
 
-	directory string
-	stop      context.CancelFunc
+	directory        string
+	programDirectory string
+	// credential is nil if the programs run as the current user.
+	credential *syscall.Credential
+	stop       context.CancelFunc
 	// exited is closed after exitError is set.
 	exited    chan struct{}
 	exitError error
 }
 
-// Start creates a database cluster and returns once it accepts connections. ctx
-// bounds only the start. PostgreSQL refuses to run as root, so for root it runs as
-// the postgres user. The caller must call Close.
+// Start creates an empty database cluster and returns once it accepts connections.
+// ctx bounds only the start. PostgreSQL refuses to run as root, so for root it runs
+// as the postgres user. The caller must call Close.
 func Start(ctx context.Context) (*Server, error) {
+	return startServer(ctx, func(ctx context.Context, s *Server) ([]string, error) {
+		return s.buildServerCommand(), s.runProgram(ctx, filepath.Join(s.programDirectory, "initdb"), "-D", s.directory,
+			"--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync")
+	})
+}
+
+// StartStandby starts a hot standby of s. Each of settings is NAME=VALUE.
+func (s *Server) StartStandby(ctx context.Context, settings ...string) (*Server, error) {
+	return startServer(ctx, func(ctx context.Context, standby *Server) ([]string, error) {
+		err := standby.runProgram(ctx, filepath.Join(s.programDirectory, "pg_basebackup"),
+			"-D", standby.directory, "--dbname", s.URL, "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+		if err != nil {
+			return nil, err
+		}
+		// The backup includes the lock file of the primary's socket.
+		return standby.buildServerCommand(settings...), os.Remove(filepath.Join(standby.directory, ".s.PGSQL."+socketPort+".lock"))
+	})
+}
+
+// prepareFunc fills the directory of s, and returns the command line that serves it.
+type prepareFunc func(ctx context.Context, s *Server) (commandLine []string, err error)
+
+func startServer(ctx context.Context, prepareDirectory prepareFunc) (*Server, error) {
 	programDirectory, err := findProgramDirectory()
 	if err != nil {
 		return nil, err
@@ -61,12 +86,13 @@ func Start(ctx context.Context) (*Server, error) {
 		return nil, err
 	}
 	server := &Server{
-		URL:       "postgres:///postgres?user=postgres&sslmode=disable&port=" + socketPort + "&host=" + directory,
-		directory: directory,
+		URL:              "postgres:///postgres?user=postgres&sslmode=disable&port=" + socketPort + "&host=" + directory,
+		directory:        directory,
+		programDirectory: programDirectory,
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err = server.startProcess(ctx, programDirectory); err == nil {
+	if err = server.startProcess(ctx, prepareDirectory); err == nil {
 		err = server.waitUntilReady(ctx)
 	}
 	if err != nil {
@@ -82,7 +108,8 @@ func findProgramDirectory() (string, error) {
 	}
 	paths, _ := filepath.Glob(debianInitdbPattern) // Glob fails only on a malformed pattern.
 	if len(paths) == 0 {
-		return "", ErrNotInstalled
+		return "", fmt.Errorf("PostgreSQL is %w: found no initdb in PATH or at %s; on Debian, run `apt-get install postgresql`",
+			ErrNotInstalled, debianInitdbPattern)
 	}
 	return filepath.Dir(paths[len(paths)-1]), nil
 }
@@ -104,32 +131,41 @@ func assignDirectory(directory string) (*syscall.Credential, error) {
 	return &credential, os.Chown(directory, int(credential.Uid), int(credential.Gid))
 }
 
-func (s *Server) startProcess(ctx context.Context, programDirectory string) error {
-	credential, err := assignDirectory(s.directory)
-	if err != nil {
+func (s *Server) buildServerCommand(settings ...string) []string {
+	commandLine := []string{filepath.Join(s.programDirectory, "postgres"), "-D", s.directory, "-k", s.directory, "-p", socketPort}
+	for _, setting := range append([]string{"listen_addresses=", "fsync=off"}, settings...) {
+		commandLine = append(commandLine, "-c", setting)
+	}
+	return commandLine
+}
+
+func (s *Server) runProgram(ctx context.Context, path string, arguments ...string) error {
+	// Linux sends the parent-death signal when the creating thread exits.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.Dir = s.directory
+	command.SysProcAttr = newProcessAttributes(s.credential)
+	command.Cancel = func() error { return command.Process.Signal(stopSignal) }
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", filepath.Base(path), err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+func (s *Server) startProcess(ctx context.Context, prepareDirectory prepareFunc) (err error) {
+	if s.credential, err = assignDirectory(s.directory); err != nil {
 		return err
 	}
-	runProgram := func(ctx context.Context, name string, arguments ...string) error {
-		// Linux sends the parent-death signal when the creating thread exits.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		command := exec.CommandContext(ctx, filepath.Join(programDirectory, name), append(arguments, "-D", s.directory)...)
-		command.Dir = s.directory
-		command.SysProcAttr = newProcessAttributes(credential)
-		command.Cancel = func() error { return command.Process.Signal(stopSignal) }
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output))
-		}
-		return nil
-	}
-	if err := runProgram(ctx, "initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"); err != nil {
+	commandLine, err := prepareDirectory(ctx, s)
+	if err != nil {
 		return err
 	}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.exited = make(chan struct{})
 	go func() {
 		defer close(s.exited)
-		s.exitError = runProgram(ctx, "postgres", "-k", s.directory, "-p", socketPort, "-c", "listen_addresses=", "-c", "fsync=off")
+		s.exitError = s.runProgram(ctx, commandLine[0], commandLine[1:]...)
 	}()
 	return nil
 }

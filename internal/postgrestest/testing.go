@@ -1,6 +1,7 @@
 package postgrestest
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
@@ -10,7 +11,13 @@ import (
 // not installed it skips the test, or fails it if the environment has CI=true.
 func StartForTest(t testing.TB) *Server {
 	t.Helper()
-	server, err := Start(t.Context())
+	return RunForTest(t, Start)
+}
+
+// RunForTest is StartForTest for the server that start returns.
+func RunForTest(t testing.TB, start func(context.Context) (*Server, error)) *Server {
+	t.Helper()
+	server, err := start(t.Context())
 	if errors.Is(err, ErrNotInstalled) && os.Getenv("CI") != "true" {
 		t.Skip(err)
 	}

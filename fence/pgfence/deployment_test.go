@@ -1,0 +1,140 @@
+package pgfence_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/fence"
+	"github.com/cinderholt/meridian/fence/pgfence"
+	"github.com/cinderholt/meridian/internal/polltest"
+	"github.com/cinderholt/meridian/internal/postgrestest"
+)
+
+// createShadowTable creates a table in the first schema of search_path, as version 0.1.0 did.
+const createShadowTable = `CREATE TABLE IF NOT EXISTS meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL)`
+
+// runStatements returns the new connection on which statements ran.
+func (f fixture) runStatements(statements ...string) *pgx.Conn {
+	connection := f.openConnection()
+	for _, statement := range statements {
+		_, err := connection.Exec(f.Context(), statement)
+		require.NoError(f, err)
+	}
+	return connection
+}
+
+func (f fixture) advanceMark(connection *pgx.Conn, token int64) error {
+	return pgfence.Advance(f.Context(), connection, f.Name(), token)
+}
+
+func (f fixture) requireMark(connection *pgx.Conn, expected int64) {
+	f.Helper()
+	require.ErrorIs(f, f.advanceMark(connection, expected-1), fence.ErrStaleToken)
+	require.NoError(f, f.advanceMark(connection, expected))
+}
+
+func (f fixture) waitForRow(query string) {
+	connection := f.openConnection()
+	polltest.WaitUntil(f, time.Minute, func() bool {
+		result, err := connection.Exec(f.Context(), query)
+		require.NoError(f, err)
+		return result.RowsAffected() > 0
+	})
+}
+
+func TestDatabaseHasOneTable(t *testing.T) {
+	t.Parallel()
+	url := postgrestest.StartForTest(t).URL
+	fixture{T: t, url: url}.runStatements("CREATE ROLE worker", "CREATE ROLE tenant", "CREATE SCHEMA AUTHORIZATION tenant")
+	// Each subtest starts with the mark 5 in public.meridian_fence.
+	runSubtest := func(name string, test func(f fixture, owner *pgx.Conn)) {
+		t.Run(name, func(t *testing.T) {
+			f := fixture{T: t, url: url}
+			owner := f.runStatements("DROP TABLE IF EXISTS public.meridian_fence, tenant.meridian_fence", pgfence.Schema,
+				"GRANT SELECT, INSERT, UPDATE ON meridian_fence TO worker, tenant")
+			require.NoError(f, f.advanceMark(owner, 5))
+			test(f, owner)
+		})
+	}
+	for name, setup := range map[string]string{
+		"role with its own schema":      "SET ROLE tenant",
+		"role with only table rights":   "SET ROLE worker",
+		"search_path without the table": "SET search_path = tenant",
+		"temporary table":               "SET search_path = pg_temp, public;" + createShadowTable,
+	} {
+		runSubtest(name, func(f fixture, _ *pgx.Conn) {
+			connection := f.runStatements(setup)
+			require.NoError(f, pgfence.CreateTable(f.Context(), connection))
+			f.requireMark(connection, 5)
+		})
+	}
+	runSubtest("new table is not temporary", func(f fixture, owner *pgx.Conn) {
+		connection := f.runStatements("DROP TABLE meridian_fence", `CREATE SCHEMA "a.""B"`, `SET search_path = pg_temp, "a.""B"`)
+		defer f.runStatements(`DROP SCHEMA "a.""B" CASCADE`)
+		require.NoError(f, pgfence.CreateTable(f.Context(), connection))
+		require.NoError(f, f.advanceMark(connection, 7))
+		f.requireMark(owner, 7)
+	})
+	runSubtest("existing shadow table is merged", func(f fixture, owner *pgx.Conn) {
+		require.NoError(f, pgfence.Advance(f.Context(), owner, "other", 3))
+		tenant := f.runStatements("SET ROLE tenant", createShadowTable, "INSERT INTO meridian_fence VALUES ('other', 9), ('"+f.Name()+"', 2)")
+		const bothTables = "public.meridian_fence, tenant.meridian_fence"
+		require.ErrorContains(f, f.advanceMark(tenant, 4), bothTables)
+		require.ErrorContains(f, pgfence.Advance(f.Context(), owner, "other", 8), bothTables)
+		require.ErrorContains(f, pgfence.CreateTable(f.Context(), f.runStatements("SET ROLE worker")), "merge tenant.meridian_fence")
+
+		require.NoError(f, pgfence.CreateTable(f.Context(), tenant))
+		f.requireMark(tenant, 5)
+		require.ErrorIs(f, pgfence.Advance(f.Context(), owner, "other", 8), fence.ErrStaleToken)
+	})
+	runSubtest("unlogged table is rejected", func(f fixture, _ *pgx.Conn) {
+		require.ErrorContains(f, f.advanceMark(f.runStatements("ALTER TABLE meridian_fence SET UNLOGGED"), 5), "SET LOGGED")
+	})
+}
+
+func TestAdvanceWaitsForSynchronousStandby(t *testing.T) {
+	t.Parallel()
+	primary := postgrestest.StartForTest(t)
+	f := fixture{T: t, url: primary.URL}
+	f.runStatements(pgfence.Schema)
+	standby := postgrestest.RunForTest(t, func(ctx context.Context) (*postgrestest.Server, error) {
+		return primary.StartStandby(ctx, "recovery_min_apply_delay=300ms")
+	})
+	f.runStatements("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	f.waitForRow("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'")
+	f.runStatements("CHECKPOINT") // The checkpointer is the process that enables the wait.
+
+	t.Run("standby has the mark", func(t *testing.T) {
+		f := fixture{T: t, url: primary.URL}
+		reader := fixture{T: t, url: standby.URL}.openConnection()
+		for index, setting := range []string{"on", "off"} {
+			require.NoError(t, f.advanceMark(f.runStatements("SET synchronous_commit = "+setting), int64(index+1)))
+			var mark int
+			require.NoError(t, reader.QueryRow(t.Context(), "SELECT token FROM meridian_fence").Scan(&mark))
+			require.Equal(t, index+1, mark)
+		}
+	})
+	require.NoError(t, standby.Close())
+	t.Run("canceled wait is an error", func(t *testing.T) {
+		f := fixture{T: t, url: primary.URL}
+		connection, result := f.runStatements("SET client_min_messages = error"), make(chan error, 1)
+		// The second call finds its own mark, which is still not replicated.
+		for range 2 {
+			go func() { result <- f.advanceMark(connection, 1) }()
+			f.waitForRow("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			require.ErrorContains(t, <-result, "canceling wait for synchronous replication")
+		}
+	})
+}
+
+func TestFencingThroughPgBouncer(t *testing.T) {
+	t.Parallel()
+	f := fixture{T: t, url: postgrestest.RunForTest(t, postgrestest.StartForTest(t).StartPgBouncer).URL}
+	f.runConcurrently(func(connection *pgx.Conn, _ int64) error { return pgfence.CreateTable(t.Context(), connection) })
+	f.runConcurrently(func(connection *pgx.Conn, _ int64) error { return f.advanceMark(connection, 5) })
+	f.requireMark(f.openConnection(), 5)
+}
