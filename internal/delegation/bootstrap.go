@@ -27,10 +27,11 @@ func NewState(cfg *config.Config, backup *meridianv1.Directory) (*State, error) 
 	}
 	duration := cmp.Or(backup.GetDurationMs(), clock.ToMilliseconds(cfg.Timing.DelegationDuration))
 	t := &transition{index: initialIndex, State: &State{
-		Version:             formatVersion,
+		Version:             directory.LatestVersion,
 		NamespaceEpochFloor: uint64(cfg.Generation) << protocol.AssignmentBits,
 		Directory: &meridianv1.Directory{
-			Index: initialIndex, Generation: cfg.Generation, DurationMs: duration, LongestDurationMs: max(duration, backup.GetLongestDurationMs()),
+			Version: directory.LatestVersion,
+			Index:   initialIndex, Generation: cfg.Generation, DurationMs: duration, LongestDurationMs: max(duration, backup.GetLongestDurationMs()),
 		},
 	}}
 	if rejection := t.addTopology(cfg); rejection != nil {

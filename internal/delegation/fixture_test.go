@@ -123,7 +123,7 @@ func (f *fixture) runFor(duration time.Duration) {
 }
 
 func (f *fixture) commitAction(action isCommand_Action) *Rejection {
-	data, err := EncodeCommand(&Command{Action: action})
+	data, err := f.state.EncodeCommand(&Command{Action: action})
 	require.NoError(f.t, err)
 	command, err := DecodeCommand(data)
 	require.NoError(f.t, err)

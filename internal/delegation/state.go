@@ -13,10 +13,11 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
-// formatVersion is the version of encoded states and commands.
-const formatVersion = 1
+// firstVersion is the oldest format version of encoded states and commands.
+const firstVersion = 1
 
 // EncodeState returns the snapshot of state.
 func EncodeState(state *State) ([]byte, error) { return state.MarshalVT() }
@@ -33,9 +34,9 @@ func DecodeState(data []byte) (*State, error) {
 	return state, nil
 }
 
-// EncodeCommand returns the log entry for command.
-func EncodeCommand(command *Command) ([]byte, error) {
-	return (&Command{Version: formatVersion, Action: command.Action}).MarshalVT()
+// EncodeCommand returns the log entry for command, in the format version of s.
+func (s *State) EncodeCommand(command *Command) ([]byte, error) {
+	return (&Command{Version: s.Version, Action: command.Action}).MarshalVT()
 }
 
 // DecodeCommand reads a log entry. A voter must stop on an error: if it skipped
@@ -47,6 +48,11 @@ func DecodeCommand(data []byte) (*Command, error) {
 	}
 	if command.Action == nil {
 		return nil, errors.New("decode global command: action is unknown to this release")
+	}
+	if upgrade, isUpgrade := command.Action.(*Command_Upgrade); isUpgrade {
+		if err := checkVersion(upgrade.Upgrade); err != nil {
+			return nil, fmt.Errorf("decode global upgrade command: %w", err)
+		}
 	}
 	return command, nil
 }
@@ -60,8 +66,12 @@ func decodeVersioned(message versionedMessage, data []byte) error {
 	if err := message.UnmarshalVT(data); err != nil {
 		return err
 	}
-	if message.GetVersion() != formatVersion {
-		return fmt.Errorf("version is %d, expected %d", message.GetVersion(), formatVersion)
+	return checkVersion(message.GetVersion())
+}
+
+func checkVersion(version uint32) error {
+	if version < firstVersion || version > directory.LatestVersion {
+		return fmt.Errorf("version is %d, expected %d to %d", version, firstVersion, directory.LatestVersion)
 	}
 	return nil
 }
@@ -142,6 +152,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.registerLog(action.RegisterLog)
 	case *Command_ResetLapseCount:
 		return t.resetLapseCount(action.ResetLapseCount)
+	case *Command_Upgrade:
+		return t.upgradeFormat(action.Upgrade)
 	}
 	return nil
 }

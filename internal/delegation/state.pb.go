@@ -142,6 +142,7 @@ type Command struct {
 	//	*Command_FinishRestore
 	//	*Command_ResetLapseCount
 	//	*Command_RegisterLog
+	//	*Command_Upgrade
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,6 +300,15 @@ func (x *Command) GetRegisterLog() *peerpb.LogRegistration {
 	return nil
 }
 
+func (x *Command) GetUpgrade() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return 0
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -353,6 +363,11 @@ type Command_RegisterLog struct {
 	RegisterLog *peerpb.LogRegistration `protobuf:"bytes,13,opt,name=register_log,json=registerLog,proto3,oneof"`
 }
 
+type Command_Upgrade struct {
+	// The next format version. Every voter and every group has reported that it reads it.
+	Upgrade uint32 `protobuf:"varint,14,opt,name=upgrade,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -376,6 +391,8 @@ func (*Command_FinishRestore) isCommand_Action() {}
 func (*Command_ResetLapseCount) isCommand_Action() {}
 
 func (*Command_RegisterLog) isCommand_Action() {}
+
+func (*Command_Upgrade) isCommand_Action() {}
 
 type LeaseEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -860,7 +877,7 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\rformer_voters\x18\x05 \x03(\v2\x12.meridian.v1.VoterR\fformerVoters\x12\x1f\n" +
 	"\vcall_hashes\x18\x06 \x03(\x06R\n" +
 	"callHashes\x12\x1c\n" +
-	"\trestoring\x18\a \x01(\bR\trestoring\"\xd1\x06\n" +
+	"\trestoring\x18\a \x01(\bR\trestoring\"\xed\x06\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\x05admin\x18\x02 \x01(\v2!.meridian.delegation.AdminCommandH\x00R\x05admin\x129\n" +
@@ -878,7 +895,8 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	" \x01(\v2%.meridian.delegation.SetVotersCommandH\x00R\tsetVoters\x12R\n" +
 	"\x0efinish_restore\x18\v \x01(\v2).meridian.delegation.FinishRestoreCommandH\x00R\rfinishRestore\x12,\n" +
 	"\x11reset_lapse_count\x18\f \x01(\tH\x00R\x0fresetLapseCount\x12C\n" +
-	"\fregister_log\x18\r \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\vregisterLogB\b\n" +
+	"\fregister_log\x18\r \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\vregisterLog\x12\x1a\n" +
+	"\aupgrade\x18\x0e \x01(\rH\x00R\aupgradeB\b\n" +
 	"\x06action\"e\n" +
 	"\n" +
 	"LeaseEpoch\x12\x14\n" +
@@ -988,6 +1006,7 @@ func file_internal_delegation_state_proto_init() {
 		(*Command_FinishRestore)(nil),
 		(*Command_ResetLapseCount)(nil),
 		(*Command_RegisterLog)(nil),
+		(*Command_Upgrade)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -187,7 +188,7 @@ func TestReturningGroupReusesNoLeaseEpoch(t *testing.T) {
 }
 
 func TestDecodersRejectUnknownFormats(t *testing.T) {
-	for _, data := range [][]byte{nil, {0xff}, {0x08, formatVersion}, {0x08, formatVersion + 1, 0x12, 0}} {
+	for _, data := range [][]byte{nil, {0xff}, {0x08, directory.LatestVersion}, {0x08, directory.LatestVersion + 1, 0x12, 0}} {
 		_, err := DecodeCommand(data)
 		require.Error(t, err)
 		_, err = DecodeState(data)

@@ -210,6 +210,15 @@ func (m *Command_RegisterLog) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_Upgrade) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_Upgrade)(nil)
+	}
+	r := new(Command_Upgrade)
+	r.Upgrade = m.Upgrade
+	return r
+}
+
 func (m *LeaseEpoch) CloneVT() *LeaseEpoch {
 	if m == nil {
 		return (*LeaseEpoch)(nil)
@@ -799,6 +808,23 @@ func (this *Command_RegisterLog) EqualVT(thatIface isCommand_Action) bool {
 		} else if !proto.Equal(p, q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_Upgrade) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_Upgrade)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Upgrade != that.Upgrade {
+		return false
 	}
 	return true
 }
@@ -1513,6 +1539,18 @@ func (m *Command_RegisterLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_Upgrade) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Upgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Upgrade))
+	i--
+	dAtA[i] = 0x70
+	return len(dAtA) - i, nil
+}
 func (m *LeaseEpoch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2204,6 +2242,15 @@ func (m *Command_RegisterLog) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_Upgrade) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.Upgrade))
 	return n
 }
 func (m *LeaseEpoch) SizeVT() (n int) {
@@ -3207,6 +3254,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_RegisterLog{RegisterLog: v}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgrade", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &Command_Upgrade{Upgrade: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5019,6 +5086,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &Command_RegisterLog{RegisterLog: v}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgrade", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &Command_Upgrade{Upgrade: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

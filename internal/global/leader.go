@@ -82,7 +82,7 @@ func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 
 // proposeCommand drops a command that it has recently proposed.
 func (l *leader) proposeCommand(command *delegation.Command) {
-	data, err := delegation.EncodeCommand(command)
+	data, err := l.promises.State().EncodeCommand(command)
 	if err != nil {
 		l.environment.Fail(err)
 		return

@@ -44,6 +44,7 @@ type Voter struct {
 	// leader is nil unless this voter leads the global group.
 	leader   *leader
 	counters map[string]uint64
+	upgrade  upgradeState
 
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
 	hasFailed        bool
@@ -107,6 +108,8 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		if v.leader != nil && v.isFromReplica(envelope, body.LogRegistration.GetGroup()) {
 			v.leader.proposeLogRegistration(body.LogRegistration)
 		}
+	case *peerpb.Envelope_VersionReport:
+		v.receiveVersionReport(envelope, body.VersionReport)
 	case *peerpb.Envelope_AdminCall:
 		v.handleAdminCall(body.AdminCall)
 	}
@@ -116,6 +119,7 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 func (v *Voter) Tick() {
 	v.member.Tick()
 	v.requestCatchUp()
+	v.tickUpgrade()
 }
 
 // Flush implements actor.Actor.

@@ -602,7 +602,8 @@ func (*Envelope_LogRegistration) isEnvelope_Body() {}
 func (*Envelope_VersionReport) isEnvelope_Body() {}
 
 // VersionReport goes from a replica to its leader while their group's log has an
-// earlier format version than the replica reads.
+// earlier format version than the replica reads. Voters and regional leaders
+// likewise report to the global leader the version of the global log that they read.
 type VersionReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LatestVersion uint32                 `protobuf:"varint,1,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`

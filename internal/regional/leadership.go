@@ -42,6 +42,7 @@ type leadership struct {
 	// queuedDirectoryIndex is the newest directory queued for adoption.
 	queuedDirectoryIndex uint64
 	registrationSentAt   clock.Instant
+	globalVersionSentAt  clock.Instant
 	watchersExpiredAt    clock.Instant
 	moves                moveState
 }
@@ -111,6 +112,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	}
 	r.requestEpochs(now)
 	r.registerLog(now)
+	r.reportGlobalVersion(now)
 }
 
 // flushLeadership reports whether it gave the Raft member more work.

@@ -2,6 +2,8 @@ package regional
 
 import (
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
@@ -21,4 +23,16 @@ func (r *Replica) registerLog(now clock.Instant) {
 	r.leadership.registrationSentAt = now
 	registration := &peerpb.LogRegistration{Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId}
 	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
+}
+
+// reportGlobalVersion tells the global leader that this group reads the latest
+// directory format. The group's own log must be upgraded first: that stops any
+// replica of an earlier release, which would ignore the directory's new fields.
+func (r *Replica) reportGlobalVersion(now clock.Instant) {
+	if r.directory.Current().GetVersion() == directory.LatestVersion || r.state.Version() < lockstate.LatestVersion ||
+		now.Sub(r.leadership.globalVersionSentAt) < reportInterval {
+		return
+	}
+	r.leadership.globalVersionSentAt = now
+	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_VersionReport{VersionReport: &peerpb.VersionReport{LatestVersion: directory.LatestVersion}}})
 }

@@ -89,8 +89,14 @@ type Directory struct {
 	DurationMs uint32 `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The greatest value that duration_ms has had.
 	LongestDurationMs uint32 `protobuf:"varint,7,opt,name=longest_duration_ms,json=longestDurationMs,proto3" json:"longest_duration_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The format version of the global log, or 0 for version 1. From version 2,
+	// every voter and every replica runs a release that reads this version.
+	Version uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// Identifies the global log. Indexes, epochs, table IDs and move IDs are
+	// comparable only within one log. It is 0 for a log that started at version 1.
+	LogId         uint64 `protobuf:"fixed64,9,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -168,6 +174,20 @@ func (x *Directory) GetDurationMs() uint32 {
 func (x *Directory) GetLongestDurationMs() uint32 {
 	if x != nil {
 		return x.LongestDurationMs
+	}
+	return 0
+}
+
+func (x *Directory) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Directory) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -680,7 +700,7 @@ var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xa2\x02\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xd3\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -693,7 +713,9 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"namespaces\x12\x1f\n" +
 	"\vduration_ms\x18\x06 \x01(\rR\n" +
 	"durationMs\x12.\n" +
-	"\x13longest_duration_ms\x18\a \x01(\rR\x11longestDurationMs\"k\n" +
+	"\x13longest_duration_ms\x18\a \x01(\rR\x11longestDurationMs\x12\x18\n" +
+	"\aversion\x18\b \x01(\rR\aversion\x12\x15\n" +
+	"\x06log_id\x18\t \x01(\x06R\x05logId\"k\n" +
 	"\x05Voter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +

@@ -1,0 +1,12 @@
+package delegation
+
+// upgradeFormat raises the format version by one step. The version is replicated
+// state, so every voter applies an entry by the same rules: a rule that a version
+// introduces tests State.Version.
+func (t *transition) upgradeFormat(version uint32) *Rejection {
+	if version != t.Version+1 {
+		return rejectPrecondition("the format version is %d, expected %d", t.Version, version-1)
+	}
+	t.Version, t.Directory.Version = version, version
+	return nil
+}

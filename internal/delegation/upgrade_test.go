@@ -1,0 +1,51 @@
+package delegation
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+// readFixture returns a file that the last release with format version 1 wrote.
+func readFixture(t *testing.T, name string) []byte {
+	data, err := os.ReadFile(filepath.Join("testdata", name))
+	require.NoError(t, err)
+	return data
+}
+
+func readFixtureState(t *testing.T, name string) *State {
+	state, err := DecodeState(readFixture(t, name))
+	require.NoError(t, err)
+	return state
+}
+
+// Voters of both releases apply one log during a rolling upgrade.
+func TestVersion1LogGivesTheReleasedState(t *testing.T) {
+	state, log := readFixtureState(t, "snapshot-v1"), bytes.NewReader(readFixture(t, "log-v1"))
+	for index := uint64(initialIndex + 1); log.Len() > 0; index++ {
+		command := &Command{}
+		require.NoError(t, protodelim.UnmarshalFrom(log, command))
+		state = state.Apply(index, command).State
+	}
+	encoded, err := EncodeState(state)
+	require.NoError(t, err)
+	require.Equal(t, readFixture(t, "snapshot-after-log-v1"), encoded)
+}
+
+func TestUpgradeRaisesTheVersionOnce(t *testing.T) {
+	state, upgrade := readFixtureState(t, "snapshot-after-log-v1"), &Command{Action: &Command_Upgrade{Upgrade: 2}}
+	upgraded := state.Apply(state.Directory.Index+1, upgrade).State
+	require.EqualValues(t, 2, upgraded.Directory.Version)
+	require.NotNil(t, upgraded.Apply(upgraded.Directory.Index+1, upgrade).Rejection)
+
+	unknown, err := upgraded.EncodeCommand(&Command{Action: &Command_Upgrade{Upgrade: directory.LatestVersion + 1}})
+	require.NoError(t, err)
+	_, err = DecodeCommand(unknown)
+	require.ErrorContains(t, err, "version is 3")
+}
