@@ -63,8 +63,8 @@ bench-scenarios: build bench-build
 	bin/meridian-bench scenario $(SCENARIOS) $(BENCH_FLAGS)
 
 # FAULT_FLAGS takes the flags of `go run ./test/faults run`, such as --seed 7.
-check-faults:
-	go run ./test/faults run --wall-clock-jumps $(FAULT_FLAGS)
+check-faults: $(if $(CHECK_TYPESCRIPT),typescript-build)
+	go run ./test/faults run --wall-clock-jumps $(if $(CHECK_TYPESCRIPT),--typescript-driver $(TYPESCRIPT)/dist/tools/conformance-driver.js) $(FAULT_FLAGS)
 
 # SIMULATE_FLAGS takes the flags of `go run ./test/simulation/cmd/simulate`, such as -count 100000.
 simulate:

@@ -4,7 +4,6 @@
 package conformance_test
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/test/conformance/typescripttest"
 )
 
 const region = "us-east"
@@ -56,16 +56,7 @@ func TestGoClient(t *testing.T) {
 
 func TestTypeScriptClient(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"node", "npm", "make"} {
-		if _, err := exec.LookPath(program); err != nil {
-			require.NotEqual(t, "true", os.Getenv("CI"), "CI=true requires Node.js 20, npm and make: %v", err)
-			t.Skipf("the TypeScript client needs Node.js 20, npm and make: %v", err)
-		}
-	}
-	// Reading the sources makes them inputs of the go command's test cache.
-	require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS("../../clients/typescript/src")))
-	runBuild(t, "make", "-C", "../..", "typescript-build")
-	runScenarios(t, "node", "../../clients/typescript/dist/tools/conformance-driver.js")
+	runScenarios(t, "node", typescripttest.BuildDriver(t))
 }
 
 func runBuild(t *testing.T, program string, arguments ...string) {

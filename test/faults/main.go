@@ -21,6 +21,6 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "faults", Short: "Check Meridian's promises under faults", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newWorkloadCommand(), newCheckCommand(), newHolderCommand())
+	root.AddCommand(newRunCommand(), newWorkloadCommand(), newClockCommand(), newCheckCommand(), newHolderCommand())
 	return root
 }

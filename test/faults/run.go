@@ -73,7 +73,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 		return err
 	}
 	historyPath := filepath.Join(r.directory, "history.jsonl")
-	err = recordHistory(ctx, *r.workload, historyPath, func(clients *workload.Workload, writer *history.Writer) error {
+	err = recordHistory(ctx, *r.workload, historyPath, "", func(clients *workload.Workload, writer *history.Writer) error {
 		return schedule.Run(ctx, schedule.Config{
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "",
@@ -83,10 +83,11 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 		err = cluster.WaitUntilReady(ctx) // Every node must rejoin by itself.
 	}
 	cluster.Stop()
-	options := newCheckOptions(defaultMinGrantCount)
-	options.MinCounts[history.FormatCountName(workload.PausedLeaderScenario, history.OK)] = 1
-	options.MinCounts[history.CountEpochChanges] = 1
-	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, options, historyPath))
+	options := history.Options{MinCounts: map[string]int{
+		history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1,
+		history.CountEpochChanges: 1,
+	}}
+	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, options, historyPath))
 }
 
 func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
@@ -94,8 +95,10 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	if err != nil {
 		return nil, err
 	}
+	// During an upgrade, the previous release's CLI must keep working.
+	r.workload.Binary = cmp.Or(r.previousBinary, binary)
 	linkPath := filepath.Join(r.directory, "meridian-installed")
-	if err := installBinary(cmp.Or(r.previousBinary, binary), linkPath); err != nil {
+	if err := installBinary(r.workload.Binary, linkPath); err != nil {
 		return nil, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
@@ -143,6 +146,11 @@ func (r *localRun) configureWorkload(cluster *devcluster.Cluster) error {
 			return err
 		}
 		w.Endpoints[region], w.CAFile, w.CertFile, w.KeyFile = settings.Endpoints, settings.CAFile, settings.CertFile, settings.KeyFile
+	}
+	for _, node := range cluster.ListNodes() {
+		if node.Gateway {
+			w.HTTPAddresses[node.Region] = append(w.HTTPAddresses[node.Region], node.HTTPAddress)
+		}
 	}
 	return nil
 }

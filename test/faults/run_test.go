@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/test/conformance/typescripttest"
 )
 
 // TestMain lets the workload start the test binary as its holder process.
@@ -20,7 +22,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a five-region cluster for about a minute")
 	}
+	var driverPath string
+	t.Run("build the TypeScript client", func(t *testing.T) { driverPath = typescripttest.BuildDriver(t) })
 	command := newRootCommand()
-	command.SetArgs([]string{"run", "--seed=1", "--duration=35s", "--workers=2"})
+	command.SetArgs([]string{"run", "--seed=1", "--duration=35s", "--workers=2", "--typescript-driver=" + driverPath})
 	require.NoError(t, command.ExecuteContext(t.Context()))
 }

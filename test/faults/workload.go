@@ -22,6 +22,9 @@ func newWorkloadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "workload", Short: "Record a history from a running cluster", Args: cobra.NoArgs}
 	config, flags := bindWorkloadFlags(command), command.Flags()
 	regions := flags.StringArray("region", nil, "a region's gateways, as NAME=HOST:PORT,HOST:PORT; repeatable")
+	httpRegions := flags.StringArray("http", nil, "a region's HTTP ports, in the form of --region; adds HTTP/JSON and gRPC callers")
+	flags.StringVar(&config.Binary, "binary", "", "meridian executable; adds CLI callers")
+	clockAddress := flags.String("clock", "", "HOST:PORT of the reference clock, which a run of several workloads needs")
 	flags.StringSliceVar(&config.Namespaces, "namespaces", nil, "comma-separated existing namespaces")
 	flags.StringVar(&config.CAFile, "ca-file", "", "certificate of the cluster's authority; empty selects plaintext")
 	flags.StringVar(&config.CertFile, "cert-file", "", "certificate of a client with all rights on the namespaces")
@@ -35,14 +38,10 @@ func newWorkloadCommand() *cobra.Command {
 			return errors.New("--run-id is required")
 		}
 		config.Name = rand.Text()[:8]
-		for _, region := range *regions {
-			name, endpoints, hasName := strings.Cut(region, "=")
-			if !hasName {
-				return fmt.Errorf("--region (%q) must have the form NAME=HOST:PORT,HOST:PORT", region)
-			}
-			config.Endpoints[name] = strings.Split(endpoints, ",")
+		if err := errors.Join(parseRegions("--region", *regions, config.Endpoints), parseRegions("--http", *httpRegions, config.HTTPAddresses)); err != nil {
+			return err
 		}
-		return recordHistory(command.Context(), *config, *outputPath, func(*workload.Workload, *history.Writer) error {
+		return recordHistory(command.Context(), *config, *outputPath, *clockAddress, func(*workload.Workload, *history.Writer) error {
 			command.Printf("workload %s is running for %s\n", config.Name, *duration)
 			poll.Sleep(command.Context(), *duration)
 			return command.Context().Err()
@@ -51,17 +50,30 @@ func newWorkloadCommand() *cobra.Command {
 	return command
 }
 
+// parseRegions adds the values of the flag called flagName to addressesByRegion.
+func parseRegions(flagName string, values []string, addressesByRegion map[string][]string) error {
+	for _, value := range values {
+		region, addresses, hasName := strings.Cut(value, "=")
+		if !hasName {
+			return fmt.Errorf("%s (%q) must have the form NAME=HOST:PORT,HOST:PORT", flagName, value)
+		}
+		addressesByRegion[region] = strings.Split(addresses, ",")
+	}
+	return nil
+}
+
 func bindWorkloadFlags(command *cobra.Command) *workload.Config {
-	config, flags := &workload.Config{Clock: history.NewClock(), Endpoints: map[string][]string{}}, command.Flags()
+	config, flags := &workload.Config{Clock: history.NewClock(), Endpoints: map[string][]string{}, HTTPAddresses: map[string][]string{}}, command.Flags()
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")
 	flags.IntVar(&config.WorkerCount, "workers", 3, "sessions for each pair of region and namespace")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "time after the load within which every namespace must serve")
+	flags.StringVar(&config.TypeScriptDriver, "typescript-driver", "", "path of the compiled conformance-driver.js; adds TypeScript callers")
 	return config
 }
 
 // recordHistory generates load until duringLoad returns. If that fails, the
-// liveness checks fail at once.
-func recordHistory(ctx context.Context, config workload.Config, path string, duringLoad func(*workload.Workload, *history.Writer) error) (err error) {
+// liveness checks fail at once. clockAddress is that of the reference clock, or empty.
+func recordHistory(ctx context.Context, config workload.Config, path, clockAddress string, duringLoad func(*workload.Workload, *history.Writer) error) (err error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -72,6 +84,13 @@ func recordHistory(ctx context.Context, config workload.Config, path string, dur
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
+	if clockAddress != "" {
+		stopProbes, err := startClockProbes(clockAddress, config.Clock, writer.WriteRecord)
+		if err != nil {
+			return err
+		}
+		defer stopProbes()
+	}
 	clients, err := workload.Connect(ctx, config, writer.WriteRecord)
 	if err != nil {
 		return err

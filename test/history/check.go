@@ -11,7 +11,8 @@ import (
 // Options configures Check.
 type Options struct {
 	// ClockTolerance bounds the difference between the Clocks of any two
-	// recorders. Events that are closer than this count as concurrent.
+	// recorders. Events that are closer than this count as concurrent. MergeFiles
+	// measures it.
 	ClockTolerance time.Duration
 	// MaxClockDrift is the cluster's max_clock_drift.
 	MaxClockDrift float64

@@ -51,31 +51,27 @@ func (w *Writer) writeText(text string) {
 	_, _ = w.buffer.WriteString(text) // Flush returns the first error.
 }
 
-// ReadFiles returns the records of all the complete history files in paths.
-func ReadFiles(paths ...string) ([]*Record, error) {
+// readFile returns the records of the complete history file at path.
+func readFile(path string) ([]*Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	data, hasHeader := bytes.CutPrefix(data, []byte(fileHeader))
+	if !hasHeader {
+		return nil, fmt.Errorf("%s is not a history file: it must start with %q", path, fileHeader)
+	}
+	data, hasTrailer := bytes.CutSuffix(data, []byte(fileTrailer))
+	if !hasTrailer {
+		return nil, fmt.Errorf("history file %s is incomplete: its workload is still running or was killed", path)
+	}
 	var records []*Record
-	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
+	for line := range bytes.Lines(data) {
+		record := new(Record)
+		if err := json.Unmarshal(line, record); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, len(records)+2, err)
 		}
-		data, hasHeader := bytes.CutPrefix(data, []byte(fileHeader))
-		if !hasHeader {
-			return nil, fmt.Errorf("%s is not a history file: it must start with %q", path, fileHeader)
-		}
-		data, hasTrailer := bytes.CutSuffix(data, []byte(fileTrailer))
-		if !hasTrailer {
-			return nil, fmt.Errorf("history file %s is incomplete: its workload is still running or was killed", path)
-		}
-		lineNumber := 1
-		for line := range bytes.Lines(data) {
-			lineNumber++
-			record := new(Record)
-			if err := json.Unmarshal(line, record); err != nil {
-				return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
-			}
-			records = append(records, record)
-		}
+		records = append(records, record)
 	}
 	return records, nil
 }

@@ -9,17 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFilesAreMerged(t *testing.T) {
-	path, expected := filepath.Join(t.TempDir(), "history.jsonl"), slices.Concat(newReleasedGrant(1<<62+1, 10, 20), newGet(1, 0, 15))
+func writeHistoryFile(t *testing.T, list records) (path string) {
+	path = filepath.Join(t.TempDir(), "history.jsonl")
 	writer, err := CreateFile(path)
 	require.NoError(t, err)
-	for _, record := range expected {
+	for _, record := range list {
 		writer.WriteRecord(record)
 	}
 	require.NoError(t, writer.Close())
-	actual, err := ReadFiles(path, path)
+	return path
+}
+
+func TestSingleFileIsReadUnchangedWithoutTolerance(t *testing.T) {
+	expected := slices.Concat(newReleasedGrant(1<<62+1, 10, 20), newGet(1, 0, 15))
+	actual, tolerance, err := MergeFiles(writeHistoryFile(t, expected))
 	require.NoError(t, err)
-	require.Equal(t, slices.Concat(expected, expected), actual)
+	require.Equal(t, expected, actual)
+	require.Zero(t, tolerance)
 }
 
 func TestDamagedFilesAreRefused(t *testing.T) {
@@ -30,7 +36,7 @@ func TestDamagedFilesAreRefused(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "history.jsonl")
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		_, err := ReadFiles(path)
+		_, _, err := MergeFiles(path)
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -45,6 +45,8 @@ const (
 	Scenario Kind = "scenario"
 	// Fault spans an injected fault: Name. No check depends on it.
 	Fault Kind = "fault"
+	// ClockProbe is a round trip to the reference clock: Name, ReferenceTime.
+	ClockProbe Kind = "clock-probe"
 )
 
 // Outcome is the result of an operation.
@@ -66,6 +68,8 @@ const (
 type Record struct {
 	Kind   Kind   `json:"kind"`
 	Client string `json:"client,omitempty"`
+	// Caller names the interface, such as "grpc". It is empty for the Go client.
+	Caller string `json:"caller,omitempty"`
 	// Call is read before the operation starts, and Return after it has ended.
 	Call    Time    `json:"call"`
 	Return  Time    `json:"return"`
@@ -87,6 +91,8 @@ type Record struct {
 	MayHaveRestarted bool `json:"may_have_restarted,omitempty"`
 	// Deadline is the latest time before which the grant was promised not to expire.
 	Deadline Time `json:"deadline,omitempty"`
+	// ReferenceTime is a reading of the reference clock between Call and Return.
+	ReferenceTime Time `json:"reference_time,omitempty"`
 	// Stall is the longest scheduling delay that the recording process measured.
 	Stall   time.Duration `json:"stall,omitempty"`
 	Balance int64         `json:"balance,omitempty"`

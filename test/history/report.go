@@ -58,12 +58,20 @@ func FormatCountName[Subject ~string](subject Subject, outcome Outcome) string {
 	return fmt.Sprintf("%s %s", subject, outcome)
 }
 
+// FormatCallerCountName is FormatCountName for the records whose Caller is caller.
+func FormatCallerCountName[Subject ~string](caller string, subject Subject, outcome Outcome) string {
+	if caller == "" {
+		return FormatCountName(subject, outcome)
+	}
+	return caller + ": " + FormatCountName(subject, outcome)
+}
+
 func (r *Report) countRecord(record *Record) {
 	subject := string(record.Kind)
 	if record.Kind == Scenario {
 		subject = record.Name
 	}
-	r.Counts[FormatCountName(subject, record.Outcome)]++
+	r.Counts[FormatCallerCountName(record.Caller, subject, record.Outcome)]++
 }
 
 // String lists the counts, and the first violations of each rule with their records.

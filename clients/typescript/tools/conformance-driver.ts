@@ -22,7 +22,11 @@ const objects = new Map<number, unknown>();
 const getSession = ({ target }: Command) => objects.get(target) as Session;
 const getGrant = ({ target }: Command) => objects.get(target) as Grant;
 const getWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watch"]>;
-const describeState = ({ token, value }: LockState) => ({ token: String(token), text: Buffer.from(value).toString() });
+const describeState = ({ token, value, label }: LockState) => ({
+  token: String(token),
+  text: Buffer.from(value).toString(),
+  label,
+});
 
 function storeGrant({ id }: Command, grant: Grant) {
   objects.set(id, grant);

@@ -21,7 +21,7 @@ const (
 	Proclaim      Operation = "proclaim"      // Target (grant), Text (value)
 	GetRemaining  Operation = "getRemaining"  // Target (grant); DurationMs
 	WaitForEnd    Operation = "waitForEnd"    // Target (grant); Error (the cause)
-	Get           Operation = "get"           // Paths; Token, Text (value)
+	Get           Operation = "get"           // Paths; Token, Text (value), Label
 	ValidateToken Operation = "validateToken" // Paths, Token; DurationMs
 	Watch         Operation = "watch"         // Paths
 	ReadWatch     Operation = "readWatch"     // Target (watch); Token, Text (value)
@@ -44,6 +44,7 @@ type Result struct {
 	ID int `json:"id"`
 	// Error is empty, a status name such as LOCKED, LOCK_LOST, CLOSED or CANCELED.
 	Error      string `json:"error"`
+	Label      string `json:"label"`
 	Text       string `json:"text"`
 	Token      int64  `json:"token,string"`
 	DurationMs int64  `json:"durationMs"`

@@ -136,7 +136,7 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	case *client.Grant:
 		result.Token = output.Token()
 	case *client.LockState:
-		result.Token, result.Text = output.Token, string(output.Value)
+		result.Token, result.Text, result.Label = output.Token, string(output.Value), output.Label
 	case time.Duration:
 		result.DurationMs = output.Milliseconds()
 	}

@@ -13,10 +13,17 @@ import (
 // shortest renewal interval of a healthy session.
 const sampleInterval = 25 * time.Millisecond
 
+// grant is the part of client.Grant that every kind of caller has.
+type grant interface {
+	Token() int64
+	Remaining() time.Duration
+	Release(ctx context.Context) error
+}
+
 // holding is a grant whose validity is sampled until it ends.
 type holding struct {
 	*reader
-	grant         *client.Grant
+	grant         grant
 	paths         []string
 	acquisitionID string
 	version       int
@@ -26,12 +33,12 @@ type holding struct {
 	stopSampling func()
 }
 
-func (r *reader) startHolding(grant *client.Grant, acquisitionID string, paths []string) (*holding, error) {
+func (r *reader) startHolding(grant grant, acquisitionID string, paths []string) (*holding, error) {
 	h := &holding{reader: r, grant: grant, paths: paths, acquisitionID: acquisitionID, hold: r.startRecord(history.Hold, grant.Token(), paths...)}
 	if !h.sampleValidity() {
 		return nil, client.ErrLockLost
 	}
-	ctx, cancel := context.WithCancel(grant.Context())
+	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	h.stopSampling = func() {
 		cancel()
@@ -39,9 +46,8 @@ func (r *reader) startHolding(grant *client.Grant, acquisitionID string, paths [
 	}
 	go func() {
 		defer close(stopped)
-		for ctx.Err() == nil {
+		for isValid := true; isValid && ctx.Err() == nil; isValid = h.sampleValidity() {
 			poll.Sleep(ctx, sampleInterval)
-			h.sampleValidity()
 		}
 	}()
 	return h, nil
@@ -57,13 +63,16 @@ func (h *holding) sampleValidity() (isValid bool) {
 	return remaining > 0
 }
 
+// getGoGrant requires a holding of the Go client.
+func (h *holding) getGoGrant() *client.Grant { return h.grant.(*client.Grant) }
+
 func (h *holding) proclaimValue(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	h.version++
 	record := h.startRecord(history.Proclaim, h.grant.Token(), h.paths[0])
 	record.Value = history.FormatValue(h.acquisitionID, h.version)
-	return h.finishRecord(record, (&client.Leadership{Grant: h.grant}).Proclaim(ctx, []byte(record.Value)))
+	return h.finishRecord(record, (&client.Leadership{Grant: h.getGoGrant()}).Proclaim(ctx, []byte(record.Value)))
 }
 
 // release writes the Hold record, and releases the grant unless it is lost.

@@ -18,10 +18,21 @@ func (w *worker) formatProbePath() string { return w.formatPath("probe-" + w.lab
 // get a lock again, its oldest watch must report that grant, and every lock that
 // it released or abandoned must be free although the session is still renewed.
 func (w *worker) checkLiveness(ctx context.Context) {
-	_ = w.recordScenario(livenessScenario, func() error { // The history has the outcome.
-		for _, probe := range []func(context.Context) error{w.probeGrant, w.findLeakedGrant} {
+	w.checkRecovery(ctx, w.region, w.probeGrant, func(ctx context.Context) error {
+		var sentinelToken int64
+		if w.sentinel != nil {
+			sentinelToken = w.sentinel.grant.Token()
+		}
+		return w.findLeakedGrant(ctx, w.label, sentinelToken)
+	})
+}
+
+// checkRecovery records a violation unless each probe succeeds before ctx ends.
+func (r *reader) checkRecovery(ctx context.Context, region string, probes ...func(context.Context) error) {
+	_ = r.recordScenario(livenessScenario, func() error { // The history has the outcome.
+		for _, probe := range probes {
 			if err := RetryUntilSuccess(ctx, func() error { return probe(ctx) }); err != nil {
-				return fmt.Errorf("%w: namespace %s has not recovered for region %s: %w", errViolation, w.namespace, w.region, err)
+				return fmt.Errorf("%w: namespace %s has not recovered for region %s: %w", errViolation, r.namespace, region, err)
 			}
 		}
 		return nil
@@ -47,12 +58,11 @@ func (w *worker) probeGrant(ctx context.Context) error {
 	return held.release(ctx)
 }
 
-// findLeakedGrant requires that the session holds nothing but its sentinel.
-func (s *session) findLeakedGrant(ctx context.Context) error {
-	states, err := s.listLocks(ctx, s.formatPath(""))
+// findLeakedGrant requires that the worker with label holds nothing but sentinelToken.
+func (r *reader) findLeakedGrant(ctx context.Context, label string, sentinelToken int64) error {
+	states, err := r.listLocks(ctx, r.formatPath(""))
 	for _, state := range states {
-		isSentinel := s.sentinel != nil && state.Token == s.sentinel.grant.Token()
-		if strings.HasPrefix(state.Value, s.label+":") && !isSentinel {
+		if strings.HasPrefix(state.Value, label+":") && state.Token != sentinelToken {
 			return fmt.Errorf("%w: %s is still held under token %d with value %q", errViolation, state.Lock, state.Token, state.Value)
 		}
 	}

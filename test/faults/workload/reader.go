@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -20,6 +21,8 @@ type reader struct {
 	connection *client.Client
 	label      string
 	namespace  string
+	// callerKind is empty for the Go client.
+	callerKind string
 }
 
 func (w *Workload) newReader(connection *client.Client, role, namespace string) *reader {
@@ -34,7 +37,7 @@ func (r *reader) formatPath(name string) string {
 func (r *reader) trimNamespace(path string) string { return strings.TrimPrefix(path, r.namespace+"/") }
 
 func (r *reader) startRecord(kind history.Kind, token int64, paths ...string) *history.Record {
-	return &history.Record{Kind: kind, Client: r.label, Token: token, Locks: paths, Call: r.config.Clock.Now()}
+	return &history.Record{Kind: kind, Client: r.label, Caller: r.callerKind, Token: token, Locks: paths, Call: r.config.Clock.Now()}
 }
 
 // finishRecord writes record with the outcome that err stands for, and returns err.
@@ -59,17 +62,21 @@ func (r *reader) finishRecord(record *history.Record, err error) error {
 func (r *reader) convertState(state *client.LockState) history.State {
 	converted := history.State{Lock: r.namespace + "/" + state.Name, Value: string(state.Value), Revision: state.Revision, ReceivedAt: r.config.Clock.Now()}
 	if state.Held {
-		converted.Token = state.Token
+		converted.Token, converted.Value = state.Token, cmp.Or(converted.Value, state.Label)
 	}
 	return converted
 }
 
 // getToken returns the token of the holder of path, or 0 if it is free.
 func (r *reader) getToken(ctx context.Context, path string) (int64, error) {
+	return r.recordGet(ctx, path, func(ctx context.Context, path string) (*client.LockState, error) { return r.connection.Get(ctx, path) })
+}
+
+func (r *reader) recordGet(ctx context.Context, path string, get func(context.Context, string) (*client.LockState, error)) (token int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	record := r.startRecord(history.Get, 0, path)
-	state, err := r.connection.Get(ctx, path)
+	state, err := get(ctx, path)
 	if err == nil {
 		record.States = []history.State{r.convertState(state)}
 	}

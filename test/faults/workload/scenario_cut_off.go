@@ -17,7 +17,7 @@ func (s *scenario) cutOffHolder(ctx context.Context) error {
 		proxied.CutLinks()
 		c.held.sampleValidity()
 		record := holder.startRecord(history.LossNotice, c.held.grant.Token(), s.path)
-		noticeCtx, cancel := context.WithTimeout(c.held.grant.Context(), 3*holder.ttl)
+		noticeCtx, cancel := context.WithTimeout(c.held.getGoGrant().Context(), 3*holder.ttl)
 		defer cancel()
 		record.TTL, record.Stall = holder.ttl, measureStall(noticeCtx)
 		_ = holder.finishRecord(record, nil) // Returns its argument.

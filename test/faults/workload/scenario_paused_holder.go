@@ -58,16 +58,12 @@ func (s *scenario) pauseHolderProcess(ctx context.Context) error {
 	task.Config.Name, task.Config.MaxTTL = s.newID(), min(s.config.MaxTTL, maxScenarioTTL)
 	// The process is never killed, which would lose records. Its calls have timeouts.
 	command := exec.Command(s.config.HolderCommand[0], s.config.HolderCommand[1:]...)
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
-		return err
-	}
-	if err := command.Start(); err != nil {
+	input, output, err := startWithPipes(command)
+	if err != nil {
 		return err
 	}
 	encoder, decoder := json.NewEncoder(input), json.NewDecoder(output)
-	err := encoder.Encode(task)
+	err = encoder.Encode(task)
 	isRejected := false
 	for record := new(history.Record); decoder.Decode(record) == nil; record = new(history.Record) {
 		if record.Kind == history.LedgerWrite {

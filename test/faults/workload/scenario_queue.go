@@ -30,7 +30,7 @@ func (s *scenario) raceCancelWithGrant(ctx context.Context) error {
 	err = s.acquireAndRead(ctx, holder, func() {})
 	if err != nil && time.Since(start) > 2*operationTimeout && waiter.hasSentinel() {
 		// Renewals got through all this time, so a retry of the cancel had to as well.
-		return errors.Join(err, waiter.findLeakedGrant(context.WithoutCancel(ctx)))
+		return errors.Join(err, waiter.findLeakedGrant(context.WithoutCancel(ctx), waiter.label, 0))
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func (s *session) holdSentinel(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *session) hasSentinel() bool { return s.sentinel != nil && s.sentinel.grant.Valid() }
+func (s *session) hasSentinel() bool { return s.sentinel != nil && s.sentinel.grant.Remaining() > 0 }
 
 func (s *session) releaseSentinel(ctx context.Context) {
 	s.sentinel.finish(ctx)
@@ -63,17 +63,23 @@ func (s *session) acquireLocks(ctx context.Context, wait bool, paths []string) (
 	if wait {
 		acquire = s.state.AcquireAll
 	}
-	acquisitionID := fmt.Sprintf("%s:%d", s.label, s.lastID.Add(1))
-	record := s.startRecord(history.Acquire, 0, paths...)
-	record.Value, record.Wait, record.TTL = history.FormatValue(acquisitionID, 0), wait, s.ttl
-	grant, err := acquire(ctx, paths, client.WithValue([]byte(record.Value)))
+	return s.recordAcquisition(paths, wait, s.ttl, func() bool { return !s.hasSentinel() },
+		func(value string) (grant, error) { return acquire(ctx, paths, client.WithValue([]byte(value))) })
+}
+
+// recordAcquisition calls acquire with a unique value.
+func (r *reader) recordAcquisition(paths []string, wait bool, ttl time.Duration, mayHaveRestarted func() bool, acquire func(value string) (grant, error)) (*holding, error) {
+	acquisitionID := fmt.Sprintf("%s:%d", r.label, r.lastID.Add(1))
+	record := r.startRecord(history.Acquire, 0, paths...)
+	record.Value, record.Wait, record.TTL = history.FormatValue(acquisitionID, 0), wait, ttl
+	grant, err := acquire(record.Value)
 	var held *holding
 	if err == nil {
-		held, err = s.startHolding(grant, acquisitionID, paths)
+		held, err = r.startHolding(grant, acquisitionID, paths)
 	}
 	if err == nil {
 		record.Token = grant.Token()
 	}
-	record.MayHaveRestarted = !s.hasSentinel()
-	return held, s.finishRecord(record, err)
+	record.MayHaveRestarted = mayHaveRestarted()
+	return held, r.finishRecord(record, err)
 }

@@ -75,18 +75,18 @@ func (w *worker) runAction(ctx context.Context) error {
 	return errors.Join(err, w.holdSentinel(ctx))
 }
 
-func (w *worker) formatContendedPath(name string) string {
-	return w.formatPath(fmt.Sprintf("g%d-%s", time.Duration(w.config.Clock.Now())/generationDuration, name))
+func (r *reader) formatContendedPath(name string) string {
+	return r.formatPath(fmt.Sprintf("g%d-%s", time.Duration(r.config.Clock.Now())/generationDuration, name))
 }
 
 // drawTryPath returns a lock that has no waiters: one that all regions use, or
-// one that only this region uses, which changes hands quickly if it is local.
-func (w *worker) drawTryPath() string {
-	return w.formatContendedPath("try-" + DrawElement(w.random, []string{"0", "1", w.region, w.region}))
+// one that only region uses, which changes hands quickly if it is local.
+func (r *reader) drawTryPath(random *rand.Rand, region string) string {
+	return r.formatContendedPath("try-" + DrawElement(random, []string{"0", "1", region, region}))
 }
 
-func (w *worker) formatMultiLockPath(index int) string {
-	return w.formatContendedPath(fmt.Sprint("multi-", index))
+func (r *reader) formatMultiLockPath(index int) string {
+	return r.formatContendedPath(fmt.Sprint("multi-", index))
 }
 
 // simulateWork usually takes milliseconds, and sometimes spans several renewals.
@@ -98,16 +98,20 @@ func (w *worker) simulateWork(ctx context.Context) {
 	poll.Sleep(ctx, DrawDuration(w.random, 0, limit))
 }
 
-// waitWithRandomTimeout abandons some acquisitions in flight, and some in the queue.
+// drawWaitTimeout abandons some acquisitions in flight, and some in the queue.
+func drawWaitTimeout(random *rand.Rand) time.Duration {
+	limit := DrawElement(random, []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, time.Second, operationTimeout})
+	return DrawDuration(random, 0, limit)
+}
+
 func (w *worker) waitWithRandomTimeout(ctx context.Context, paths ...string) (*holding, error) {
-	limit := DrawElement(w.random, []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, time.Second, operationTimeout})
-	ctx, cancel := context.WithTimeout(ctx, DrawDuration(w.random, 0, limit))
+	ctx, cancel := context.WithTimeout(ctx, drawWaitTimeout(w.random))
 	defer cancel()
 	return w.waitForLocks(ctx, paths...)
 }
 
 func (w *worker) tryLock(ctx context.Context) error {
-	held, err := w.tryLocks(ctx, w.drawTryPath())
+	held, err := w.tryLocks(ctx, w.drawTryPath(w.random, w.region))
 	if err != nil {
 		return err
 	}
@@ -155,7 +159,7 @@ func (w *worker) updateLedger(ctx context.Context) error {
 }
 
 func (w *worker) readLock(ctx context.Context) error {
-	path := DrawElement(w.random, []string{w.drawTryPath(), w.formatContendedPath("election"), w.formatMultiLockPath(w.random.IntN(multiLockCount))})
+	path := DrawElement(w.random, []string{w.drawTryPath(w.random, w.region), w.formatContendedPath("election"), w.formatMultiLockPath(w.random.IntN(multiLockCount))})
 	token, err := w.getToken(ctx, path)
 	switch {
 	case token == 0:

@@ -30,6 +30,14 @@ type Config struct {
 	RunID string
 	// Endpoints maps each region to its gateways.
 	Endpoints map[string][]string
+	// HTTPAddresses maps each region to its gateways' HTTP ports, as HOST:PORT. If
+	// it is empty, there are no HTTP/JSON and gRPC callers.
+	HTTPAddresses map[string][]string
+	// TypeScriptDriver is the path of the compiled conformance-driver.ts, or empty
+	// for no TypeScript callers.
+	TypeScriptDriver string
+	// Binary is the meridian executable, or empty for no CLI callers.
+	Binary string
 	// An empty CAFile selects plaintext.
 	CAFile, CertFile, KeyFile string
 	Namespaces                []string
@@ -59,12 +67,13 @@ func (c Config) validate() error {
 
 // Workload is a set of clients, one in each region.
 type Workload struct {
-	config      Config
-	writeRecord func(*history.Record)
-	regions     []string
-	clients     map[string]*client.Client
-	ledger      ledger
-	lastID      atomic.Int64
+	config        Config
+	writeRecord   func(*history.Record)
+	regions       []string
+	clients       map[string]*client.Client
+	callerWorkers []*callerWorker
+	ledger        ledger
+	lastID        atomic.Int64
 }
 
 // Connect connects the clients. writeRecord must be safe for concurrent use.
@@ -81,12 +90,23 @@ func Connect(ctx context.Context, config Config, writeRecord func(*history.Recor
 			return nil, fmt.Errorf("connect to region %s: %w", region, err)
 		}
 		w.clients[region] = connection
+		for _, kind := range config.ListCallerKinds() {
+			worker, err := w.newCallerWorker(kind, region)
+			if err != nil {
+				w.Close()
+				return nil, fmt.Errorf("start the %s caller of region %s: %w", kind, region, err)
+			}
+			w.callerWorkers = append(w.callerWorkers, worker)
+		}
 	}
 	return w, nil
 }
 
 // Close closes the clients.
 func (w *Workload) Close() {
+	for _, worker := range w.callerWorkers {
+		worker.caller.close()
+	}
 	for _, connection := range w.clients {
 		connection.Close()
 	}
@@ -109,6 +129,9 @@ func (w *Workload) Run(ctx, loadCtx context.Context) {
 				tasks.Go(func() { worker.run(recoveryCtx, loadCtx) })
 			}
 		}
+	}
+	for _, worker := range w.callerWorkers {
+		tasks.Go(func() { worker.run(recoveryCtx, loadCtx) })
 	}
 	for name := range scenarios {
 		tasks.Go(func() { w.repeatScenario(recoveryCtx, loadCtx, name) })
@@ -139,7 +162,8 @@ func (w *Workload) newRandom(name string) *rand.Rand {
 
 // GetMinCounts returns the history.Options.MinCounts of a run that must have
 // minGrantCount grants, some successes of every operation, and every scenario.
-func GetMinCounts(minGrantCount int) map[string]int {
+// Each of callerKinds must have been granted and refused locks, and have read them.
+func GetMinCounts(minGrantCount int, callerKinds []string) map[string]int {
 	counts := map[string]int{
 		history.FormatCountName(history.Acquire, history.OK):           minGrantCount,
 		history.FormatCountName(history.LedgerWrite, history.Rejected): 1,
@@ -151,6 +175,13 @@ func GetMinCounts(minGrantCount int) map[string]int {
 	}
 	for name := range scenarios {
 		counts[history.FormatCountName(name, history.OK)] = 1
+	}
+	for _, callerKind := range callerKinds {
+		for _, kind := range []history.Kind{history.Acquire, history.Hold, history.Get} {
+			counts[history.FormatCallerCountName(callerKind, kind, history.OK)] = max(minGrantCount/100, 1)
+		}
+		counts[history.FormatCallerCountName(callerKind, history.Acquire, history.Locked)] = 1
+		counts[history.FormatCallerCountName(callerKind, livenessScenario, history.OK)] = 1
 	}
 	return counts
 }

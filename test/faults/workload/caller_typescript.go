@@ -1,0 +1,137 @@
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+var errDriverExited = errors.New("the TypeScript driver has exited")
+
+// typeScriptCaller operates the TypeScript client through its conformance driver.
+type typeScriptCaller struct {
+	worker *callerWorker
+	// sessionID is the session of every waiting acquisition.
+	sessionID int
+	exited    chan struct{}
+	results   sync.Map // command ID -> chan command.Result
+
+	mutex  sync.Mutex
+	input  io.WriteCloser
+	lastID int
+}
+
+func newTypeScriptCaller(worker *callerWorker) (caller, error) {
+	process := exec.Command("node", worker.config.TypeScriptDriver)
+	process.Env, process.Stderr = worker.formatEnvironment(), os.Stderr
+	input, output, err := startWithPipes(process)
+	if err != nil {
+		return nil, err
+	}
+	c := &typeScriptCaller{worker: worker, input: input, exited: make(chan struct{})}
+	go func() {
+		defer close(c.exited)
+		c.readResults(json.NewDecoder(output))
+		_ = process.Wait() // An early exit fails the liveness check.
+	}()
+	c.sessionID, err = c.createSession(worker.label)
+	return c, err
+}
+
+func (c *typeScriptCaller) readResults(decoder *json.Decoder) {
+	for result := (command.Result{}); decoder.Decode(&result) == nil; result = (command.Result{}) {
+		if results, isAwaited := c.results.LoadAndDelete(result.ID); isAwaited {
+			results.(chan command.Result) <- result
+		}
+	}
+}
+
+func (*typeScriptCaller) mayRestart() bool { return true }
+
+func (c *typeScriptCaller) close() {
+	c.input.Close()
+	<-c.exited
+}
+
+func (c *typeScriptCaller) sendCommand(input command.Command) (id int, results chan command.Result) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastID++
+	input.ID, results = c.lastID, make(chan command.Result, 1)
+	c.results.Store(input.ID, results)
+	_ = json.NewEncoder(c.input).Encode(input) // It fails only if the driver has exited.
+	return input.ID, results
+}
+
+// executeCommand aborts the command when ctx ends. It still awaits the result of
+// an acquisition, which may be a grant.
+func (c *typeScriptCaller) executeCommand(ctx context.Context, input command.Command) (result command.Result, err error) {
+	id, results := c.sendCommand(input)
+	defer context.AfterFunc(ctx, func() { c.sendCommand(command.Command{Operation: command.Cancel, Target: id}) })()
+	var timeout <-chan struct{}
+	if input.Operation == command.Release { // A release cannot be aborted.
+		timeout = ctx.Done()
+	}
+	select {
+	case result = <-results:
+	case <-timeout:
+		return result, ctx.Err()
+	case <-c.exited:
+		return result, errDriverExited
+	}
+	switch result.Error {
+	case "":
+		return result, nil
+	case "LOCKED":
+		return result, client.ErrLocked
+	}
+	return result, errors.New(result.Error)
+}
+
+func (c *typeScriptCaller) createSession(label string) (id int, err error) {
+	result, err := c.executeCommand(context.Background(), command.Command{Operation: command.CreateSession, DurationMs: c.worker.ttl.Milliseconds(), Text: label})
+	return result.ID, err
+}
+
+func (c *typeScriptCaller) getLock(ctx context.Context, path string) (*client.LockState, error) {
+	result, err := c.executeCommand(ctx, command.Command{Operation: command.Get, Paths: []string{path}})
+	return &client.LockState{Name: c.worker.trimNamespace(path), Held: result.Token != 0, Token: result.Token, Value: []byte(result.Text), Label: result.Label}, err
+}
+
+func (c *typeScriptCaller) acquireLock(ctx context.Context, path, value string, wait bool) (_ grant, err error) {
+	input := command.Command{Operation: command.Campaign, Target: c.sessionID, Paths: []string{path}, Text: value}
+	if !wait { // tryAcquire takes no value, so a new session has it as its label.
+		input.Operation = command.TryAcquire
+		if input.Target, err = c.createSession(value); err != nil {
+			return nil, err
+		}
+	}
+	result, err := c.executeCommand(ctx, input)
+	return typeScriptGrant{c, result}, err
+}
+
+type typeScriptGrant struct {
+	caller      *typeScriptCaller
+	acquisition command.Result
+}
+
+func (g typeScriptGrant) Token() int64 { return g.acquisition.Token }
+
+// Remaining subtracts the millisecond by which the driver rounds up.
+func (g typeScriptGrant) Remaining() time.Duration {
+	result, _ := g.caller.executeCommand(context.Background(), command.Command{Operation: command.GetRemaining, Target: g.acquisition.ID}) // An error leaves 0.
+	return time.Duration(max(result.DurationMs-1, 0)) * time.Millisecond
+}
+
+func (g typeScriptGrant) Release(ctx context.Context) error {
+	_, err := g.caller.executeCommand(ctx, command.Command{Operation: command.Release, Target: g.acquisition.ID})
+	return err
+}
