@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/relay"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	keepaliveInterval = 4 * time.Second
 	// silenceTimeout is how long a ping or dial is unanswered before the link is
 	// silent. Silence closes nothing, so a false detection loses no message.
-	silenceTimeout = time.Second
+	silenceTimeout = relay.SilenceTimeout
 	// slowRedialTimeout replaces silenceTimeout for dialing, during idleTimeout
 	// after a silent connection has answered. Late answers can mean that CPU is
 	// short, and TLS handshakes would keep it so (journal/end-to-end-findings.md).
@@ -57,7 +58,7 @@ type link struct {
 func (l *link) routeMessage(m message) {
 	l.mutex.Lock()
 	l.lastSentAt, l.lastUsedAt = m.createdAt, m.createdAt
-	switch relay, connection := l.relay.peer, l.connection; {
+	switch relay, connection := l.relay.Relay(), l.connection; {
 	case relay != nil:
 		l.mutex.Unlock()
 		l.sendThroughRelay(relay, m)

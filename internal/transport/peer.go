@@ -7,6 +7,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/relay"
 )
 
 const laneCount = peerpb.Lane_LANE_BULK + 1
@@ -14,9 +15,8 @@ const laneCount = peerpb.Lane_LANE_BULK + 1
 // topology is what the transport derives from one configuration. It is immutable.
 type topology struct {
 	// peers holds every node but the local one.
-	peers map[string]*peer
-	// relayCandidates has the candidates of each remote region, best first.
-	relayCandidates map[string][]relayCandidate
+	peers           map[string]*peer
+	relayCandidates relay.Candidates[*peer]
 }
 
 // peer is another node at one address.
@@ -58,7 +58,7 @@ func (t *Transport) SetConfig(cfg *config.Config) {
 			peers[node.Name] = t.newPeer(node)
 		}
 	}
-	t.topology.Store(&topology{peers: peers, relayCandidates: listRelayCandidates(cfg, peers, t.region)})
+	t.topology.Store(&topology{peers: peers, relayCandidates: relay.ListCandidates(cfg, peers, t.region)})
 	for name, existing := range previous {
 		if peers[name] != existing {
 			existing.cancel()

@@ -219,7 +219,7 @@ func TestRelayBypassesCutUntilItHeals(t *testing.T) {
 				link := a.findPeer("b1").links[dataLane]
 				link.mutex.Lock()
 				defer link.mutex.Unlock()
-				return !link.needsConnectionLocked(time.Now()) && link.relay.peer == nil
+				return !link.needsConnectionLocked(time.Now()) && link.relay.Relay() == nil
 			})
 			relay.stopTransport()
 			retryUntilDelivered(t, a, b, dataLane)

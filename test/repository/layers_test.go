@@ -21,6 +21,7 @@ var layers = [][]string{
 	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
 	{"internal/backup", "internal/nonblocking", "internal/peerpb", "internal/pki", "internal/protocol", "internal/supervisor"},
 	{"internal/clientcore", "internal/config", "internal/storage"},
+	{"internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},
 	{"internal/directory", "internal/replication"},
 	{"internal/clusterstatus", "internal/delegation", "internal/lockstate"},
@@ -39,7 +40,7 @@ var layers = [][]string{
 var (
 	deterministicTrees = []string{
 		"internal/clientcore", "internal/delegation", "internal/directory", "internal/global", "internal/lockstate",
-		"internal/regional", "internal/replication", "internal/routing", "internal/storage",
+		"internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
 	}
 	operatingSystemPackages = []string{
 		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix", modulePrefix + "internal/atomicfile",
