@@ -141,7 +141,7 @@ func (p *PromiseTable) Acknowledge(node string, request *peerpb.LeaseRequest, no
 
 // BuildReport describes every lease, and returns the next instant at which time
 // alone changes the description. The report is nil until the voter has caught up.
-func (p *PromiseTable) BuildReport(now clock.Instant) (report *peerpb.VoterReport, changesAt clock.Instant) {
+func (p *PromiseTable) BuildReport(now clock.Instant) (report *peerpb.AcceptorReport, changesAt clock.Instant) {
 	changesAt = clock.Never
 	if !p.caughtUp { // Guard RESTART_CATCH_UP.
 		return nil, changesAt
@@ -152,7 +152,7 @@ func (p *PromiseTable) BuildReport(now clock.Instant) (report *peerpb.VoterRepor
 		}
 		return now >= deadline
 	}
-	report = &peerpb.VoterReport{}
+	report = &peerpb.AcceptorReport{}
 	for id, lease := range p.state.iterateLeases() {
 		entry := p.promises[id]
 		report.Promises = append(report.Promises, &peerpb.PromiseReport{

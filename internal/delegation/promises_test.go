@@ -83,7 +83,7 @@ func TestPromiseDurations(t *testing.T) {
 	}
 }
 
-func TestVoterReportsNothingBeforeCatchUp(t *testing.T) {
+func TestAcceptorReportsNothingBeforeCatchUp(t *testing.T) {
 	f, voter := newFixture(t), NewPromiseTable()
 	require.Empty(t, voter.ListPromises(f.now))
 	voter.InstallSnapshot(f.state, f.now, testDrift)

@@ -25,7 +25,7 @@ type ReportTable struct {
 
 type receivedReport struct {
 	receivedAt clock.Instant
-	report     *peerpb.VoterReport
+	report     *peerpb.AcceptorReport
 	promises   map[LeaseID]*peerpb.PromiseReport
 }
 
@@ -33,7 +33,7 @@ type receivedReport struct {
 func NewReportTable() *ReportTable { return &ReportTable{reports: map[string]receivedReport{}} }
 
 // Record stores the report of the voter on node.
-func (r *ReportTable) Record(node string, report *peerpb.VoterReport, now clock.Instant) (changed bool) {
+func (r *ReportTable) Record(node string, report *peerpb.AcceptorReport, now clock.Instant) (changed bool) {
 	entry := r.reports[node]
 	entry.receivedAt = now
 	if changed = !report.EqualVT(entry.report); changed {

@@ -143,6 +143,10 @@ type Command struct {
 	//	*Command_ResetLapseCount
 	//	*Command_RegisterLog
 	//	*Command_Upgrade
+	//	*Command_SetMembers
+	//	*Command_ReinstateVoter
+	//	*Command_LowerLongestDuration
+	//	*Command_MoveBatch
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -309,6 +313,42 @@ func (x *Command) GetUpgrade() uint32 {
 	return 0
 }
 
+func (x *Command) GetSetMembers() *SetMembersCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetMembers); ok {
+			return x.SetMembers
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReinstateVoter() string {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ReinstateVoter); ok {
+			return x.ReinstateVoter
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetLowerLongestDuration() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_LowerLongestDuration); ok {
+			return x.LowerLongestDuration
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetMoveBatch() *MoveBatchCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_MoveBatch); ok {
+			return x.MoveBatch
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -368,6 +408,25 @@ type Command_Upgrade struct {
 	Upgrade uint32 `protobuf:"varint,14,opt,name=upgrade,proto3,oneof"`
 }
 
+type Command_SetMembers struct {
+	SetMembers *SetMembersCommand `protobuf:"bytes,20,opt,name=set_members,json=setMembers,proto3,oneof"`
+}
+
+type Command_ReinstateVoter struct {
+	// The name of a voter that was attested as destroyed, and has been rebuilt.
+	ReinstateVoter string `protobuf:"bytes,21,opt,name=reinstate_voter,json=reinstateVoter,proto3,oneof"`
+}
+
+type Command_LowerLongestDuration struct {
+	// Sets longest_duration_ms to duration_ms, if the directory has this index.
+	// The proposer has the proof that every longer grant has expired.
+	LowerLongestDuration uint64 `protobuf:"varint,22,opt,name=lower_longest_duration,json=lowerLongestDuration,proto3,oneof"`
+}
+
+type Command_MoveBatch struct {
+	MoveBatch *MoveBatchCommand `protobuf:"bytes,23,opt,name=move_batch,json=moveBatch,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -393,6 +452,14 @@ func (*Command_ResetLapseCount) isCommand_Action() {}
 func (*Command_RegisterLog) isCommand_Action() {}
 
 func (*Command_Upgrade) isCommand_Action() {}
+
+func (*Command_SetMembers) isCommand_Action() {}
+
+func (*Command_ReinstateVoter) isCommand_Action() {}
+
+func (*Command_LowerLongestDuration) isCommand_Action() {}
+
+func (*Command_MoveBatch) isCommand_Action() {}
 
 type LeaseEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -864,6 +931,113 @@ func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
 	return file_internal_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
+// SetMembersCommand covers several groups, so that they share one change of terms.
+type SetMembersCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each sets only name and members.
+	Groups        []*v1.Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMembersCommand) Reset() {
+	*x = SetMembersCommand{}
+	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMembersCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMembersCommand) ProtoMessage() {}
+
+func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
+func (*SetMembersCommand) Descriptor() ([]byte, []int) {
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetMembersCommand) GetGroups() []*v1.Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// MoveBatchCommand holds steps of many moves. Each takes effect or not by itself.
+type MoveBatchCommand struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Reports       []*peerpb.NamespaceReport `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	Aborts        []*AbortMoveCommand       `protobuf:"bytes,2,rep,name=aborts,proto3" json:"aborts,omitempty"`
+	Starts        []*StartMoveCommand       `protobuf:"bytes,3,rep,name=starts,proto3" json:"starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveBatchCommand) Reset() {
+	*x = MoveBatchCommand{}
+	mi := &file_internal_delegation_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveBatchCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveBatchCommand) ProtoMessage() {}
+
+func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delegation_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
+func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *MoveBatchCommand) GetAborts() []*AbortMoveCommand {
+	if x != nil {
+		return x.Aborts
+	}
+	return nil
+}
+
+func (x *MoveBatchCommand) GetStarts() []*StartMoveCommand {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 var File_internal_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_delegation_state_proto_rawDesc = "" +
@@ -877,7 +1051,7 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\rformer_voters\x18\x05 \x03(\v2\x12.meridian.v1.VoterR\fformerVoters\x12\x1f\n" +
 	"\vcall_hashes\x18\x06 \x03(\x06R\n" +
 	"callHashes\x12\x1c\n" +
-	"\trestoring\x18\a \x01(\bR\trestoring\"\xed\x06\n" +
+	"\trestoring\x18\a \x01(\bR\trestoring\"\xe3\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\x05admin\x18\x02 \x01(\v2!.meridian.delegation.AdminCommandH\x00R\x05admin\x129\n" +
@@ -896,7 +1070,13 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\x0efinish_restore\x18\v \x01(\v2).meridian.delegation.FinishRestoreCommandH\x00R\rfinishRestore\x12,\n" +
 	"\x11reset_lapse_count\x18\f \x01(\tH\x00R\x0fresetLapseCount\x12C\n" +
 	"\fregister_log\x18\r \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\vregisterLog\x12\x1a\n" +
-	"\aupgrade\x18\x0e \x01(\rH\x00R\aupgradeB\b\n" +
+	"\aupgrade\x18\x0e \x01(\rH\x00R\aupgrade\x12I\n" +
+	"\vset_members\x18\x14 \x01(\v2&.meridian.delegation.SetMembersCommandH\x00R\n" +
+	"setMembers\x12)\n" +
+	"\x0freinstate_voter\x18\x15 \x01(\tH\x00R\x0ereinstateVoter\x126\n" +
+	"\x16lower_longest_duration\x18\x16 \x01(\x04H\x00R\x14lowerLongestDuration\x12F\n" +
+	"\n" +
+	"move_batch\x18\x17 \x01(\v2%.meridian.delegation.MoveBatchCommandH\x00R\tmoveBatchB\b\n" +
 	"\x06action\"e\n" +
 	"\n" +
 	"LeaseEpoch\x12\x14\n" +
@@ -925,7 +1105,13 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\">\n" +
 	"\x10SetVotersCommand\x12*\n" +
 	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"\x16\n" +
-	"\x14FinishRestoreCommandB4Z2github.com/cinderholt/meridian/internal/delegationb\x06proto3"
+	"\x14FinishRestoreCommand\"?\n" +
+	"\x11SetMembersCommand\x12*\n" +
+	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\"\xca\x01\n" +
+	"\x10MoveBatchCommand\x128\n" +
+	"\areports\x18\x01 \x03(\v2\x1e.meridian.peer.NamespaceReportR\areports\x12=\n" +
+	"\x06aborts\x18\x02 \x03(\v2%.meridian.delegation.AbortMoveCommandR\x06aborts\x12=\n" +
+	"\x06starts\x18\x03 \x03(\v2%.meridian.delegation.StartMoveCommandR\x06startsB4Z2github.com/cinderholt/meridian/internal/delegationb\x06proto3"
 
 var (
 	file_internal_delegation_state_proto_rawDescOnce sync.Once
@@ -939,7 +1125,7 @@ func file_internal_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_delegation_state_proto_rawDescData
 }
 
-var file_internal_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
 	(*Command)(nil),                // 1: meridian.delegation.Command
@@ -952,16 +1138,19 @@ var file_internal_delegation_state_proto_goTypes = []any{
 	(*AbortMoveCommand)(nil),       // 8: meridian.delegation.AbortMoveCommand
 	(*SetVotersCommand)(nil),       // 9: meridian.delegation.SetVotersCommand
 	(*FinishRestoreCommand)(nil),   // 10: meridian.delegation.FinishRestoreCommand
-	(*v1.Directory)(nil),           // 11: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 12: meridian.v1.Voter
-	(*peerpb.NamespaceReport)(nil), // 13: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 14: meridian.peer.LogRegistration
-	(v1.Policy)(0),                 // 15: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 16: meridian.peer.AdminCall
+	(*SetMembersCommand)(nil),      // 11: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 12: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 13: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 14: meridian.v1.Voter
+	(*peerpb.NamespaceReport)(nil), // 15: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 16: meridian.peer.LogRegistration
+	(v1.Policy)(0),                 // 17: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 18: meridian.peer.AdminCall
+	(*v1.Group)(nil),               // 19: meridian.v1.Group
 }
 var file_internal_delegation_state_proto_depIdxs = []int32{
-	11, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	12, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	13, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	14, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
 	4,  // 2: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
 	2,  // 3: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
 	5,  // 4: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
@@ -969,23 +1158,29 @@ var file_internal_delegation_state_proto_depIdxs = []int32{
 	6,  // 6: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
 	7,  // 7: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
 	8,  // 8: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	13, // 9: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	15, // 9: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
 	9,  // 10: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
 	10, // 11: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	14, // 12: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	15, // 13: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	15, // 14: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	16, // 15: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	3,  // 16: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	2,  // 17: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	3,  // 18: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 19: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	12, // 20: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 12: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	11, // 13: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	12, // 14: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	17, // 15: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	17, // 16: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	18, // 17: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	3,  // 18: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	2,  // 19: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	3,  // 20: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	3,  // 21: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	14, // 22: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	19, // 23: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	15, // 24: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	8,  // 25: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	7,  // 26: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_delegation_state_proto_init() }
@@ -1007,6 +1202,10 @@ func file_internal_delegation_state_proto_init() {
 		(*Command_ResetLapseCount)(nil),
 		(*Command_RegisterLog)(nil),
 		(*Command_Upgrade)(nil),
+		(*Command_SetMembers)(nil),
+		(*Command_ReinstateVoter)(nil),
+		(*Command_LowerLongestDuration)(nil),
+		(*Command_MoveBatch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1014,7 +1213,7 @@ func file_internal_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delegation_state_proto_rawDesc), len(file_internal_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

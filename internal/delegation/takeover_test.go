@@ -54,7 +54,7 @@ func TestReportsThatTheLeaderActsOn(t *testing.T) {
 			}
 			recordReport := func(node string, promise *report, age time.Duration) {
 				promise.Group, promise.Policy = "a", policyAnyPeer
-				f.reports.Record(node, &peerpb.VoterReport{Promises: []*report{promise}}, f.now.Add(-age))
+				f.reports.Record(node, &peerpb.AcceptorReport{Promises: []*report{promise}}, f.now.Add(-age))
 			}
 			for _, node := range []string{"b", "c", "d", "w1", "w2"} {
 				recordReport(node, &report{Epoch: 1, Revoked: test.isRevoked, Lapsed: true}, 0)

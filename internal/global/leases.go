@@ -53,11 +53,11 @@ func (v *Voter) sendReport() {
 	case leaderNode == v.environment.Node().Name:
 		v.recordReport(leaderNode, report)
 	default:
-		v.environment.Send(&peerpb.Envelope{To: leaderNode, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_VoterReport{VoterReport: report}})
+		v.environment.Send(&peerpb.Envelope{To: leaderNode, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
 	}
 }
 
-func (v *Voter) recordReport(node string, report *peerpb.VoterReport) {
+func (v *Voter) recordReport(node string, report *peerpb.AcceptorReport) {
 	if v.reports.Record(node, report, v.environment.Now()) && v.leader != nil {
 		v.leader.nextPlanAt = 0
 	}

@@ -96,9 +96,9 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		if v.Directory().GetIndex() > body.DirectoryQuery.GetKnownIndex() {
 			v.sendDirectory(envelope.From, envelope.FromRole)
 		}
-	case *peerpb.Envelope_VoterReport:
+	case *peerpb.Envelope_AcceptorReport:
 		if envelope.FromRole == meridianv1.Role_ROLE_VOTER {
-			v.recordReport(envelope.From, body.VoterReport)
+			v.recordReport(envelope.From, body.AcceptorReport)
 		}
 	case *peerpb.Envelope_NamespaceReport:
 		if v.leader != nil && v.isFromReplica(envelope, body.NamespaceReport.GetGroup()) {

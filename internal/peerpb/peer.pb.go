@@ -257,7 +257,7 @@ type Envelope struct {
 	//	*Envelope_Directory
 	//	*Envelope_LeaseRequest
 	//	*Envelope_LeaseReply
-	//	*Envelope_VoterReport
+	//	*Envelope_AcceptorReport
 	//	*Envelope_NamespaceReport
 	//	*Envelope_ImportChunk
 	//	*Envelope_ImportReply
@@ -423,10 +423,10 @@ func (x *Envelope) GetLeaseReply() *LeaseReply {
 	return nil
 }
 
-func (x *Envelope) GetVoterReport() *VoterReport {
+func (x *Envelope) GetAcceptorReport() *AcceptorReport {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_VoterReport); ok {
-			return x.VoterReport
+		if x, ok := x.Body.(*Envelope_AcceptorReport); ok {
+			return x.AcceptorReport
 		}
 	}
 	return nil
@@ -535,8 +535,8 @@ type Envelope_LeaseReply struct {
 	LeaseReply *LeaseReply `protobuf:"bytes,14,opt,name=lease_reply,json=leaseReply,proto3,oneof"`
 }
 
-type Envelope_VoterReport struct {
-	VoterReport *VoterReport `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3,oneof"`
+type Envelope_AcceptorReport struct {
+	AcceptorReport *AcceptorReport `protobuf:"bytes,15,opt,name=acceptor_report,json=acceptorReport,proto3,oneof"`
 }
 
 type Envelope_NamespaceReport struct {
@@ -585,7 +585,7 @@ func (*Envelope_LeaseRequest) isEnvelope_Body() {}
 
 func (*Envelope_LeaseReply) isEnvelope_Body() {}
 
-func (*Envelope_VoterReport) isEnvelope_Body() {}
+func (*Envelope_AcceptorReport) isEnvelope_Body() {}
 
 func (*Envelope_NamespaceReport) isEnvelope_Body() {}
 
@@ -892,6 +892,7 @@ func (x *LeaderQuery) GetSentAt() int64 {
 }
 
 // LeaderInfo answers a LeaderQuery. A new leader also sends it to every gateway.
+// The global leader sends it to the replicas, each time that a quorum confirms it.
 type LeaderInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1008,7 +1009,7 @@ func (x *DirectoryQuery) GetKnownIndex() uint64 {
 	return 0
 }
 
-// LeaseRequest renews a group's leases at a voter. A follower also sends it to
+// LeaseRequest renews a group's leases at an acceptor. A follower also sends it to
 // its leader, to obtain a nested copy of the leader's deadlines.
 type LeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1017,8 +1018,12 @@ type LeaseRequest struct {
 	BootId uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SentAt int64  `protobuf:"varint,3,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	// Asks for a reply without a promise.
-	Probe         bool          `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`
-	Leases        []*LeaseGrant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"`
+	Probe  bool          `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`
+	Leases []*LeaseGrant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The global log whose epochs leases names.
+	GlobalLogId uint64 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
+	// Distinguishes a renewal at a replica's acceptor from a follower's request.
+	ForAcceptor   bool `protobuf:"varint,21,opt,name=for_acceptor,json=forAcceptor,proto3" json:"for_acceptor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1093,20 @@ func (x *LeaseRequest) GetLeases() []*LeaseGrant {
 	return nil
 }
 
+func (x *LeaseRequest) GetGlobalLogId() uint64 {
+	if x != nil {
+		return x.GlobalLogId
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetForAcceptor() bool {
+	if x != nil {
+		return x.ForAcceptor
+	}
+	return false
+}
+
 // LeaseReply echoes a LeaseRequest, with the leases that were acknowledged.
 type LeaseReply struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1095,8 +1114,11 @@ type LeaseReply struct {
 	SentAt         int64                  `protobuf:"varint,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	Leases         []*LeaseGrant          `protobuf:"bytes,4,rep,name=leases,proto3" json:"leases,omitempty"`
 	DirectoryIndex uint64                 `protobuf:"varint,5,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	GlobalLogId    uint64                 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
+	// Distinguishes the answer of a replica's acceptor from a leader's deadlines.
+	FromAcceptor  bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
@@ -1155,6 +1177,20 @@ func (x *LeaseReply) GetDirectoryIndex() uint64 {
 		return x.DirectoryIndex
 	}
 	return 0
+}
+
+func (x *LeaseReply) GetGlobalLogId() uint64 {
+	if x != nil {
+		return x.GlobalLogId
+	}
+	return 0
+}
+
+func (x *LeaseReply) GetFromAcceptor() bool {
+	if x != nil {
+		return x.FromAcceptor
+	}
+	return false
 }
 
 type LeaseGrant struct {
@@ -1218,28 +1254,33 @@ func (x *LeaseGrant) GetDurationMs() uint32 {
 	return 0
 }
 
-// VoterReport tells the global leader the state of a voter's promises.
-type VoterReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Promises      []*PromiseReport       `protobuf:"bytes,1,rep,name=promises,proto3" json:"promises,omitempty"`
+// AcceptorReport tells the global leader the state of an acceptor's promises.
+type AcceptorReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Promises []*PromiseReport       `protobuf:"bytes,1,rep,name=promises,proto3" json:"promises,omitempty"`
+	// The directory that the acceptor has applied.
+	GlobalLogId    uint64 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
+	DirectoryIndex uint64 `protobuf:"varint,21,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
+	// Set by the leader of a regional group.
+	Members       *v1.GroupMembers `protobuf:"bytes,22,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VoterReport) Reset() {
-	*x = VoterReport{}
+func (x *AcceptorReport) Reset() {
+	*x = AcceptorReport{}
 	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VoterReport) String() string {
+func (x *AcceptorReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VoterReport) ProtoMessage() {}
+func (*AcceptorReport) ProtoMessage() {}
 
-func (x *VoterReport) ProtoReflect() protoreflect.Message {
+func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1251,14 +1292,35 @@ func (x *VoterReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
-func (*VoterReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
+func (*AcceptorReport) Descriptor() ([]byte, []int) {
 	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *VoterReport) GetPromises() []*PromiseReport {
+func (x *AcceptorReport) GetPromises() []*PromiseReport {
 	if x != nil {
 		return x.Promises
+	}
+	return nil
+}
+
+func (x *AcceptorReport) GetGlobalLogId() uint64 {
+	if x != nil {
+		return x.GlobalLogId
+	}
+	return 0
+}
+
+func (x *AcceptorReport) GetDirectoryIndex() uint64 {
+	if x != nil {
+		return x.DirectoryIndex
+	}
+	return 0
+}
+
+func (x *AcceptorReport) GetMembers() *v1.GroupMembers {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -1267,15 +1329,15 @@ type PromiseReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Policy v1.Policy              `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
-	// The lease epoch that the voter has applied.
+	// The lease epoch that the acceptor has applied.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The voter has applied the revocation of epoch.
+	// The acceptor has applied the revocation of epoch.
 	Revoked bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// Every promise of the voter to this lease has expired.
+	// Every promise of the acceptor to this lease has expired.
 	Lapsed bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
-	// Every promise that the voter made before it applied epoch has expired.
+	// Every promise that the acceptor made before it applied epoch has expired.
 	PreviousLapsed bool `protobuf:"varint,6,opt,name=previous_lapsed,json=previousLapsed,proto3" json:"previous_lapsed,omitempty"`
-	// The voter has recently acknowledged a renewal.
+	// The acceptor has recently acknowledged a renewal.
 	Renewing      bool `protobuf:"varint,7,opt,name=renewing,proto3" json:"renewing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1822,7 +1884,7 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\x8e\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\x97\n" +
 	"\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1842,8 +1904,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\tdirectory\x18\f \x01(\v2\x16.meridian.v1.DirectoryH\x00R\tdirectory\x12B\n" +
 	"\rlease_request\x18\r \x01(\v2\x1b.meridian.peer.LeaseRequestH\x00R\fleaseRequest\x12<\n" +
 	"\vlease_reply\x18\x0e \x01(\v2\x19.meridian.peer.LeaseReplyH\x00R\n" +
-	"leaseReply\x12?\n" +
-	"\fvoter_report\x18\x0f \x01(\v2\x1a.meridian.peer.VoterReportH\x00R\vvoterReport\x12K\n" +
+	"leaseReply\x12H\n" +
+	"\x0facceptor_report\x18\x0f \x01(\v2\x1d.meridian.peer.AcceptorReportH\x00R\x0eacceptorReport\x12K\n" +
 	"\x10namespace_report\x18\x10 \x01(\v2\x1e.meridian.peer.NamespaceReportH\x00R\x0fnamespaceReport\x12?\n" +
 	"\fimport_chunk\x18\x11 \x01(\v2\x1a.meridian.peer.ImportChunkH\x00R\vimportChunk\x12?\n" +
 	"\fimport_reply\x18\x12 \x01(\v2\x1a.meridian.peer.ImportReplyH\x00R\vimportReply\x129\n" +
@@ -1881,27 +1943,34 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\"1\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
-	"knownIndex\"\x9f\x01\n" +
+	"knownIndex\"\xe6\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\asent_at\x18\x03 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x04 \x01(\bR\x05probe\x121\n" +
-	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\"\xa0\x01\n" +
+	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12\"\n" +
+	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12!\n" +
+	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xe9\x01\n" +
 	"\n" +
 	"LeaseReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x121\n" +
 	"\x06leases\x18\x04 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12'\n" +
-	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndexJ\x04\b\x03\x10\x04\"p\n" +
+	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\x12\"\n" +
+	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12#\n" +
+	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptorJ\x04\b\x03\x10\x04\"p\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"G\n" +
-	"\vVoterReport\x128\n" +
-	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\"\xdf\x01\n" +
+	"durationMs\"\xcc\x01\n" +
+	"\x0eAcceptorReport\x128\n" +
+	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\x12\"\n" +
+	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12'\n" +
+	"\x0fdirectory_index\x18\x15 \x01(\x04R\x0edirectoryIndex\x123\n" +
+	"\amembers\x18\x16 \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\"\xdf\x01\n" +
 	"\rPromiseReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -1995,7 +2064,7 @@ var file_internal_peerpb_peer_proto_goTypes = []any{
 	(*LeaseRequest)(nil),       // 12: meridian.peer.LeaseRequest
 	(*LeaseReply)(nil),         // 13: meridian.peer.LeaseReply
 	(*LeaseGrant)(nil),         // 14: meridian.peer.LeaseGrant
-	(*VoterReport)(nil),        // 15: meridian.peer.VoterReport
+	(*AcceptorReport)(nil),     // 15: meridian.peer.AcceptorReport
 	(*PromiseReport)(nil),      // 16: meridian.peer.PromiseReport
 	(*NamespaceReport)(nil),    // 17: meridian.peer.NamespaceReport
 	(*LogRegistration)(nil),    // 18: meridian.peer.LogRegistration
@@ -2008,8 +2077,9 @@ var file_internal_peerpb_peer_proto_goTypes = []any{
 	(*v1.Directory)(nil),       // 25: meridian.v1.Directory
 	(*v1.LockState)(nil),       // 26: meridian.v1.LockState
 	(v1.Policy)(0),             // 27: meridian.v1.Policy
-	(*v1.AdminRequest)(nil),    // 28: meridian.v1.AdminRequest
-	(*v1.Response)(nil),        // 29: meridian.v1.Response
+	(*v1.GroupMembers)(nil),    // 28: meridian.v1.GroupMembers
+	(*v1.AdminRequest)(nil),    // 29: meridian.v1.AdminRequest
+	(*v1.Response)(nil),        // 30: meridian.v1.Response
 }
 var file_internal_peerpb_peer_proto_depIdxs = []int32{
 	23, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -2024,7 +2094,7 @@ var file_internal_peerpb_peer_proto_depIdxs = []int32{
 	25, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	12, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	13, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	15, // 12: meridian.peer.Envelope.voter_report:type_name -> meridian.peer.VoterReport
+	15, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
 	17, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
 	19, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
 	20, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
@@ -2039,16 +2109,17 @@ var file_internal_peerpb_peer_proto_depIdxs = []int32{
 	14, // 24: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
 	14, // 25: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
 	27, // 26: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	16, // 27: meridian.peer.VoterReport.promises:type_name -> meridian.peer.PromiseReport
-	27, // 28: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 29: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	28, // 30: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	29, // 31: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	16, // 27: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	28, // 28: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	27, // 29: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 30: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	29, // 31: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	30, // 32: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -2067,7 +2138,7 @@ func file_internal_peerpb_peer_proto_init() {
 		(*Envelope_Directory)(nil),
 		(*Envelope_LeaseRequest)(nil),
 		(*Envelope_LeaseReply)(nil),
-		(*Envelope_VoterReport)(nil),
+		(*Envelope_AcceptorReport)(nil),
 		(*Envelope_NamespaceReport)(nil),
 		(*Envelope_ImportChunk)(nil),
 		(*Envelope_ImportReply)(nil),

@@ -133,12 +133,12 @@ func (m *Envelope_LeaseReply) CloneVT() isEnvelope_Body {
 	return r
 }
 
-func (m *Envelope_VoterReport) CloneVT() isEnvelope_Body {
+func (m *Envelope_AcceptorReport) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_VoterReport)(nil)
+		return (*Envelope_AcceptorReport)(nil)
 	}
-	r := new(Envelope_VoterReport)
-	r.VoterReport = m.VoterReport.CloneVT()
+	r := new(Envelope_AcceptorReport)
+	r.AcceptorReport = m.AcceptorReport.CloneVT()
 	return r
 }
 
@@ -367,6 +367,8 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.BootId = m.BootId
 	r.SentAt = m.SentAt
 	r.Probe = m.Probe
+	r.GlobalLogId = m.GlobalLogId
+	r.ForAcceptor = m.ForAcceptor
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseGrant, len(rhs))
 		for k, v := range rhs {
@@ -393,6 +395,8 @@ func (m *LeaseReply) CloneVT() *LeaseReply {
 	r.BootId = m.BootId
 	r.SentAt = m.SentAt
 	r.DirectoryIndex = m.DirectoryIndex
+	r.GlobalLogId = m.GlobalLogId
+	r.FromAcceptor = m.FromAcceptor
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseGrant, len(rhs))
 		for k, v := range rhs {
@@ -430,17 +434,26 @@ func (m *LeaseGrant) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *VoterReport) CloneVT() *VoterReport {
+func (m *AcceptorReport) CloneVT() *AcceptorReport {
 	if m == nil {
-		return (*VoterReport)(nil)
+		return (*AcceptorReport)(nil)
 	}
-	r := new(VoterReport)
+	r := new(AcceptorReport)
+	r.GlobalLogId = m.GlobalLogId
+	r.DirectoryIndex = m.DirectoryIndex
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*PromiseReport, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Promises = tmpContainer
+	}
+	if rhs := m.Members; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.GroupMembers }); ok {
+			r.Members = vtpb.CloneVT()
+		} else {
+			r.Members = proto.Clone(rhs).(*v1.GroupMembers)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -449,7 +462,7 @@ func (m *VoterReport) CloneVT() *VoterReport {
 	return r
 }
 
-func (m *VoterReport) CloneMessageVT() proto.Message {
+func (m *AcceptorReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -886,8 +899,8 @@ func (this *Envelope_LeaseReply) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_VoterReport) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_VoterReport)
+func (this *Envelope_AcceptorReport) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_AcceptorReport)
 	if !ok {
 		return false
 	}
@@ -897,12 +910,12 @@ func (this *Envelope_VoterReport) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.VoterReport, that.VoterReport; p != q {
+	if p, q := this.AcceptorReport, that.AcceptorReport; p != q {
 		if p == nil {
-			p = &VoterReport{}
+			p = &AcceptorReport{}
 		}
 		if q == nil {
-			q = &VoterReport{}
+			q = &AcceptorReport{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1308,6 +1321,12 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 			}
 		}
 	}
+	if this.GlobalLogId != that.GlobalLogId {
+		return false
+	}
+	if this.ForAcceptor != that.ForAcceptor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1350,6 +1369,12 @@ func (this *LeaseReply) EqualVT(that *LeaseReply) bool {
 	if this.DirectoryIndex != that.DirectoryIndex {
 		return false
 	}
+	if this.GlobalLogId != that.GlobalLogId {
+		return false
+	}
+	if this.FromAcceptor != that.FromAcceptor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1385,7 +1410,7 @@ func (this *LeaseGrant) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *VoterReport) EqualVT(that *VoterReport) bool {
+func (this *AcceptorReport) EqualVT(that *AcceptorReport) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1408,11 +1433,24 @@ func (this *VoterReport) EqualVT(that *VoterReport) bool {
 			}
 		}
 	}
+	if this.GlobalLogId != that.GlobalLogId {
+		return false
+	}
+	if this.DirectoryIndex != that.DirectoryIndex {
+		return false
+	}
+	if equal, ok := interface{}(this.Members).(interface{ EqualVT(*v1.GroupMembers) bool }); ok {
+		if !equal.EqualVT(that.Members) {
+			return false
+		}
+	} else if !proto.Equal(this.Members, that.Members) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *VoterReport) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*VoterReport)
+func (this *AcceptorReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AcceptorReport)
 	if !ok {
 		return false
 	}
@@ -1933,15 +1971,15 @@ func (m *Envelope_LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_VoterReport) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_AcceptorReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_AcceptorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.VoterReport != nil {
-		size, err := m.VoterReport.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AcceptorReport != nil {
+		size, err := m.AcceptorReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2542,6 +2580,26 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForAcceptor {
+		i--
+		if m.ForAcceptor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GlobalLogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GlobalLogId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if len(m.Leases) > 0 {
 		for iNdEx := len(m.Leases) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Leases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2614,6 +2672,26 @@ func (m *LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FromAcceptor {
+		i--
+		if m.FromAcceptor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GlobalLogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GlobalLogId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.DirectoryIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryIndex))
@@ -2694,7 +2772,7 @@ func (m *LeaseGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *VoterReport) MarshalVT() (dAtA []byte, err error) {
+func (m *AcceptorReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2707,12 +2785,12 @@ func (m *VoterReport) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *VoterReport) MarshalToVT(dAtA []byte) (int, error) {
+func (m *AcceptorReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *AcceptorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2723,6 +2801,45 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Members != nil {
+		if vtmsg, ok := interface{}(m.Members).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Members)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.DirectoryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GlobalLogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GlobalLogId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.Promises) > 0 {
 		for iNdEx := len(m.Promises) - 1; iNdEx >= 0; iNdEx-- {
@@ -3398,14 +3515,14 @@ func (m *Envelope_LeaseReply) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Envelope_VoterReport) SizeVT() (n int) {
+func (m *Envelope_AcceptorReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.VoterReport != nil {
-		l = m.VoterReport.SizeVT()
+	if m.AcceptorReport != nil {
+		l = m.AcceptorReport.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -3676,6 +3793,12 @@ func (m *LeaseRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.GlobalLogId != 0 {
+		n += 10
+	}
+	if m.ForAcceptor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3701,6 +3824,12 @@ func (m *LeaseReply) SizeVT() (n int) {
 	if m.DirectoryIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryIndex))
 	}
+	if m.GlobalLogId != 0 {
+		n += 10
+	}
+	if m.FromAcceptor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3724,7 +3853,7 @@ func (m *LeaseGrant) SizeVT() (n int) {
 	return n
 }
 
-func (m *VoterReport) SizeVT() (n int) {
+func (m *AcceptorReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3735,6 +3864,22 @@ func (m *VoterReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.GlobalLogId != 0 {
+		n += 10
+	}
+	if m.DirectoryIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryIndex))
+	}
+	if m.Members != nil {
+		if size, ok := interface{}(m.Members).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Members)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4475,7 +4620,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VoterReport", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptorReport", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4502,16 +4647,16 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_VoterReport); ok {
-				if err := oneof.VoterReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_AcceptorReport); ok {
+				if err := oneof.AcceptorReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &VoterReport{}
+				v := &AcceptorReport{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_VoterReport{VoterReport: v}
+				m.Body = &Envelope_AcceptorReport{AcceptorReport: v}
 			}
 			iNdEx = postIndex
 		case 16:
@@ -5826,6 +5971,36 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogId", wireType)
+			}
+			m.GlobalLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GlobalLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForAcceptor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForAcceptor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5959,6 +6134,36 @@ func (m *LeaseReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogId", wireType)
+			}
+			m.GlobalLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GlobalLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromAcceptor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromAcceptor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6089,7 +6294,7 @@ func (m *LeaseGrant) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
+func (m *AcceptorReport) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6112,10 +6317,10 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: VoterReport: wiretype end group for non-group")
+			return fmt.Errorf("proto: AcceptorReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: VoterReport: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AcceptorReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6150,6 +6355,79 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 			m.Promises = append(m.Promises, &PromiseReport{})
 			if err := m.Promises[len(m.Promises)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogId", wireType)
+			}
+			m.GlobalLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GlobalLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Members == nil {
+				m.Members = &v1.GroupMembers{}
+			}
+			if unmarshal, ok := interface{}(m.Members).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Members); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -7881,7 +8159,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VoterReport", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptorReport", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7908,16 +8186,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_VoterReport); ok {
-				if err := oneof.VoterReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_AcceptorReport); ok {
+				if err := oneof.AcceptorReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &VoterReport{}
+				v := &AcceptorReport{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_VoterReport{VoterReport: v}
+				m.Body = &Envelope_AcceptorReport{AcceptorReport: v}
 			}
 			iNdEx = postIndex
 		case 16:
@@ -9246,6 +9524,36 @@ func (m *LeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogId", wireType)
+			}
+			m.GlobalLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GlobalLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForAcceptor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForAcceptor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9379,6 +9687,36 @@ func (m *LeaseReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogId", wireType)
+			}
+			m.GlobalLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GlobalLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromAcceptor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromAcceptor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9509,7 +9847,7 @@ func (m *LeaseGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *VoterReport) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *AcceptorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9532,10 +9870,10 @@ func (m *VoterReport) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: VoterReport: wiretype end group for non-group")
+			return fmt.Errorf("proto: AcceptorReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: VoterReport: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AcceptorReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9570,6 +9908,79 @@ func (m *VoterReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Promises = append(m.Promises, &PromiseReport{})
 			if err := m.Promises[len(m.Promises)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogId", wireType)
+			}
+			m.GlobalLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GlobalLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Members == nil {
+				m.Members = &v1.GroupMembers{}
+			}
+			if unmarshal, ok := interface{}(m.Members).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Members); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

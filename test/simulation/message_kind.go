@@ -58,7 +58,7 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 		return kindLeaseRequest
 	case *peerpb.Envelope_LeaseReply:
 		return kindLeaseReply
-	case *peerpb.Envelope_VoterReport:
+	case *peerpb.Envelope_AcceptorReport:
 		return kindVoterReport
 	case *peerpb.Envelope_NamespaceReport:
 		return kindNamespaceReport

@@ -276,7 +276,9 @@ type Group struct {
 	LapseCount uint32 `protobuf:"varint,6,opt,name=lapse_count,json=lapseCount,proto3" json:"lapse_count,omitempty"`
 	// Identifies the regional log that may serve as this group, or 0 before one
 	// has registered. Replicas that are initialized again start a different log.
-	LogId         uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Unset until the group's leader has reported its members.
+	Members       *GroupMembers `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,76 @@ func (x *Group) GetLogId() uint64 {
 	return 0
 }
 
+func (x *Group) GetMembers() *GroupMembers {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// GroupMembers lists the voting replicas of a group.
+type GroupMembers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted.
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The regional log, and the index in it, of the membership.
+	LogId         uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupMembers) Reset() {
+	*x = GroupMembers{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupMembers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupMembers) ProtoMessage() {}
+
+func (x *GroupMembers) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupMembers.ProtoReflect.Descriptor instead.
+func (*GroupMembers) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GroupMembers) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GroupMembers) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *GroupMembers) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Lease covers all of a group's namespaces that have one policy.
 type Lease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +448,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +460,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +473,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lease) GetPolicy() Policy {
@@ -439,18 +511,22 @@ func (x *Lease) GetPreviousTerms() *LeaseTerms {
 	return nil
 }
 
+// LeaseTerms is the configuration of a lease: it runs while renewal_quorum of its
+// acceptor sets have acknowledged a renewal within duration_ms.
 type LeaseTerms struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Voters        []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
-	RenewalQuorum uint32                 `protobuf:"varint,2,opt,name=renewal_quorum,json=renewalQuorum,proto3" json:"renewal_quorum,omitempty"`
-	DurationMs    uint32                 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Voters that are each an acceptor set of one.
+	Voters        []string       `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	RenewalQuorum uint32         `protobuf:"varint,2,opt,name=renewal_quorum,json=renewalQuorum,proto3" json:"renewal_quorum,omitempty"`
+	DurationMs    uint32         `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Regions       []*AcceptorSet `protobuf:"bytes,20,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseTerms) Reset() {
 	*x = LeaseTerms{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +538,7 @@ func (x *LeaseTerms) String() string {
 func (*LeaseTerms) ProtoMessage() {}
 
 func (x *LeaseTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +551,7 @@ func (x *LeaseTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseTerms.ProtoReflect.Descriptor instead.
 func (*LeaseTerms) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseTerms) GetVoters() []string {
@@ -497,6 +573,119 @@ func (x *LeaseTerms) GetDurationMs() uint32 {
 		return x.DurationMs
 	}
 	return 0
+}
+
+func (x *LeaseTerms) GetRegions() []*AcceptorSet {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+// AcceptorSet acknowledges a renewal when a majority of its acceptors do.
+type AcceptorSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Acceptors     []*Acceptor            `protobuf:"bytes,2,rep,name=acceptors,proto3" json:"acceptors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptorSet) Reset() {
+	*x = AcceptorSet{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptorSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptorSet) ProtoMessage() {}
+
+func (x *AcceptorSet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptorSet.ProtoReflect.Descriptor instead.
+func (*AcceptorSet) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AcceptorSet) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *AcceptorSet) GetAcceptors() []*Acceptor {
+	if x != nil {
+		return x.Acceptors
+	}
+	return nil
+}
+
+type Acceptor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The group whose replica on node is the acceptor, or empty for the node's voter.
+	Group         string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acceptor) Reset() {
+	*x = Acceptor{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acceptor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acceptor) ProtoMessage() {}
+
+func (x *Acceptor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acceptor.ProtoReflect.Descriptor instead.
+func (*Acceptor) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Acceptor) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Acceptor) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 type Namespace struct {
@@ -525,7 +714,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +726,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +739,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Namespace) GetName() string {
@@ -640,7 +829,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +841,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +854,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetId() uint64 {
@@ -720,7 +909,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\bR\awitness\x12\x1c\n" +
-	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xd1\x01\n" +
+	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\x86\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +
@@ -729,19 +918,31 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\tdestroyed\x18\x05 \x01(\bR\tdestroyed\x12\x1f\n" +
 	"\vlapse_count\x18\x06 \x01(\rR\n" +
 	"lapseCount\x12\x15\n" +
-	"\x06log_id\x18\a \x01(\x06R\x05logId\"\xd3\x01\n" +
+	"\x06log_id\x18\a \x01(\x06R\x05logId\x123\n" +
+	"\amembers\x18\x1e \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\"Q\n" +
+	"\fGroupMembers\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd3\x01\n" +
 	"\x05Lease\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arevoked\x18\x03 \x01(\bR\arevoked\x12-\n" +
 	"\x05terms\x18\x04 \x01(\v2\x17.meridian.v1.LeaseTermsR\x05terms\x12>\n" +
-	"\x0eprevious_terms\x18\x05 \x01(\v2\x17.meridian.v1.LeaseTermsR\rpreviousTerms\"l\n" +
+	"\x0eprevious_terms\x18\x05 \x01(\v2\x17.meridian.v1.LeaseTermsR\rpreviousTerms\"\xa0\x01\n" +
 	"\n" +
 	"LeaseTerms\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12%\n" +
 	"\x0erenewal_quorum\x18\x02 \x01(\rR\rrenewalQuorum\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\xba\x02\n" +
+	"durationMs\x122\n" +
+	"\aregions\x18\x14 \x03(\v2\x18.meridian.v1.AcceptorSetR\aregions\"Z\n" +
+	"\vAcceptorSet\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x123\n" +
+	"\tacceptors\x18\x02 \x03(\v2\x15.meridian.v1.AcceptorR\tacceptors\"4\n" +
+	"\bAcceptor\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\"\xba\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -779,33 +980,39 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
-	(Policy)(0),        // 0: meridian.v1.Policy
-	(*Directory)(nil),  // 1: meridian.v1.Directory
-	(*Voter)(nil),      // 2: meridian.v1.Voter
-	(*Group)(nil),      // 3: meridian.v1.Group
-	(*Lease)(nil),      // 4: meridian.v1.Lease
-	(*LeaseTerms)(nil), // 5: meridian.v1.LeaseTerms
-	(*Namespace)(nil),  // 6: meridian.v1.Namespace
-	(*Move)(nil),       // 7: meridian.v1.Move
+	(Policy)(0),          // 0: meridian.v1.Policy
+	(*Directory)(nil),    // 1: meridian.v1.Directory
+	(*Voter)(nil),        // 2: meridian.v1.Voter
+	(*Group)(nil),        // 3: meridian.v1.Group
+	(*GroupMembers)(nil), // 4: meridian.v1.GroupMembers
+	(*Lease)(nil),        // 5: meridian.v1.Lease
+	(*LeaseTerms)(nil),   // 6: meridian.v1.LeaseTerms
+	(*AcceptorSet)(nil),  // 7: meridian.v1.AcceptorSet
+	(*Acceptor)(nil),     // 8: meridian.v1.Acceptor
+	(*Namespace)(nil),    // 9: meridian.v1.Namespace
+	(*Move)(nil),         // 10: meridian.v1.Move
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
 	3,  // 1: meridian.v1.Directory.groups:type_name -> meridian.v1.Group
-	6,  // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
-	4,  // 3: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
-	0,  // 4: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
-	5,  // 5: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
-	5,  // 6: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
-	0,  // 7: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	7,  // 8: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	0,  // 9: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
+	5,  // 3: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
+	4,  // 4: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
+	0,  // 5: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
+	6,  // 6: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
+	6,  // 7: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
+	7,  // 8: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
+	8,  // 9: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
+	0,  // 10: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
+	10, // 11: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	0,  // 12: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -819,7 +1026,7 @@ func file_api_meridian_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

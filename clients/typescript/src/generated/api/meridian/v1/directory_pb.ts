@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/directory.proto.
  */
 export const file_api_meridian_v1_directory: GenFile = /*@__PURE__*/
-  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSL1AQoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGIkkKBVZvdGVyEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg8KB3dpdG5lc3MYAyABKAgSEQoJZGVzdHJveWVkGAQgASgIIpMBCgVHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIiCgZsZWFzZXMYAyADKAsyEi5tZXJpZGlhbi52MS5MZWFzZRIQCghkcmFpbmluZxgEIAEoCBIRCglkZXN0cm95ZWQYBSABKAgSEwoLbGFwc2VfY291bnQYBiABKA0SDgoGbG9nX2lkGAcgASgGIqUBCgVMZWFzZRIjCgZwb2xpY3kYASABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAiABKAQSDwoHcmV2b2tlZBgDIAEoCBImCgV0ZXJtcxgEIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMSLwoOcHJldmlvdXNfdGVybXMYBSABKAsyFy5tZXJpZGlhbi52MS5MZWFzZVRlcm1zIkkKCkxlYXNlVGVybXMSDgoGdm90ZXJzGAEgAygJEhYKDnJlbmV3YWxfcXVvcnVtGAIgASgNEhMKC2R1cmF0aW9uX21zGAMgASgNIuABCglOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYBCABKAQSEAoIdGFibGVfaWQYBSABKAQSEAoIaW1wb3J0ZWQYBiABKAgSEgoKaG9tZV9ncm91cBgHIAEoCRIYChBmYWlsb3Zlcl9yZWdpb25zGAggAygJEh8KBG1vdmUYCSABKAsyES5tZXJpZGlhbi52MS5Nb3ZlEg8KB2RlbGV0ZWQYCiABKAgiawoETW92ZRIKCgJpZBgBIAEoBBIZChFkZXN0aW5hdGlvbl9ncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSFwoPc2V0c19ob21lX2dyb3VwGAQgASgIKl0KBlBvbGljeRIWChJQT0xJQ1lfVU5TUEVDSUZJRUQQABITCg9QT0xJQ1lfQU5ZX1BFRVIQARITCg9QT0xJQ1lfTUFKT1JJVFkQAhIRCg1QT0xJQ1lfUElOTkVEEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM");
+  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSL1AQoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGIkkKBVZvdGVyEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg8KB3dpdG5lc3MYAyABKAgSEQoJZGVzdHJveWVkGAQgASgIIr8BCgVHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIiCgZsZWFzZXMYAyADKAsyEi5tZXJpZGlhbi52MS5MZWFzZRIQCghkcmFpbmluZxgEIAEoCBIRCglkZXN0cm95ZWQYBSABKAgSEwoLbGFwc2VfY291bnQYBiABKA0SDgoGbG9nX2lkGAcgASgGEioKB21lbWJlcnMYHiABKAsyGS5tZXJpZGlhbi52MS5Hcm91cE1lbWJlcnMiPAoMR3JvdXBNZW1iZXJzEg0KBW5vZGVzGAEgAygJEg4KBmxvZ19pZBgCIAEoBhINCgVpbmRleBgDIAEoBCKlAQoFTGVhc2USIwoGcG9saWN5GAEgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Eg0KBWVwb2NoGAIgASgEEg8KB3Jldm9rZWQYAyABKAgSJgoFdGVybXMYBCABKAsyFy5tZXJpZGlhbi52MS5MZWFzZVRlcm1zEi8KDnByZXZpb3VzX3Rlcm1zGAUgASgLMhcubWVyaWRpYW4udjEuTGVhc2VUZXJtcyJ0CgpMZWFzZVRlcm1zEg4KBnZvdGVycxgBIAMoCRIWCg5yZW5ld2FsX3F1b3J1bRgCIAEoDRITCgtkdXJhdGlvbl9tcxgDIAEoDRIpCgdyZWdpb25zGBQgAygLMhgubWVyaWRpYW4udjEuQWNjZXB0b3JTZXQiRwoLQWNjZXB0b3JTZXQSDgoGcmVnaW9uGAEgASgJEigKCWFjY2VwdG9ycxgCIAMoCzIVLm1lcmlkaWFuLnYxLkFjY2VwdG9yIicKCEFjY2VwdG9yEgwKBG5vZGUYASABKAkSDQoFZ3JvdXAYAiABKAki4AEKCU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWdyb3VwGAIgASgJEiMKBnBvbGljeRgDIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgEIAEoBBIQCgh0YWJsZV9pZBgFIAEoBBIQCghpbXBvcnRlZBgGIAEoCBISCgpob21lX2dyb3VwGAcgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYCCADKAkSHwoEbW92ZRgJIAEoCzIRLm1lcmlkaWFuLnYxLk1vdmUSDwoHZGVsZXRlZBgKIAEoCCJrCgRNb3ZlEgoKAmlkGAEgASgEEhkKEWRlc3RpbmF0aW9uX2dyb3VwGAIgASgJEiMKBnBvbGljeRgDIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIXCg9zZXRzX2hvbWVfZ3JvdXAYBCABKAgqXQoGUG9saWN5EhYKElBPTElDWV9VTlNQRUNJRklFRBAAEhMKD1BPTElDWV9BTllfUEVFUhABEhMKD1BPTElDWV9NQUpPUklUWRACEhEKDVBPTElDWV9QSU5ORUQQA0I7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw");
 
 /**
  * Directory is the whole state of the global group. A published Directory is
@@ -173,6 +173,13 @@ export type Group = Message<"meridian.v1.Group"> & {
    * @generated from field: fixed64 log_id = 7;
    */
   logId: bigint;
+
+  /**
+   * Unset until the group's leader has reported its members.
+   *
+   * @generated from field: meridian.v1.GroupMembers members = 30;
+   */
+  members?: GroupMembers | undefined;
 };
 
 /**
@@ -181,6 +188,39 @@ export type Group = Message<"meridian.v1.Group"> & {
  */
 export const GroupSchema: GenMessage<Group> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_directory, 2);
+
+/**
+ * GroupMembers lists the voting replicas of a group.
+ *
+ * @generated from message meridian.v1.GroupMembers
+ */
+export type GroupMembers = Message<"meridian.v1.GroupMembers"> & {
+  /**
+   * Sorted.
+   *
+   * @generated from field: repeated string nodes = 1;
+   */
+  nodes: string[];
+
+  /**
+   * The regional log, and the index in it, of the membership.
+   *
+   * @generated from field: fixed64 log_id = 2;
+   */
+  logId: bigint;
+
+  /**
+   * @generated from field: uint64 index = 3;
+   */
+  index: bigint;
+};
+
+/**
+ * Describes the message meridian.v1.GroupMembers.
+ * Use `create(GroupMembersSchema)` to create a new message.
+ */
+export const GroupMembersSchema: GenMessage<GroupMembers> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 3);
 
 /**
  * Lease covers all of a group's namespaces that have one policy.
@@ -223,13 +263,18 @@ export type Lease = Message<"meridian.v1.Lease"> & {
  * Use `create(LeaseSchema)` to create a new message.
  */
 export const LeaseSchema: GenMessage<Lease> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 3);
+  messageDesc(file_api_meridian_v1_directory, 4);
 
 /**
+ * LeaseTerms is the configuration of a lease: it runs while renewal_quorum of its
+ * acceptor sets have acknowledged a renewal within duration_ms.
+ *
  * @generated from message meridian.v1.LeaseTerms
  */
 export type LeaseTerms = Message<"meridian.v1.LeaseTerms"> & {
   /**
+   * Voters that are each an acceptor set of one.
+   *
    * @generated from field: repeated string voters = 1;
    */
   voters: string[];
@@ -243,6 +288,11 @@ export type LeaseTerms = Message<"meridian.v1.LeaseTerms"> & {
    * @generated from field: uint32 duration_ms = 3;
    */
   durationMs: number;
+
+  /**
+   * @generated from field: repeated meridian.v1.AcceptorSet regions = 20;
+   */
+  regions: AcceptorSet[];
 };
 
 /**
@@ -250,7 +300,55 @@ export type LeaseTerms = Message<"meridian.v1.LeaseTerms"> & {
  * Use `create(LeaseTermsSchema)` to create a new message.
  */
 export const LeaseTermsSchema: GenMessage<LeaseTerms> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 4);
+  messageDesc(file_api_meridian_v1_directory, 5);
+
+/**
+ * AcceptorSet acknowledges a renewal when a majority of its acceptors do.
+ *
+ * @generated from message meridian.v1.AcceptorSet
+ */
+export type AcceptorSet = Message<"meridian.v1.AcceptorSet"> & {
+  /**
+   * @generated from field: string region = 1;
+   */
+  region: string;
+
+  /**
+   * @generated from field: repeated meridian.v1.Acceptor acceptors = 2;
+   */
+  acceptors: Acceptor[];
+};
+
+/**
+ * Describes the message meridian.v1.AcceptorSet.
+ * Use `create(AcceptorSetSchema)` to create a new message.
+ */
+export const AcceptorSetSchema: GenMessage<AcceptorSet> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 6);
+
+/**
+ * @generated from message meridian.v1.Acceptor
+ */
+export type Acceptor = Message<"meridian.v1.Acceptor"> & {
+  /**
+   * @generated from field: string node = 1;
+   */
+  node: string;
+
+  /**
+   * The group whose replica on node is the acceptor, or empty for the node's voter.
+   *
+   * @generated from field: string group = 2;
+   */
+  group: string;
+};
+
+/**
+ * Describes the message meridian.v1.Acceptor.
+ * Use `create(AcceptorSchema)` to create a new message.
+ */
+export const AcceptorSchema: GenMessage<Acceptor> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 7);
 
 /**
  * @generated from message meridian.v1.Namespace
@@ -327,7 +425,7 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
  * Use `create(NamespaceSchema)` to create a new message.
  */
 export const NamespaceSchema: GenMessage<Namespace> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 5);
+  messageDesc(file_api_meridian_v1_directory, 8);
 
 /**
  * Move asks the owner to freeze a namespace and surrender it.
@@ -368,7 +466,7 @@ export type Move = Message<"meridian.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 6);
+  messageDesc(file_api_meridian_v1_directory, 9);
 
 /**
  * @generated from enum meridian.v1.Policy
