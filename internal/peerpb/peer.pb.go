@@ -649,6 +649,16 @@ func (x *VersionReport) GetLatestVersion() uint32 {
 }
 
 // Batch carries validated requests from a gateway to a regional leader.
+//
+// A gateway makes its own WATCH and UNWATCH requests. Their watch_id names its feed:
+// the numbered changes to the locks that it watches in the namespace. Each response to
+// a WATCH has the feed's incarnation, which differs if the leader had lost the feed, and
+// its latest sequence in notification_count.
+//   - A WATCH with a name adds that lock. If token and value are the lock's token and the
+//     SHA-256 of its value, the response repeats the token and its state omits the value.
+//   - A WATCH without a name keeps the feed alive. If acquire_id is not 0, the leader
+//     sends the changes from that sequence on again.
+//   - An UNWATCH removes the lock name, unless a WATCH with a higher id added it.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique across restarts of the gateway, and not 0.
@@ -656,7 +666,11 @@ type Batch struct {
 	Kind    BatchKind `protobuf:"varint,2,opt,name=kind,proto3,enum=meridian.peer.BatchKind" json:"kind,omitempty"`
 	Gateway string    `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// Segments, as written by protocol.AppendSegment, of RequestFrame encodings.
-	Segments      []byte `protobuf:"bytes,4,opt,name=segments,proto3" json:"segments,omitempty"`
+	Segments []byte `protobuf:"bytes,4,opt,name=segments,proto3" json:"segments,omitempty"`
+	// Some of the requests use the gateway's bulk window.
+	HasBulk bool `protobuf:"varint,5,opt,name=has_bulk,json=hasBulk,proto3" json:"has_bulk,omitempty"`
+	// The latest LeaderInfo.link_epoch that the gateway knew when it sent this copy, or 0.
+	LinkEpoch     int64 `protobuf:"fixed64,6,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +733,20 @@ func (x *Batch) GetSegments() []byte {
 	return nil
 }
 
+func (x *Batch) GetHasBulk() bool {
+	if x != nil {
+		return x.HasBulk
+	}
+	return false
+}
+
+func (x *Batch) GetLinkEpoch() int64 {
+	if x != nil {
+		return x.LinkEpoch
+	}
+	return 0
+}
+
 // BatchReply answers batches and carries events. A leader that is deposed does
 // not answer the batches that it had accepted; the gateway sends them again.
 type BatchReply struct {
@@ -728,8 +756,7 @@ type BatchReply struct {
 	Outcome  BatchOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=meridian.peer.BatchOutcome" json:"outcome,omitempty"`
 	// Segments of ResponseFrame encodings, with identity 0.
 	Segments []byte `protobuf:"bytes,3,opt,name=segments,proto3" json:"segments,omitempty"`
-	// Changes to the locks for which this gateway has sent a WATCH within the
-	// last protocol.WatchSubscriptionTTL.
+	// Changes from this gateway's feeds.
 	Changes       []*LockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -794,9 +821,12 @@ func (x *BatchReply) GetChanges() []*LockChange {
 }
 
 type LockChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	State         *v1.LockState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Namespace       string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	State           *v1.LockState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	FeedIncarnation uint64                 `protobuf:"fixed64,3,opt,name=feed_incarnation,json=feedIncarnation,proto3" json:"feed_incarnation,omitempty"`
+	// Counts the feed's changes from 1.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,11 +875,27 @@ func (x *LockChange) GetState() *v1.LockState {
 	return nil
 }
 
+func (x *LockChange) GetFeedIncarnation() uint64 {
+	if x != nil {
+		return x.FeedIncarnation
+	}
+	return 0
+}
+
+func (x *LockChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // LeaderQuery asks any replica for a LeaderInfo.
 type LeaderQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's clock, which the answer echoes.
-	SentAt        int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// The gateway no longer waits for any batch with a lower ID.
+	OldestBatchId uint64 `protobuf:"fixed64,2,opt,name=oldest_batch_id,json=oldestBatchId,proto3" json:"oldest_batch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +937,13 @@ func (x *LeaderQuery) GetSentAt() int64 {
 	return 0
 }
 
+func (x *LeaderQuery) GetOldestBatchId() uint64 {
+	if x != nil {
+		return x.OldestBatchId
+	}
+	return 0
+}
+
 // LeaderInfo answers a LeaderQuery. A new leader also sends it to every gateway.
 // The global leader sends it to the replicas, each time that a quorum confirms it.
 type LeaderInfo struct {
@@ -900,7 +953,12 @@ type LeaderInfo struct {
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// 0 if the message answers no query.
-	SentAt        int64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	SentAt int64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// The other fields are set by a leader. See flowcontrol.Demand for these two.
+	IsShared         bool   `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	BulkGatewayCount uint32 `protobuf:"varint,6,opt,name=bulk_gateway_count,json=bulkGatewayCount,proto3" json:"bulk_gateway_count,omitempty"`
+	// Rises after a long silence of the gateway. Write batches of an earlier epoch are discarded.
+	LinkEpoch     int64 `protobuf:"fixed64,7,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +1017,27 @@ func (x *LeaderInfo) GetTerm() uint64 {
 func (x *LeaderInfo) GetSentAt() int64 {
 	if x != nil {
 		return x.SentAt
+	}
+	return 0
+}
+
+func (x *LeaderInfo) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *LeaderInfo) GetBulkGatewayCount() uint32 {
+	if x != nil {
+		return x.BulkGatewayCount
+	}
+	return 0
+}
+
+func (x *LeaderInfo) GetLinkEpoch() int64 {
+	if x != nil {
+		return x.LinkEpoch
 	}
 	return 0
 }
@@ -1917,30 +1996,40 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x0eversion_report\x18\x16 \x01(\v2\x1c.meridian.peer.VersionReportH\x00R\rversionReportB\x06\n" +
 	"\x04body\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"{\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xb5\x01\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x1a\n" +
-	"\bsegments\x18\x04 \x01(\fR\bsegments\"\xb1\x01\n" +
+	"\bsegments\x18\x04 \x01(\fR\bsegments\x12\x19\n" +
+	"\bhas_bulk\x18\x05 \x01(\bR\ahasBulk\x12\x1d\n" +
+	"\n" +
+	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\"\xb1\x01\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.meridian.peer.BatchOutcomeR\aoutcome\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\fR\bsegments\x123\n" +
-	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\"X\n" +
+	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\"\x9f\x01\n" +
 	"\n" +
 	"LockChange\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12,\n" +
-	"\x05state\x18\x02 \x01(\v2\x16.meridian.v1.LockStateR\x05state\"&\n" +
+	"\x05state\x18\x02 \x01(\v2\x16.meridian.v1.LockStateR\x05state\x12)\n" +
+	"\x10feed_incarnation\x18\x03 \x01(\x06R\x0ffeedIncarnation\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"N\n" +
 	"\vLeaderQuery\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"g\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12&\n" +
+	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xd1\x01\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
-	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\"1\n" +
+	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\x12\x1b\n" +
+	"\tis_shared\x18\x05 \x01(\bR\bisShared\x12,\n" +
+	"\x12bulk_gateway_count\x18\x06 \x01(\rR\x10bulkGatewayCount\x12\x1d\n" +
+	"\n" +
+	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\"1\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\"\xe6\x01\n" +

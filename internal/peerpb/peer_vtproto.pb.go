@@ -230,6 +230,8 @@ func (m *Batch) CloneVT() *Batch {
 	r.Id = m.Id
 	r.Kind = m.Kind
 	r.Gateway = m.Gateway
+	r.HasBulk = m.HasBulk
+	r.LinkEpoch = m.LinkEpoch
 	if rhs := m.Segments; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -286,6 +288,8 @@ func (m *LockChange) CloneVT() *LockChange {
 	}
 	r := new(LockChange)
 	r.Namespace = m.Namespace
+	r.FeedIncarnation = m.FeedIncarnation
+	r.Sequence = m.Sequence
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.LockState }); ok {
 			r.State = vtpb.CloneVT()
@@ -310,6 +314,7 @@ func (m *LeaderQuery) CloneVT() *LeaderQuery {
 	}
 	r := new(LeaderQuery)
 	r.SentAt = m.SentAt
+	r.OldestBatchId = m.OldestBatchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +335,9 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.Leader = m.Leader
 	r.Term = m.Term
 	r.SentAt = m.SentAt
+	r.IsShared = m.IsShared
+	r.BulkGatewayCount = m.BulkGatewayCount
+	r.LinkEpoch = m.LinkEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1136,6 +1144,12 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if string(this.Segments) != string(that.Segments) {
 		return false
 	}
+	if this.HasBulk != that.HasBulk {
+		return false
+	}
+	if this.LinkEpoch != that.LinkEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1210,6 +1224,12 @@ func (this *LockChange) EqualVT(that *LockChange) bool {
 	} else if !proto.Equal(this.State, that.State) {
 		return false
 	}
+	if this.FeedIncarnation != that.FeedIncarnation {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1227,6 +1247,9 @@ func (this *LeaderQuery) EqualVT(that *LeaderQuery) bool {
 		return false
 	}
 	if this.SentAt != that.SentAt {
+		return false
+	}
+	if this.OldestBatchId != that.OldestBatchId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1255,6 +1278,15 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 		return false
 	}
 	if this.SentAt != that.SentAt {
+		return false
+	}
+	if this.IsShared != that.IsShared {
+		return false
+	}
+	if this.BulkGatewayCount != that.BulkGatewayCount {
+		return false
+	}
+	if this.LinkEpoch != that.LinkEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2251,6 +2283,22 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LinkEpoch))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.HasBulk {
+		i--
+		if m.HasBulk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Segments) > 0 {
 		i -= len(m.Segments)
 		copy(dAtA[i:], m.Segments)
@@ -2385,6 +2433,17 @@ func (m *LockChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.FeedIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FeedIncarnation))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.State != nil {
 		if vtmsg, ok := interface{}(m.State).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2447,6 +2506,12 @@ func (m *LeaderQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestBatchId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldestBatchId))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.SentAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAt))
 		i--
@@ -2484,6 +2549,27 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LinkEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LinkEpoch))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.BulkGatewayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkGatewayCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsShared {
+		i--
+		if m.IsShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.SentAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAt))
@@ -3660,6 +3746,12 @@ func (m *Batch) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasBulk {
+		n += 2
+	}
+	if m.LinkEpoch != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3714,6 +3806,12 @@ func (m *LockChange) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FeedIncarnation != 0 {
+		n += 9
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3726,6 +3824,9 @@ func (m *LeaderQuery) SizeVT() (n int) {
 	_ = l
 	if m.SentAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAt))
+	}
+	if m.OldestBatchId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3750,6 +3851,15 @@ func (m *LeaderInfo) SizeVT() (n int) {
 	}
 	if m.SentAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAt))
+	}
+	if m.IsShared {
+		n += 2
+	}
+	if m.BulkGatewayCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BulkGatewayCount))
+	}
+	if m.LinkEpoch != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5171,6 +5281,36 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				m.Segments = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBulk = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEpoch", wireType)
+			}
+			m.LinkEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5512,6 +5652,35 @@ func (m *LockChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedIncarnation", wireType)
+			}
+			m.FeedIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeedIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5582,6 +5751,16 @@ func (m *LeaderQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestBatchId", wireType)
+			}
+			m.OldestBatchId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldestBatchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5735,6 +5914,55 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShared = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkGatewayCount", wireType)
+			}
+			m.BulkGatewayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkGatewayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEpoch", wireType)
+			}
+			m.LinkEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8711,6 +8939,36 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Segments = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBulk = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEpoch", wireType)
+			}
+			m.LinkEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9053,6 +9311,35 @@ func (m *LockChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedIncarnation", wireType)
+			}
+			m.FeedIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeedIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9123,6 +9410,16 @@ func (m *LeaderQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestBatchId", wireType)
+			}
+			m.OldestBatchId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldestBatchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9284,6 +9581,55 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShared = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkGatewayCount", wireType)
+			}
+			m.BulkGatewayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkGatewayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEpoch", wireType)
+			}
+			m.LinkEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1154,7 +1154,9 @@ type NodeStatus struct {
 	// A gateway's list of every node in its configuration file.
 	Topology []*NodeDescription `protobuf:"bytes,11,rep,name=topology,proto3" json:"topology,omitempty"`
 	// The identity of a replica's log. The group serves only if Group.log_id equals it.
-	LogId         uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Set by a replica.
+	StateSize     *StateSize `protobuf:"bytes,20,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1275,92 @@ func (x *NodeStatus) GetLogId() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetStateSize() *StateSize {
+	if x != nil {
+		return x.StateSize
+	}
+	return nil
+}
+
+// StateSize describes the bytes of a group's sessions, locks and waiters.
+type StateSize struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Bytes    uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	MaxBytes uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The identity with the most bytes: its name if the configuration has it, else its ID in hexadecimal.
+	LargestIdentity      string `protobuf:"bytes,3,opt,name=largest_identity,json=largestIdentity,proto3" json:"largest_identity,omitempty"`
+	LargestIdentityBytes uint64 `protobuf:"varint,4,opt,name=largest_identity_bytes,json=largestIdentityBytes,proto3" json:"largest_identity_bytes,omitempty"`
+	// An identity with this many bytes cannot add more. It falls as the group fills.
+	IdentityShareBytes uint64 `protobuf:"varint,5,opt,name=identity_share_bytes,json=identityShareBytes,proto3" json:"identity_share_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StateSize) Reset() {
+	*x = StateSize{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSize) ProtoMessage() {}
+
+func (x *StateSize) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
+func (*StateSize) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StateSize) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *StateSize) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *StateSize) GetLargestIdentity() string {
+	if x != nil {
+		return x.LargestIdentity
+	}
+	return ""
+}
+
+func (x *StateSize) GetLargestIdentityBytes() uint64 {
+	if x != nil {
+		return x.LargestIdentityBytes
+	}
+	return 0
+}
+
+func (x *StateSize) GetIdentityShareBytes() uint64 {
+	if x != nil {
+		return x.IdentityShareBytes
+	}
+	return 0
+}
+
 type NodeDescription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1285,7 +1373,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1385,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1398,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -1361,7 +1449,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1461,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1474,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -1464,7 +1552,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1564,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1577,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -1534,7 +1622,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1634,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1647,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -1617,7 +1705,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1717,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1730,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -1747,7 +1835,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\"\xcd\x04\n" +
+	"nodeStatus\"\x84\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1764,10 +1852,18 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\bcounters\x18\n" +
 	" \x03(\v2%.meridian.v1.NodeStatus.CountersEntryR\bcounters\x128\n" +
 	"\btopology\x18\v \x03(\v2\x1c.meridian.v1.NodeDescriptionR\btopology\x12\x15\n" +
-	"\x06log_id\x18\f \x01(\x06R\x05logId\x1a;\n" +
+	"\x06log_id\x18\f \x01(\x06R\x05logId\x125\n" +
+	"\n" +
+	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd1\x01\n" +
+	"\tStateSize\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12)\n" +
+	"\x10largest_identity\x18\x03 \x01(\tR\x0flargestIdentity\x124\n" +
+	"\x16largest_identity_bytes\x18\x04 \x01(\x04R\x14largestIdentityBytes\x120\n" +
+	"\x14identity_share_bytes\x18\x05 \x01(\x04R\x12identityShareBytes\"|\n" +
 	"\x0fNodeDescription\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -1823,7 +1919,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -1843,14 +1939,15 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*AttestDiskCurrent)(nil),  // 15: meridian.v1.AttestDiskCurrent
 	(*AdminResponse)(nil),      // 16: meridian.v1.AdminResponse
 	(*NodeStatus)(nil),         // 17: meridian.v1.NodeStatus
-	(*NodeDescription)(nil),    // 18: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 19: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 20: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 21: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 22: meridian.v1.RouteStatus
-	nil,                        // 23: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 24: meridian.v1.Policy
-	(*Directory)(nil),          // 25: meridian.v1.Directory
+	(*StateSize)(nil),          // 18: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 19: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 20: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 21: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 22: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 23: meridian.v1.RouteStatus
+	nil,                        // 24: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 25: meridian.v1.Policy
+	(*Directory)(nil),          // 26: meridian.v1.Directory
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -1868,24 +1965,25 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	13, // 12: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
 	14, // 13: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
 	15, // 14: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
-	24, // 15: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	24, // 16: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	25, // 17: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	25, // 15: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	25, // 16: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	26, // 17: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
 	17, // 18: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
 	0,  // 19: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	19, // 20: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	20, // 21: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	21, // 22: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	22, // 23: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	23, // 24: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	18, // 25: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	0,  // 26: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	24, // 27: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 20: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	21, // 21: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	22, // 22: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	23, // 23: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	24, // 24: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	19, // 25: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	18, // 26: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	0,  // 27: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	25, // 28: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -1916,7 +2014,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -721,6 +721,9 @@ type Response struct {
 	Admin        *AdminResponse `protobuf:"bytes,15,opt,name=admin,proto3" json:"admin,omitempty"`
 	// RETRY for an id out of order: the id that the next transmission must exceed.
 	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
+	// A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
+	// Such a request counts against the identity's rate limit.
+	Redundant     bool `protobuf:"varint,17,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +868,13 @@ func (x *Response) GetLastRequestId() uint64 {
 		return x.LastRequestId
 	}
 	return 0
+}
+
+func (x *Response) GetRedundant() bool {
+	if x != nil {
+		return x.Redundant
+	}
+	return false
 }
 
 // LockState describes a lock or an election.
@@ -1329,7 +1339,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xc6\x04\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xe4\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1350,7 +1360,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12)\n" +
 	"\x04page\x18\x0e \x01(\v2\x15.meridian.v1.ListPageR\x04page\x120\n" +
 	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12&\n" +
-	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\"\xeb\x01\n" +
+	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
+	"\tredundant\x18\x11 \x01(\bR\tredundant\"\xeb\x01\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +

@@ -158,6 +158,7 @@ func (m *Response) CloneVT() *Response {
 	r.Page = m.Page.CloneVT()
 	r.Admin = m.Admin.CloneVT()
 	r.LastRequestId = m.LastRequestId
+	r.Redundant = m.Redundant
 	if rhs := m.Renewals; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -548,6 +549,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.LastRequestId != that.LastRequestId {
+		return false
+	}
+	if this.Redundant != that.Redundant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1144,6 +1148,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Redundant {
+		i--
+		if m.Redundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.LastRequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequestId))
@@ -1829,6 +1845,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.LastRequestId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRequestId))
+	}
+	if m.Redundant {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3350,6 +3369,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5712,6 +5751,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/admin.proto.
  */
 export const file_api_meridian_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIsgGCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABIsCgphZGRfbWVtYmVyGA0gASgLMhYubWVyaWRpYW4udjEuQWRkTWVtYmVySAASMgoNcmVtb3ZlX21lbWJlchgOIAEoCzIZLm1lcmlkaWFuLnYxLlJlbW92ZU1lbWJlckgAEj4KE3RyYW5zZmVyX2xlYWRlcnNoaXAYDyABKAsyHy5tZXJpZGlhbi52MS5UcmFuc2ZlckxlYWRlcnNoaXBIABI1Cg9nZXRfbm9kZV9zdGF0dXMYECABKAsyGi5tZXJpZGlhbi52MS5HZXROb2RlU3RhdHVzSAASPQoTYXR0ZXN0X2Rpc2tfY3VycmVudBgRIAEoCzIeLm1lcmlkaWFuLnYxLkF0dGVzdERpc2tDdXJyZW50SABCCAoGYWN0aW9uIjAKDEdldERpcmVjdG9yeRIOCgZjYWNoZWQYASABKAgSEAoIY29tcGxldGUYAiABKAgifQoPQ3JlYXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYChBmYWlsb3Zlcl9yZWdpb25zGAUgAygJIh8KD0RlbGV0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJImEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Ii8KC0RyYWluUmVnaW9uEg4KBnJlZ2lvbhgBIAEoCRIQCghkcmFpbmluZxgCIAEoCCIoCghBZGRHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCSIbCgtSZW1vdmVHcm91cBIMCgRuYW1lGAEgASgJIiIKC1NldER1cmF0aW9uEhMKC2R1cmF0aW9uX21zGAEgASgNIjAKD0F0dGVzdERlc3Ryb3llZBINCgV2b3RlchgBIAEoCRIOCgZyZWdpb24YAiABKAkiGQoJQWRkTWVtYmVyEgwKBG5vZGUYASABKAkiHAoMUmVtb3ZlTWVtYmVyEgwKBG5vZGUYASABKAkiIgoSVHJhbnNmZXJMZWFkZXJzaGlwEgwKBG5vZGUYASABKAkiDwoNR2V0Tm9kZVN0YXR1cyITChFBdHRlc3REaXNrQ3VycmVudCJoCg1BZG1pblJlc3BvbnNlEikKCWRpcmVjdG9yeRgBIAEoCzIWLm1lcmlkaWFuLnYxLkRpcmVjdG9yeRIsCgtub2RlX3N0YXR1cxgCIAEoCzIXLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMi1AMKCk5vZGVTdGF0dXMSDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSHwoEcm9sZRgDIAEoDjIRLm1lcmlkaWFuLnYxLlJvbGUSDQoFZ3JvdXAYBCABKAkSFwoPZGlyZWN0b3J5X2luZGV4GAUgASgEEi8KCWNvbnNlbnN1cxgGIAEoCzIcLm1lcmlkaWFuLnYxLkNvbnNlbnN1c1N0YXR1cxIoCgZsZWFzZXMYByADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIwCgpuYW1lc3BhY2VzGAggAygLMhwubWVyaWRpYW4udjEuTmFtZXNwYWNlU3RhdHVzEigKBnJvdXRlcxgJIAMoCzIYLm1lcmlkaWFuLnYxLlJvdXRlU3RhdHVzEjcKCGNvdW50ZXJzGAogAygLMiUubWVyaWRpYW4udjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5Ei4KCHRvcG9sb2d5GAsgAygLMhwubWVyaWRpYW4udjEuTm9kZURlc2NyaXB0aW9uEg4KBmxvZ19pZBgMIAEoBhovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEiYAoPTm9kZURlc2NyaXB0aW9uEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiAKBXJvbGVzGAQgAygOMhEubWVyaWRpYW4udjEuUm9sZSK6AQoPQ29uc2Vuc3VzU3RhdHVzEg0KBXN0YXRlGAEgASgJEg4KBmxlYWRlchgCIAEoCRIMCgR0ZXJtGAMgASgEEhIKCmxhc3RfaW5kZXgYBCABKAQSFQoNYXBwbGllZF9pbmRleBgFIAEoBBIWCg5zbmFwc2hvdF9pbmRleBgGIAEoBBIOCgZ2b3RlcnMYByADKAkSEAoIbGVhcm5lcnMYCCADKAkSFQoNYXdhaXRlZF9ub2RlcxgJIAMoCSJmCgtMZWFzZVN0YXR1cxINCgVncm91cBgBIAEoCRIjCgZwb2xpY3kYAiABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAyABKAQSFAoMcmVtYWluaW5nX21zGAQgASgNIoABCg9OYW1lc3BhY2VTdGF0dXMSDAoEbmFtZRgBIAEoCRINCgVlcG9jaBgCIAEoBBIPCgdzZXJ2aW5nGAMgASgIEhUKDXNlc3Npb25fY291bnQYBCABKAQSEgoKbG9ja19jb3VudBgFIAEoBBIUCgx3YWl0ZXJfY291bnQYBiABKAQiZgoLUm91dGVTdGF0dXMSDQoFZ3JvdXAYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmxlYWRlchgDIAEoCRIRCglyZWFjaGFibGUYBCABKAgSFQoNcm91bmRfdHJpcF91cxgFIAEoDSpQCgRSb2xlEhQKEFJPTEVfVU5TUEVDSUZJRUQQABIQCgxST0xFX0dBVEVXQVkQARIQCgxST0xFX1JFUExJQ0EQAhIOCgpST0xFX1ZPVEVSEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_directory]);
+  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIsgGCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABIsCgphZGRfbWVtYmVyGA0gASgLMhYubWVyaWRpYW4udjEuQWRkTWVtYmVySAASMgoNcmVtb3ZlX21lbWJlchgOIAEoCzIZLm1lcmlkaWFuLnYxLlJlbW92ZU1lbWJlckgAEj4KE3RyYW5zZmVyX2xlYWRlcnNoaXAYDyABKAsyHy5tZXJpZGlhbi52MS5UcmFuc2ZlckxlYWRlcnNoaXBIABI1Cg9nZXRfbm9kZV9zdGF0dXMYECABKAsyGi5tZXJpZGlhbi52MS5HZXROb2RlU3RhdHVzSAASPQoTYXR0ZXN0X2Rpc2tfY3VycmVudBgRIAEoCzIeLm1lcmlkaWFuLnYxLkF0dGVzdERpc2tDdXJyZW50SABCCAoGYWN0aW9uIjAKDEdldERpcmVjdG9yeRIOCgZjYWNoZWQYASABKAgSEAoIY29tcGxldGUYAiABKAgifQoPQ3JlYXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYChBmYWlsb3Zlcl9yZWdpb25zGAUgAygJIh8KD0RlbGV0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJImEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Ii8KC0RyYWluUmVnaW9uEg4KBnJlZ2lvbhgBIAEoCRIQCghkcmFpbmluZxgCIAEoCCIoCghBZGRHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCSIbCgtSZW1vdmVHcm91cBIMCgRuYW1lGAEgASgJIiIKC1NldER1cmF0aW9uEhMKC2R1cmF0aW9uX21zGAEgASgNIjAKD0F0dGVzdERlc3Ryb3llZBINCgV2b3RlchgBIAEoCRIOCgZyZWdpb24YAiABKAkiGQoJQWRkTWVtYmVyEgwKBG5vZGUYASABKAkiHAoMUmVtb3ZlTWVtYmVyEgwKBG5vZGUYASABKAkiIgoSVHJhbnNmZXJMZWFkZXJzaGlwEgwKBG5vZGUYASABKAkiDwoNR2V0Tm9kZVN0YXR1cyITChFBdHRlc3REaXNrQ3VycmVudCJoCg1BZG1pblJlc3BvbnNlEikKCWRpcmVjdG9yeRgBIAEoCzIWLm1lcmlkaWFuLnYxLkRpcmVjdG9yeRIsCgtub2RlX3N0YXR1cxgCIAEoCzIXLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMigAQKCk5vZGVTdGF0dXMSDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSHwoEcm9sZRgDIAEoDjIRLm1lcmlkaWFuLnYxLlJvbGUSDQoFZ3JvdXAYBCABKAkSFwoPZGlyZWN0b3J5X2luZGV4GAUgASgEEi8KCWNvbnNlbnN1cxgGIAEoCzIcLm1lcmlkaWFuLnYxLkNvbnNlbnN1c1N0YXR1cxIoCgZsZWFzZXMYByADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIwCgpuYW1lc3BhY2VzGAggAygLMhwubWVyaWRpYW4udjEuTmFtZXNwYWNlU3RhdHVzEigKBnJvdXRlcxgJIAMoCzIYLm1lcmlkaWFuLnYxLlJvdXRlU3RhdHVzEjcKCGNvdW50ZXJzGAogAygLMiUubWVyaWRpYW4udjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5Ei4KCHRvcG9sb2d5GAsgAygLMhwubWVyaWRpYW4udjEuTm9kZURlc2NyaXB0aW9uEg4KBmxvZ19pZBgMIAEoBhIqCgpzdGF0ZV9zaXplGBQgASgLMhYubWVyaWRpYW4udjEuU3RhdGVTaXplGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASKFAQoJU3RhdGVTaXplEg0KBWJ5dGVzGAEgASgEEhEKCW1heF9ieXRlcxgCIAEoBBIYChBsYXJnZXN0X2lkZW50aXR5GAMgASgJEh4KFmxhcmdlc3RfaWRlbnRpdHlfYnl0ZXMYBCABKAQSHAoUaWRlbnRpdHlfc2hhcmVfYnl0ZXMYBSABKAQiYAoPTm9kZURlc2NyaXB0aW9uEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiAKBXJvbGVzGAQgAygOMhEubWVyaWRpYW4udjEuUm9sZSK6AQoPQ29uc2Vuc3VzU3RhdHVzEg0KBXN0YXRlGAEgASgJEg4KBmxlYWRlchgCIAEoCRIMCgR0ZXJtGAMgASgEEhIKCmxhc3RfaW5kZXgYBCABKAQSFQoNYXBwbGllZF9pbmRleBgFIAEoBBIWCg5zbmFwc2hvdF9pbmRleBgGIAEoBBIOCgZ2b3RlcnMYByADKAkSEAoIbGVhcm5lcnMYCCADKAkSFQoNYXdhaXRlZF9ub2RlcxgJIAMoCSJmCgtMZWFzZVN0YXR1cxINCgVncm91cBgBIAEoCRIjCgZwb2xpY3kYAiABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAyABKAQSFAoMcmVtYWluaW5nX21zGAQgASgNIoABCg9OYW1lc3BhY2VTdGF0dXMSDAoEbmFtZRgBIAEoCRINCgVlcG9jaBgCIAEoBBIPCgdzZXJ2aW5nGAMgASgIEhUKDXNlc3Npb25fY291bnQYBCABKAQSEgoKbG9ja19jb3VudBgFIAEoBBIUCgx3YWl0ZXJfY291bnQYBiABKAQiZgoLUm91dGVTdGF0dXMSDQoFZ3JvdXAYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmxlYWRlchgDIAEoCRIRCglyZWFjaGFibGUYBCABKAgSFQoNcm91bmRfdHJpcF91cxgFIAEoDSpQCgRSb2xlEhQKEFJPTEVfVU5TUEVDSUZJRUQQABIQCgxST0xFX0dBVEVXQVkQARIQCgxST0xFX1JFUExJQ0EQAhIOCgpST0xFX1ZPVEVSEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_directory]);
 
 /**
  * AdminRequest is an operator's action. It goes to node if that is set, else to
@@ -551,6 +551,13 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
    * @generated from field: fixed64 log_id = 12;
    */
   logId: bigint;
+
+  /**
+   * Set by a replica.
+   *
+   * @generated from field: meridian.v1.StateSize state_size = 20;
+   */
+  stateSize?: StateSize | undefined;
 };
 
 /**
@@ -559,6 +566,49 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_admin, 16);
+
+/**
+ * StateSize describes the bytes of a group's sessions, locks and waiters.
+ *
+ * @generated from message meridian.v1.StateSize
+ */
+export type StateSize = Message<"meridian.v1.StateSize"> & {
+  /**
+   * @generated from field: uint64 bytes = 1;
+   */
+  bytes: bigint;
+
+  /**
+   * @generated from field: uint64 max_bytes = 2;
+   */
+  maxBytes: bigint;
+
+  /**
+   * The identity with the most bytes: its name if the configuration has it, else its ID in hexadecimal.
+   *
+   * @generated from field: string largest_identity = 3;
+   */
+  largestIdentity: string;
+
+  /**
+   * @generated from field: uint64 largest_identity_bytes = 4;
+   */
+  largestIdentityBytes: bigint;
+
+  /**
+   * An identity with this many bytes cannot add more. It falls as the group fills.
+   *
+   * @generated from field: uint64 identity_share_bytes = 5;
+   */
+  identityShareBytes: bigint;
+};
+
+/**
+ * Describes the message meridian.v1.StateSize.
+ * Use `create(StateSizeSchema)` to create a new message.
+ */
+export const StateSizeSchema: GenMessage<StateSize> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_admin, 17);
 
 /**
  * @generated from message meridian.v1.NodeDescription
@@ -590,7 +640,7 @@ export type NodeDescription = Message<"meridian.v1.NodeDescription"> & {
  * Use `create(NodeDescriptionSchema)` to create a new message.
  */
 export const NodeDescriptionSchema: GenMessage<NodeDescription> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 17);
+  messageDesc(file_api_meridian_v1_admin, 18);
 
 /**
  * @generated from message meridian.v1.ConsensusStatus
@@ -653,7 +703,7 @@ export type ConsensusStatus = Message<"meridian.v1.ConsensusStatus"> & {
  * Use `create(ConsensusStatusSchema)` to create a new message.
  */
 export const ConsensusStatusSchema: GenMessage<ConsensusStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 18);
+  messageDesc(file_api_meridian_v1_admin, 19);
 
 /**
  * @generated from message meridian.v1.LeaseStatus
@@ -685,7 +735,7 @@ export type LeaseStatus = Message<"meridian.v1.LeaseStatus"> & {
  * Use `create(LeaseStatusSchema)` to create a new message.
  */
 export const LeaseStatusSchema: GenMessage<LeaseStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 19);
+  messageDesc(file_api_meridian_v1_admin, 20);
 
 /**
  * @generated from message meridian.v1.NamespaceStatus
@@ -727,7 +777,7 @@ export type NamespaceStatus = Message<"meridian.v1.NamespaceStatus"> & {
  * Use `create(NamespaceStatusSchema)` to create a new message.
  */
 export const NamespaceStatusSchema: GenMessage<NamespaceStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 20);
+  messageDesc(file_api_meridian_v1_admin, 21);
 
 /**
  * @generated from message meridian.v1.RouteStatus
@@ -764,7 +814,7 @@ export type RouteStatus = Message<"meridian.v1.RouteStatus"> & {
  * Use `create(RouteStatusSchema)` to create a new message.
  */
 export const RouteStatusSchema: GenMessage<RouteStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 21);
+  messageDesc(file_api_meridian_v1_admin, 22);
 
 /**
  * @generated from enum meridian.v1.Role
