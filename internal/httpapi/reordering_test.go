@@ -102,3 +102,41 @@ func TestQueuedAcquisitionIsNotReportedAsCanceled(t *testing.T) {
 	require.Equal(t, api.getState().Token, grant.Token)
 	requireStatus(t, replacedErr, connect.CodeUnavailable, meridianv1.Status_STATUS_UNAVAILABLE)
 }
+
+func TestDelayedCopyOfAbortedAcquireHasNoEffect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api := c.connect("worker", 0)
+	release := api.holdLock()
+	request := &meridianv1.AcquireRequest{Session: api.openSession("aborted"), Lock: lockPath, AcquireId: 1}
+	_, err := api.Acquire(t.Context(), request)
+	requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
+	api.releaseLock(release)
+	for _, gateway := range []*caller{api, c.connect("worker", 1).useJSON()} {
+		_, err = gateway.Acquire(t.Context(), request)
+		require.False(t, api.getState().Held)
+		require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+	}
+}
+
+// An HTTP library that resends a request shows its caller only the second response.
+func TestResentAcquireReportsTheGrant(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	first, second := c.connect("worker", 0), c.connect("worker", 1).useJSON()
+	for _, request := range []*meridianv1.AcquireRequest{{AcquireId: 1}, {AcquireId: 1, WaitMs: 5}, {}, {WaitMs: 5}} {
+		request.Session, request.Lock = first.openSession("resent"), lockPath
+		lost, err := first.Acquire(t.Context(), request)
+		require.NoError(t, err)
+		grant, err := second.Acquire(t.Context(), request)
+		if request.AcquireId != 0 {
+			require.NoError(t, err)
+			require.Equal(t, lost.Token, grant.Token)
+		} else {
+			requireStatus(t, err, connect.CodeAlreadyExists, meridianv1.Status_STATUS_ALREADY_EXISTS)
+			require.ErrorContains(t, err, fmt.Sprint(lost.Token))
+		}
+		first.releaseLock(&meridianv1.ReleaseRequest{Session: request.Session, Lock: lockPath, Token: lost.Token})
+		require.False(t, first.getState().Held)
+	}
+}

@@ -22,7 +22,7 @@ const (
 
 var (
 	errWaitElapsed      = errors.New("wait_ms has elapsed")
-	errAcquisitionEnded = errors.New("the acquisition was canceled, released or removed from the queue")
+	errAcquisitionEnded = errors.New("the acquisition was aborted, canceled, released or removed from the queue; use a new acquire_id")
 )
 
 // Acquire implements LockService.
@@ -59,14 +59,30 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 		caller.acquisitions.removeAcquisition(started)
 	}
 	switch {
-	case !errors.Is(err, errWaitElapsed):
-		return grant, err
-	case call.AcquireId == 0:
-		return nil, newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs)
-	default:
+	case call.AcquireId == 0 && errors.Is(err, errWaitElapsed):
+		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId),
+			newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs))
+	case call.AcquireId == 0 && getStatus(err) == meridianv1.Status_STATUS_LOCKED:
+		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId), err)
+	case errors.Is(err, errWaitElapsed):
 		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
 			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
 	}
+	return grant, err
+}
+
+// checkNoOwnGrant fails unless it can confirm that the session does not hold lock.
+//
+// A call without acquire_id may be the copy of one whose response was lost, so its
+// caller must not conclude that the holder is someone else. It may equally be
+// another thread's call, so it must not get the grant.
+func checkNoOwnGrant(ctx context.Context, lock string, sessionID uint64) error {
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_GET, lock, 0)
+	if state := response.GetState(); state.GetHeld() && state.SessionId == sessionID {
+		return newStatusError(meridianv1.Status_STATUS_ALREADY_EXISTS,
+			"lock is taken by this session, with token %d; set acquire_id, so that a resent Acquire returns its grant", state.Token)
+	}
+	return err
 }
 
 // waiter follows one acquisition through the queue.

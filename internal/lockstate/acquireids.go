@@ -11,6 +11,10 @@ import (
 // little-endian uint64s. See journal/http-adapter.md for the alternatives.
 const idRangeSize = 16
 
+// lockedEndsIDVersion is the first format version in which an ACQUIRE that gets
+// LOCKED also uses its ID.
+const lockedEndsIDVersion = 3
+
 func decodeIDRange(data []byte) (first, last uint64) {
 	return binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[idRangeSize/2:])
 }

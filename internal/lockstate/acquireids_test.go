@@ -44,12 +44,15 @@ func TestSingleUseIDStartsAtMostOneAcquisition(t *testing.T) {
 	}
 }
 
-func TestRefusedSingleUseIDStaysUsable(t *testing.T) {
-	f := newFixture(t)
-	f.acquire(2, "a")
-	require.Equal(t, statusLocked, f.cycleSingleUse(7))
-	f.releaseHolder("a")
-	require.Equal(t, statusOK, f.cycleSingleUse(7))
+func TestLockedUsesTheIDFromVersion3(t *testing.T) {
+	for version, expected := range map[uint32]meridianv1.Status{2: statusOK, 3: statusNotHeld} {
+		f := newFixture(t)
+		f.state.version = version
+		f.acquire(2, "a")
+		require.Equal(t, statusLocked, f.cycleSingleUse(7))
+		f.releaseHolder("a")
+		require.Equal(t, expected, f.cycleSingleUse(7), "version %d", version)
+	}
 }
 
 func TestOnlyTheLeastRecentIDRangeIsEvicted(t *testing.T) {

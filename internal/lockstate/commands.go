@@ -22,6 +22,8 @@ type call struct {
 	// maxTTLMilliseconds is the adopted delegation duration.
 	maxTTLMilliseconds uint32
 	logsRenewals       bool
+	// version is the format version of the state.
+	version uint32
 	// names and lockSlots are reused across requests.
 	names     []string
 	lockSlots []lockSlot
@@ -175,6 +177,9 @@ func (t *Table) acquireLocks(c *call, sessionIndex sessionSlot) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
+		if c.request.SingleUse && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
+			t.recordUsedID(sessionIndex, acquireID) // LOCKED is final, so a delayed copy must not get the lock.
+		}
 	case int(owner.lockCount+owner.waiterCount)+len(names) > protocol.MaxLocksPerSession,
 		!isFree && int(owner.waiterCount)+len(names) > protocol.MaxWaitersPerSession:
 		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",

@@ -160,7 +160,7 @@ func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) {
 func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func(*Table, *call)) (requestCount uint64) {
 	c := &s.call
 	c.Context, c.maxTTLMilliseconds, c.logsRenewals = context, s.view.DurationMs, s.LogsRenewals()
-	c.route.Gateway = context.GetGatewayID(batch.Gateway)
+	c.route.Gateway, c.version = context.GetGatewayID(batch.Gateway), s.version
 
 	var table *Table
 	count := 0

@@ -383,16 +383,18 @@ type AcquireRequest struct {
 	// gateway renews the session while the call waits.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	Value  []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	// If 0, the gateway chooses an ID, and cancels the acquisition if the call
-	// fails, times out or is abandoned.
+	// Identifies the acquisition within its session. Always set it, from a counter:
+	// a session records its latest 1,024 ranges of consecutive IDs.
 	//
-	// Otherwise it must be unique within the session, and the acquisition outlives
-	// the call: repeating the request, at any gateway, keeps the queue position and
-	// returns the same token. When wait_ms elapses the call fails with
-	// DEADLINE_EXCEEDED. The caller must repeat it or call Cancel.
+	// The acquisition outlives the call: repeating the request, at any gateway, keeps
+	// the queue position and returns the same token. When wait_ms elapses the call
+	// fails with DEADLINE_EXCEEDED. The caller must repeat it or call Cancel. Once the
+	// acquisition was aborted, canceled or released, a call with its ID fails with
+	// CANCELED.
 	//
-	// Once the acquisition has ended, a call with its ID fails with CANCELED. A
-	// session records its latest 1,024 ranges of consecutive IDs, so use a counter.
+	// 0 is deprecated, because each copy of the request is then a new acquisition.
+	// The gateway chooses an ID, and cancels the acquisition if the call fails, times
+	// out or is abandoned.
 	AcquireId     uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
