@@ -1,7 +1,6 @@
 package lockstate
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -72,9 +71,8 @@ func TestImportThatExceedsTheGroupSizeIsDropped(t *testing.T) {
 	source, destination := newFixture(t), newFixture(t)
 	source.state.capacity.maxSize, destination.state.capacity.maxSize = testGroupSize, testGroupSize/2
 	source.acquireUntilRefused(1)
-	var records bytes.Buffer
-	require.NoError(t, source.getTable().Capture().WriteChanges(&records, &TableCapture{}))
-	chunk := &peerpb.ImportChunk{Namespace: "arriving", MoveId: 2, Data: records.Bytes(), Final: true}
+	records := encodeChanges(t, source.getTable().Capture(), &TableCapture{})
+	chunk := &peerpb.ImportChunk{Namespace: "arriving", MoveId: 2, Data: records, Final: true}
 	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 	require.Nil(t, destination.importReply)
 	require.Zero(t, destination.state.capacity.size)

@@ -3,6 +3,7 @@ package lockstate
 import (
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
@@ -16,7 +17,9 @@ const ChunkSize = 64 << 10
 type recordWriter struct {
 	destination io.Writer
 	buffer      []byte
-	err         error
+	// chunkCount is the number of writes so far.
+	chunkCount int
+	err        error
 }
 
 func (w *recordWriter) writeRecord(record *statepb.Record) {
@@ -31,6 +34,7 @@ func (w *recordWriter) flush() {
 		_, w.err = w.destination.Write(w.buffer)
 	}
 	w.buffer = w.buffer[:0]
+	w.chunkCount++
 }
 
 // TableCapture is an immutable copy of a table, which any thread may read. The
@@ -70,38 +74,11 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 		writer.writeRecord(&statepb.Record{Header: header})
 		for i, start := range starts {
 			writer.writeRecord(&statepb.Record{TableStart: start})
-			captures[i].writeChanges(writer, &TableCapture{})
+			NewTableEncoder(captures[i], &TableCapture{}).writeRecords(writer, math.MaxInt)
 		}
 		writer.flush()
 		return writer.err
 	}
-}
-
-// WriteChanges writes the records that turn base, an earlier capture of the same
-// table, into c. It writes at least once, and each write is a valid import chunk.
-func (c *TableCapture) WriteChanges(destination io.Writer, base *TableCapture) error {
-	writer := &recordWriter{destination: destination}
-	c.writeChanges(writer, base)
-	writer.flush()
-	return writer.err
-}
-
-func (c *TableCapture) writeChanges(writer *recordWriter, base *TableCapture) {
-	for index, record := range base.locks.iterate(0, base.locks.getCapacity()) {
-		if *record != c.locks.getOrZero(index) {
-			writer.writeRecord(&statepb.Record{RemovedLock: string(record.name.appendTo(nil, base.cells))})
-		}
-	}
-	for index, record := range base.sessions.iterate(0, base.sessions.getCapacity()) {
-		if record.incarnation != c.sessions.getOrZero(index).incarnation {
-			writer.writeRecord(&statepb.Record{RemovedSession: record.id})
-		}
-	}
-	c.writeSessions(writer, base)
-	c.writeLocks(writer, base)
-	writer.writeRecord(&statepb.Record{TableEnd: &statepb.TableEnd{
-		Revision: int64(c.revision), UrgentSessionIds: c.listSessionIDs(c.urgentSessions), RemainingSessionIds: c.listSessionIDs(c.remainingSessions),
-	}})
 }
 
 func (c *TableCapture) listSessionIDs(indexes []sessionSlot) []uint64 {
@@ -112,59 +89,8 @@ func (c *TableCapture) listSessionIDs(indexes []sessionSlot) []uint64 {
 	return ids
 }
 
-func (c *TableCapture) writeSessions(writer *recordWriter, base *TableCapture) {
-	encoded := &statepb.Record{Session: &statepb.Session{}}
-	for index, record := range c.sessions.iterate(0, c.sessions.getCapacity()) {
-		if *record == base.sessions.getOrZero(index) {
-			continue
-		}
-		*encoded.Session = statepb.Session{
-			Id: record.id, Nonce: record.nonce, Identity: uint64(record.identity), Connection: uint64(record.connection),
-			Incarnation: record.incarnation, LastRequestId: record.lastRequestID, NotificationCount: record.notificationCount,
-			TtlMs: record.ttlMilliseconds, Label: appendBytes(encoded.Session.Label[:0], c.cells, record.label),
-			Ended: record.hasEnded, Revoked: record.isRevoked, Disconnected: record.isDisconnected,
-			UsedAcquireIds: appendBytes(encoded.Session.UsedAcquireIds[:0], c.cells, record.usedAcquireIDs),
-		}
-		writer.writeRecord(encoded)
-	}
-}
-
-// writeLocks follows each session's lists. A restored replica must reclaim a
-// session's locks in the same order as the others.
-func (c *TableCapture) writeLocks(writer *recordWriter, base *TableCapture) {
-	encodedLock, encodedWaiter := &statepb.Record{Lock: &statepb.Lock{}}, &statepb.Record{Waiter: &statepb.Waiter{}}
-	writeLock := func(index lockSlot) {
-		record := c.locks.get(index)
-		if *record == base.locks.getOrZero(index) {
-			return
-		}
-		*encodedLock.Lock = statepb.Lock{
-			Name: record.name.appendTo(encodedLock.Lock.Name[:0], c.cells), SessionId: c.sessions.getOrZero(record.holder).id,
-			AcquireId: record.acquireID, Token: int64(record.token),
-			Value: appendBytes(encodedLock.Lock.Value[:0], c.cells, record.value), Urgent: record.isUrgent,
-		}
-		writer.writeRecord(encodedLock)
-		for waiterIndex := range iterateQueue(c.waiters, record.waiters) {
-			queued := c.waiters.get(waiterIndex)
-			*encodedWaiter.Waiter = statepb.Waiter{
-				Name: encodedLock.Lock.Name, SessionId: c.sessions.get(queued.session).id,
-				AcquireId: queued.acquireID, Revision: int64(queued.revision),
-				Value:    appendBytes(encodedWaiter.Waiter.Value[:0], c.cells, queued.value),
-				AllNames: appendBytes(encodedWaiter.Waiter.AllNames[:0], c.cells, queued.allNames),
-			}
-			writer.writeRecord(encodedWaiter)
-		}
-	}
-
-	for window := range slices.Chunk(c.listLocksByHolder(), prefetchWindow) {
-		c.prefetchLocks(window)
-		for _, index := range window {
-			writeLock(index)
-		}
-	}
-}
-
-// listLocksByHolder returns each session's lists, and then the locks without a holder.
+// listLocksByHolder returns each session's lists, and then the locks without a holder:
+// a restored replica must reclaim a session's locks in the same order as the others.
 // It follows a compact copy of the links, because each record would be a cache miss.
 func (c *TableCapture) listLocksByHolder() []lockSlot {
 	var unheld []lockSlot

@@ -59,10 +59,8 @@ func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
 // dumpTable returns a table's records in an order that does not depend on slots.
 // Each waiter stays behind its lock.
 func dumpTable(t *testing.T, table *Table) []string {
-	var buffer bytes.Buffer
-	require.NoError(t, table.Capture().WriteChanges(&buffer, &TableCapture{}))
 	var records []string
-	require.NoError(t, readRecords(buffer.Bytes(), func() *Table { return nil }, func(record *statepb.Record) error {
+	require.NoError(t, readRecords(encodeChanges(t, table.Capture(), &TableCapture{}), func() *Table { return nil }, func(record *statepb.Record) error {
 		if record.Waiter == nil {
 			records = append(records, "")
 		}
@@ -107,10 +105,8 @@ func TestMoveDeliversTheFrozenTable(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		source, destination, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(seed, 2))
 		importChanges := func(capture, base *TableCapture, sequence uint64) {
-			var data bytes.Buffer
-			require.NoError(t, capture.WriteChanges(&data, base))
 			chunk := &statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: &peerpb.ImportChunk{
-				Namespace: testNamespace, MoveId: 5, StreamId: 1, Sequence: sequence, Data: data.Bytes(), Final: sequence == 1,
+				Namespace: testNamespace, MoveId: 5, StreamId: 1, Sequence: sequence, Data: encodeChanges(t, capture, base), Final: sequence == 1,
 			}}}
 			destination.apply(chunk, chunk)
 			var err error

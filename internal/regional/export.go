@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 const (
 	maxUnacknowledgedChunks = (8 << 20) / lockstate.ChunkSize
+	chunksPerEncoding       = (1 << 20) / lockstate.ChunkSize
 	// chunkTimeout is how long a stream waits for progress before it sends its
 	// unacknowledged chunks again, to the destination's next replica.
 	chunkTimeout = 1500 * time.Millisecond
@@ -29,11 +31,14 @@ func (l *chunkList) Write(chunk []byte) (int, error) {
 // exportStream sends a table to another group: first a copy, then, after the
 // freeze, the changes since that copy.
 type exportStream struct {
-	// encoded is the state that chunks add up to, or nil before the first copy.
-	encoded    *lockstate.TableCapture
+	// capture is the state that chunks add up to once encoder is nil. It is nil
+	// before the first copy.
+	capture *lockstate.TableCapture
+	encoder *lockstate.TableEncoder
+	// The acknowledged elements of chunks are nil.
 	chunks     chunkList
 	isEncoding bool
-	// hasFrozenState is true once encoded is the frozen table.
+	// hasFrozenState is true once capture is the frozen table.
 	hasFrozenState bool
 
 	destination                  string
@@ -43,17 +48,15 @@ type exportStream struct {
 }
 
 func (s *exportStream) isDelivered() bool {
-	return s.encoded != nil && s.acknowledgedCount == len(s.chunks)
+	return s.capture != nil && s.encoder == nil && s.acknowledgedCount == len(s.chunks)
 }
 
 func (r *Replica) advanceStream(outgoing *outgoingMove, now clock.Instant) {
-	stream, isFrozen := outgoing.stream, outgoing.table.IsFrozen()
+	stream := outgoing.stream
 	if stream.isComplete {
 		return
 	}
-	if !stream.isEncoding && (stream.encoded == nil || isFrozen && !stream.hasFrozenState) {
-		r.encodeTable(stream, outgoing.table)
-	}
+	r.encodeChunks(stream, outgoing.table)
 
 	if stream.sentCount == stream.acknowledgedCount {
 		stream.progressAt = now
@@ -73,26 +76,39 @@ func (r *Replica) advanceStream(outgoing *outgoingMove, now clock.Instant) {
 			StreamId:   r.member.Term(),
 			Sequence:   uint64(stream.sentCount),
 			Data:       stream.chunks[stream.sentCount],
-			Final:      stream.hasFrozenState && stream.sentCount == len(stream.chunks)-1,
+			Final:      stream.hasFrozenState && stream.encoder == nil && stream.sentCount == len(stream.chunks)-1,
 			SourceNode: r.environment.Node().Name,
 		})
 	}
 }
 
-func (r *Replica) encodeTable(stream *exportStream, table *lockstate.Table) {
-	base, capture, isFrozen := stream.encoded, table.Capture(), table.IsFrozen()
-	if base == nil {
-		base = &lockstate.TableCapture{}
+// encodeChunks keeps the encoding just ahead of the send window, so that a stream's
+// memory does not depend on the size of its table.
+func (r *Replica) encodeChunks(stream *exportStream, table *lockstate.Table) {
+	if stream.encoder == nil && (stream.capture == nil || table.IsFrozen() && !stream.hasFrozenState) {
+		capture := table.Capture()
+		stream.encoder = lockstate.NewTableEncoder(capture, cmp.Or(stream.capture, &lockstate.TableCapture{}))
+		stream.capture, stream.hasFrozenState = capture, table.IsFrozen()
+	}
+	if stream.encoder == nil || stream.isEncoding || len(stream.chunks)-stream.acknowledgedCount > maxUnacknowledgedChunks {
+		return
 	}
 	stream.isEncoding = true
 	var chunks chunkList
-	r.environment.RunInBackground(func() error { return capture.WriteChanges(&chunks, base) }, func(err error) {
+	var isComplete bool
+	encoder := stream.encoder
+	r.environment.RunInBackground(func() (err error) {
+		isComplete, err = encoder.WriteChunks(&chunks, chunksPerEncoding)
+		return err
+	}, func(err error) {
 		if err != nil {
 			r.environment.Fail(err)
 			return
 		}
-		stream.isEncoding, stream.encoded, stream.hasFrozenState = false, capture, isFrozen
-		stream.chunks = append(stream.chunks, chunks...)
+		stream.isEncoding, stream.chunks = false, append(stream.chunks, chunks...)
+		if isComplete {
+			stream.encoder = nil
+		}
 	})
 }
 
