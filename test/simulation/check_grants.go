@@ -12,10 +12,14 @@ import (
 
 // grant is what a client was told about one successful acquisition.
 type grant struct {
+	// For a singleUseCaller, client is nil and Acquisition has only the lock's path.
 	*clientcore.Acquisition
-	client *client
-	names  []string
-	ttl    time.Duration
+	client      *client
+	token       int64
+	holderName  string
+	holderClock *driftingClock
+	names       []string
+	ttl         time.Duration
 	// deadline is the last that the core reported. It stays in force after a loss
 	// or the client's death, since an application may rely on it while it stops.
 	deadline clock.Instant
@@ -59,12 +63,14 @@ func (s *simulation) getHistory(namespace string) *namespaceHistory {
 }
 
 func (g *grant) String() string {
-	return fmt.Sprintf("the grant of %s/%v to %s with token %#x", g.Namespace, g.names, g.client.name, g.Token())
+	return fmt.Sprintf("the grant of %s/%v to %s with token %#x", g.Namespace, g.names, g.holderName, g.token)
 }
+
+func (g *grant) Token() int64 { return g.token }
 
 // isProtected reports whether any client may now rely on the grant.
 func (g *grant) isProtected() bool {
-	return !g.isSurrendered && (g.client.clock.read() < g.deadline ||
+	return !g.isSurrendered && (g.holderClock.read() < g.deadline ||
 		slices.ContainsFunc(g.validations, func(v validation) bool { return v.clock.read() < v.deadline }))
 }
 
@@ -87,8 +93,7 @@ func (h *namespaceHistory) findHolder(name string) *grant {
 // includes the start of one, because recordDeadlines shows that loss is final.
 func (s *simulation) recordGrant(g *grant) {
 	history, token := s.getHistory(g.Namespace), g.Token()
-	g.deadline = g.Deadline()
-	s.tracef("%s starts, valid for %s", g, g.deadline.Sub(g.client.clock.read()))
+	s.tracef("%s starts, valid for %s", g, g.deadline.Sub(g.holderClock.read()))
 	s.countEvent("grants")
 	for _, name := range g.names {
 		if holder := history.findHolder(name); holder != nil {
@@ -104,8 +109,6 @@ func (s *simulation) recordGrant(g *grant) {
 	}
 	history.maxRevision, history.grantsByToken[token] = max(history.maxRevision, token), g
 	history.grants, history.activeGrants = append(history.grants, g), append(history.activeGrants, g)
-	g.client.grants = append(g.client.grants, g)
-	g.SetEndHook(g.recordEnd)
 }
 
 func (g *grant) recordEnd(cause error) {

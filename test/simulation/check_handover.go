@@ -11,6 +11,7 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	previous := s.directory
 	s.directory = next
 	s.tracef("directory %d has namespaces %v", next.Index, next.Namespaces)
+	s.countGroupChanges(previous, next)
 	for _, before := range previous.GetNamespaces() {
 		switch after := directory.FindNamespace(next, before.Name); {
 		case before.Group == "":

@@ -45,7 +45,7 @@ func (r *read) checkState(state *meridianv1.LockState) {
 	}
 	r.checkHeldToken(state.Name, state.Token)
 	if g := r.history.grantsByToken[state.Token]; g != nil {
-		if state.Label != g.client.name || !slices.Contains(g.names, state.Name) {
+		if state.Label != g.holderName || !slices.Contains(g.names, state.Name) {
 			r.fail("shows %v, which contradicts %s", state, g)
 		}
 		for _, proclaimed := range g.values {

@@ -40,8 +40,13 @@ func (c *client) acquire(acquisition *clientcore.Acquisition, onGrant func(*gran
 		if err != nil {
 			s.tracef("%s did not acquire %s/%v: %v", c.name, acquisition.Namespace, names, err)
 		} else if acquisition.Deadline() != 0 { // One frame can both start and end a grant.
-			granted := &grant{Acquisition: acquisition, client: c, names: names, ttl: owner.ttl}
+			granted := &grant{
+				Acquisition: acquisition, client: c, token: acquisition.Token(), holderName: c.name, holderClock: c.clock,
+				names: names, ttl: owner.ttl, deadline: acquisition.Deadline(),
+			}
 			s.recordGrant(granted)
+			c.grants = append(c.grants, granted)
+			granted.SetEndHook(granted.recordEnd)
 			onGrant(granted)
 		}
 	}))

@@ -37,9 +37,10 @@ func (s *simulation) startCluster() {
 	if s.hasSpares {
 		addSpareNodes(s.config)
 	}
+	s.addSpareGroup(s.config)
 	s.requireNoError(s.config.Validate())
 	for i := range s.config.Nodes {
-		n := &node{Node: &s.config.Nodes[i], simulation: s, index: i, disk: vfs.NewMemory()}
+		n := &node{Node: &s.config.Nodes[i], simulation: s, config: s.config, index: i, disk: vfs.NewMemory()}
 		n.clock = s.newClock(true, n.Voter)
 		s.nodes, s.nodesByName[n.Name] = append(s.nodes, n), n
 		if i < len(founders.Nodes) && n.Voter {
@@ -48,9 +49,15 @@ func (s *simulation) startCluster() {
 		if i < len(founders.Nodes) && n.Group != "" {
 			s.requireNoError(regional.Initialize(n.disk, founders, n.Node))
 		}
+		if n.Group == spareGroupName {
+			s.requireNoError(regional.Initialize(n.disk, s.config, n.Node))
+		}
 	}
 	for i, size := range s.groupSizes {
 		s.addGroup(formatRegion(i), roleReplica, "regional", s.config.ListReplicas(formatRegion(i)), size)
+	}
+	if s.spareGroupSize > 0 {
+		s.addGroup(spareGroupName, roleReplica, "regional", s.config.ListReplicas(spareGroupName), s.spareGroupSize)
 	}
 	s.global = s.addGroup(config.GlobalGroup, roleVoter, "global", s.config.ListVoters(), len(founders.ListVoters()))
 	s.connectNodes()

@@ -53,6 +53,7 @@ var faults = []fault{
 	{"leadership transfer", 3, (*simulation).transferRandomLeadership},
 	{"leader rotation", 1, func(s *simulation, _ *node) { s.scheduleAt(s.drawFaultEnd(), s.rotateLeaders()) }},
 	{"member replacement", 4, (*simulation).advanceReplacement},
+	{"group addition and removal", 6, (*simulation).cycleSpareGroup},
 	{"node destruction", 1, func(s *simulation, n *node) { s.destroyNode(n) }},
 	{"region destruction", 1, func(s *simulation, _ *node) { s.destroyRegion(s.drawRegion()) }},
 }

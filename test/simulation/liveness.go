@@ -92,6 +92,11 @@ func (s *simulation) checkCallsFinished() error {
 			return fmt.Errorf("%s has %d unfinished calls and %d grants", c.name, c.unfinishedCallCount, len(c.grants))
 		}
 	}
+	for _, c := range s.singleUseCallers {
+		if c.isAlive() && !c.isIdle {
+			return fmt.Errorf("%s has not finished acquire ID %d", c.name, c.lastAcquireID)
+		}
+	}
 	return nil
 }
 
@@ -170,6 +175,9 @@ func (s *simulation) checkWatchesCurrent() error {
 func (s *simulation) checkSessionExpiry() {
 	for _, c := range s.clients {
 		c.isStopped = true
+	}
+	for _, c := range s.singleUseCallers {
+		c.hasEnded = true
 	}
 	if s.random.drawBool(0.1) {
 		defer s.rotateLeaders()()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/relay"
 )
 
 // nodeSet has one bit for each node index.
@@ -71,6 +72,7 @@ func (s *simulation) connectNodes() {
 				links[i].delay = s.random.drawDuration(s.wanDelay/3, s.wanDelay)
 			}
 		}
+		from.wanLinks, from.relayCandidates = make([]*wanLink, len(s.nodes)), relay.ListCandidates(s.config, s.nodesByName, from.Region)
 		s.network.links = append(s.network.links, links)
 	}
 }
@@ -116,20 +118,36 @@ func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
 	if s.network.observeMessage != nil {
 		s.network.observeMessage(from, to, kind)
 	}
-	s.routeEnvelope(from, to, kind, envelope)
+	s.sendPacket(from, from.selectRelay(to), to, kind, envelope.Lane, func() { to.receiveEnvelope(envelope) })
 }
 
-func (s *simulation) routeEnvelope(from, to *node, kind kindSet, envelope *peerpb.Envelope) {
+// sendPacket calls receive when the packet reaches the socket of to. via is the node
+// that relays it, or nil. As in the transport's handshake, generations must be equal.
+func (s *simulation) sendPacket(from, via, to *node, kind kindSet, lane peerpb.Lane, receive func()) {
+	if via != nil {
+		s.sendPacket(from, nil, via, kind, lane, func() {
+			via.runWhenResumed(func() { s.sendPacket(via, nil, to, kind, lane, receive) })
+		})
+		return
+	}
+	generation := from.config.Generation
+	s.routePacket(from, to, kind, lane, func() {
+		if to.isRunning && to.config.Generation == generation {
+			receive()
+		}
+	})
+}
+
+func (s *simulation) routePacket(from, to *node, kind kindSet, lane peerpb.Lane, deliver func()) {
 	route := &s.network.links[from.index][to.index]
 	arrivalAt := s.now + route.delay + s.drawLANDelay()
-	deliver := func() { to.receiveEnvelope(envelope) }
 	for _, r := range s.network.rules {
 		if from == to || !r.from.contains(from) || !r.to.contains(to) || r.kinds&kind == 0 || s.random.drawBool(r.passProbability) {
 			continue
 		}
 		switch r.effect {
 		case effectHold:
-			r.heldMessages = append(r.heldMessages, func() { s.routeEnvelope(from, to, kind, envelope) })
+			r.heldMessages = append(r.heldMessages, func() { s.routePacket(from, to, kind, lane, deliver) })
 		case effectDelay, effectDuplicate:
 			s.scheduleAt(max(arrivalAt, min(s.now+s.random.drawLogDuration(r.maxDelay/64, r.maxDelay), s.faultsEndAt)), deliver)
 		case effectDrop:
@@ -138,8 +156,8 @@ func (s *simulation) routeEnvelope(from, to *node, kind kindSet, envelope *peerp
 			return
 		}
 	}
-	route.lastArrivalAt[envelope.Lane] = max(route.lastArrivalAt[envelope.Lane], arrivalAt)
-	s.scheduleAt(route.lastArrivalAt[envelope.Lane], deliver)
+	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], arrivalAt)
+	s.scheduleAt(route.lastArrivalAt[lane], deliver)
 }
 
 func (n *node) receiveEnvelope(envelope *peerpb.Envelope) {

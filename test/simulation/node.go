@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/relay"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -16,13 +17,19 @@ type node struct {
 	index      int
 	groups     []*group
 	clock      *driftingClock
+	// config is the node's file. It changes only while the process is stopped.
+	config *config.Config
 	// disk is replaced by a copy when the process stops, so the rest of an
 	// interrupted disk operation has no effect.
 	disk *vfs.Memory
 	diskState
 
-	isRunning   bool
-	isDestroyed bool
+	isRunning              bool
+	isDestroyed            bool
+	startedAt, pausedUntil time.Duration
+	relayCandidates        relay.Candidates[*node]
+	// wanLinks is indexed by the destination's index.
+	wanLinks []*wanLink
 	// roles is indexed by meridianv1.Role, and empty while the process is stopped.
 	roles [roleVoter + 1]*role
 }
@@ -34,7 +41,7 @@ func (n *node) start() {
 		return
 	}
 	n.simulation.tracef("%s starts", n)
-	n.isRunning = true
+	n.isRunning, n.startedAt, n.pausedUntil = true, n.simulation.now, 0
 	n.disk.SetFaultInjector(n.interceptDiskOperation)
 	for _, g := range n.groups {
 		if n.isRunning {
@@ -58,6 +65,7 @@ func (n *node) kill(restartAt time.Duration) {
 		}
 	}
 	clear(n.roles[:])
+	n.closeWANLinks()
 	n.disk.SetFaultInjector(nil)
 	n.isRunning, n.pendingJobs, n.disk = false, nil, n.disk.Clone()
 	n.simulation.scheduleAt(restartAt, n.start)
@@ -78,11 +86,28 @@ func (n *node) destroy() {
 
 func (n *node) pauseUntil(end time.Duration) {
 	n.simulation.tracef("%s pauses until %s", n, end)
+	n.pausedUntil = max(n.pausedUntil, end)
 	for _, r := range n.roles {
 		if r != nil {
 			r.pauseUntil(end)
 		}
 	}
+}
+
+func (n *node) isPaused() bool { return n.simulation.now < n.pausedUntil }
+
+// runWhenResumed calls action once the process is not paused, unless it stops first.
+func (n *node) runWhenResumed(action func()) {
+	if !n.isPaused() {
+		action()
+		return
+	}
+	startedAt := n.startedAt
+	n.simulation.scheduleAt(n.pausedUntil, func() {
+		if n.isRunning && n.startedAt == startedAt {
+			n.runWhenResumed(action)
+		}
+	})
 }
 
 // handleFailure restarts a process that stopped itself because of an injected

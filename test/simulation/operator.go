@@ -127,11 +127,11 @@ func (s *simulation) startRepairs() {
 				s.createNamespace(namespace.Name)
 			}
 		}
-		for i, entry := range s.directory.GetGroups() {
+		for _, entry := range s.directory.GetGroups() {
 			if entry.Draining && s.now >= s.faultsEndAt {
 				s.setDraining(entry.Region, false)
 			}
-			if !entry.Destroyed && s.groups[i].isDestroyed() {
+			if !entry.Destroyed && s.findGroup(entry.Name).isDestroyed() {
 				s.attestDestroyed(&meridianv1.AttestDestroyed{Region: entry.Region})
 			}
 		}

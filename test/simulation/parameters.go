@@ -17,8 +17,14 @@ type parameters struct {
 	witnessCount int
 	// Unless these are set, the role runs in the processes of the replicas.
 	hasSeparateVoters, hasSeparateGateways bool
+	// votersPerRegion applies to voters that run in the processes of the replicas.
+	votersPerRegion int
 	// hasSpares adds a replica and a voter that are not founding members.
 	hasSpares bool
+	// spareGroupSize is 0 unless the run has the group spareGroupName.
+	spareGroupSize int
+	// hasRelays lets a silent link between regions use a third region.
+	hasRelays bool
 	// policies has the policy of each initial namespace.
 	policies []string
 
@@ -37,6 +43,9 @@ func drawParameters(random generator) parameters {
 		hasSeparateVoters:   random.drawBool(0.5),
 		hasSeparateGateways: random.drawBool(0.6),
 		hasSpares:           random.drawBool(0.25),
+		spareGroupSize:      drawItem(random, 0, 0, 0, 0, 0, 1, 3),
+		votersPerRegion:     drawItem(random, 1, 1, 3),
+		hasRelays:           random.drawBool(0.7),
 		clockMode:           clockMode(random.IntN(int(clockModeCount))),
 		lanDelay:            random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),
 		diskDelay:           random.drawLogDuration(100*time.Microsecond, 12*time.Millisecond),
@@ -87,7 +96,7 @@ func (p *parameters) buildConfig() *config.Config {
 	for regionIndex, size := range p.groupSizes {
 		region := formatRegion(regionIndex)
 		for i := range size {
-			replica := config.Node{Name: fmt.Sprint(region, i), Region: region, Group: region, Voter: i == 0 && !p.hasSeparateVoters}
+			replica := config.Node{Name: fmt.Sprint(region, i), Region: region, Group: region, Voter: i < p.votersPerRegion && !p.hasSeparateVoters}
 			addConfigNode(cfg, replica, !p.hasSeparateGateways && i >= size-2)
 		}
 		if p.hasSeparateVoters {
@@ -109,6 +118,12 @@ func (p *parameters) buildConfig() *config.Config {
 func addSpareNodes(cfg *config.Config) {
 	addConfigNode(cfg, config.Node{Name: "spare-replica", Region: formatRegion(0), Group: formatRegion(0)}, false)
 	addConfigNode(cfg, config.Node{Name: "spare-voter", Region: formatRegion(1), Voter: true}, false)
+}
+
+func (p *parameters) addSpareGroup(cfg *config.Config) {
+	for i := range p.spareGroupSize {
+		addConfigNode(cfg, config.Node{Name: fmt.Sprint(spareGroupName, i), Region: formatRegion(0), Group: spareGroupName}, false)
+	}
 }
 
 // addConfigNode sets the addresses that validation requires. Nothing uses them.

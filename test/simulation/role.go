@@ -32,6 +32,8 @@ type role struct {
 	router  *routing.Router
 	replica *regional.Replica
 	voter   *global.Voter
+	// adapter is set by the first call that a singleUseCaller makes at this gateway.
+	adapter *adapter
 
 	// The other fields are unset for a gateway.
 	group             *group
@@ -90,7 +92,7 @@ func (r *role) String() string {
 }
 
 func (r *role) Node() *config.Node     { return r.node.Node }
-func (r *role) Config() *config.Config { return r.simulation.config }
+func (r *role) Config() *config.Config { return r.node.config }
 func (r *role) Logger() *slog.Logger   { return r.logger }
 func (r *role) Random() *rand.Rand     { return r.random }
 func (r *role) Now() clock.Instant     { return r.node.clock.read() }

@@ -26,6 +26,9 @@ func (s *simulation) startRandomRun() {
 	for range 2 + s.random.IntN(4) {
 		s.startWorkload()
 	}
+	for range s.random.IntN(3) {
+		s.startSingleUseCaller()
+	}
 	s.pollUntil(diskImageInterval, func() bool {
 		s.drawTarget().saveDiskImage()
 		return s.now >= s.faultsEndAt

@@ -54,6 +54,7 @@ const (
 	checkReads      = "P4 linearizable reads"
 	checkLossNotice = "P5 loss notice"
 	checkHandover   = "P6 handover"
+	checkNoOrphan   = "orphan lock"
 	checkAgreement  = "replica agreement"
 	checkOneLeader  = "one leader per term"
 	checkLiveness   = "liveness"
@@ -70,16 +71,17 @@ type simulation struct {
 	config      *config.Config
 	nodes       []*node
 	nodesByName map[string]*node
-	// groups has the regional groups in region order, and then global.
+	// groups has the regional groups in region order, the spare group if any, and then global.
 	groups  []*group
 	global  *group
 	network network
 	// directory is the newest that any voter has applied.
 	directory *meridianv1.Directory
 
-	clients    []*client
-	operator   *client
-	namespaces map[string]*namespaceHistory
+	clients          []*client
+	singleUseCallers []*singleUseCaller
+	operator         *client
+	namespaces       map[string]*namespaceHistory
 	// operations is the subset that the workload of this run uses.
 	operations []func(*client)
 	// faultsEndAt is when the last random fault and the workload end.

@@ -37,6 +37,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, name := range []string{
 		"grants", "lost grants", "reads", "validated tokens", "proclamations", "forced releases", "completed moves", "aborted moves",
 		"expired leases", "dropped tables", "damaged disks", "durability checks", "replaced members", "destroyed regions",
+		"relayed links", "added groups", "removed groups", "assignments to an added group", "single-use grants", "late single-use acquires",
 	} {
 		require.Positive(t, totals[name], name)
 	}

@@ -66,6 +66,11 @@ func (s *simulation) drawTTL() time.Duration {
 	return drawItem(s.random, protocol.MinSessionTTL, longest)
 }
 
+func (s *simulation) drawReleaseTime() time.Duration {
+	holdTime := s.random.drawLogDuration(2*time.Millisecond, drawItem(s.random, 100*time.Millisecond, 4*time.Second))
+	return min(s.now+holdTime, s.faultsEndAt)
+}
+
 func (c *client) acquireRandomLocks() {
 	s := c.simulation
 	acquisition := &clientcore.Acquisition{
@@ -78,10 +83,7 @@ func (c *client) acquireRandomLocks() {
 	if len(acquisition.AdditionalNames) == 0 && s.random.drawBool(0.3) {
 		acquisition.Value, successor = s.newValue(), drawItem(s.random, "", drawItem(s.random, s.clients...).name)
 	}
-	c.acquire(acquisition, func(g *grant) {
-		holdTime := s.random.drawLogDuration(2*time.Millisecond, drawItem(s.random, 100*time.Millisecond, 4*time.Second))
-		c.runStepAt(min(s.now+holdTime, s.faultsEndAt), func() { g.release(successor) })
-	})
+	c.acquire(acquisition, func(g *grant) { c.runStepAt(s.drawReleaseTime(), func() { g.release(successor) }) })
 	if s.random.drawBool(0.5) {
 		c.runStepAt(s.now+s.random.drawLogDuration(time.Millisecond, 2*time.Second), func() { acquisition.Cancel(context.Canceled) })
 	}
