@@ -1581,12 +1581,14 @@ func (x *NamespaceReport) GetMoveId() uint64 {
 // LogRegistration goes from a regional leader to every voter, until the directory
 // names its log. It can replace another log only once the group has no namespace.
 type LogRegistration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	LogId         uint64                 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	ReplacedLogId uint64                 `protobuf:"fixed64,3,opt,name=replaced_log_id,json=replacedLogId,proto3" json:"replaced_log_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Group             string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	LogId             uint64                 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	ReplacedLogId     uint64                 `protobuf:"fixed64,3,opt,name=replaced_log_id,json=replacedLogId,proto3" json:"replaced_log_id,omitempty"`
+	HistoryId         uint64                 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	ReplacedHistoryId uint64                 `protobuf:"fixed64,5,opt,name=replaced_history_id,json=replacedHistoryId,proto3" json:"replaced_history_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogRegistration) Reset() {
@@ -1636,6 +1638,20 @@ func (x *LogRegistration) GetLogId() uint64 {
 func (x *LogRegistration) GetReplacedLogId() uint64 {
 	if x != nil {
 		return x.ReplacedLogId
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetReplacedHistoryId() uint64 {
+	if x != nil {
+		return x.ReplacedHistoryId
 	}
 	return 0
 }
@@ -2073,11 +2089,14 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"f\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xb5\x01\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
-	"\x0freplaced_log_id\x18\x03 \x01(\x06R\rreplacedLogId\"\xc8\x01\n" +
+	"\x0freplaced_log_id\x18\x03 \x01(\x06R\rreplacedLogId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x06R\thistoryId\x12.\n" +
+	"\x13replaced_history_id\x18\x05 \x01(\x06R\x11replacedHistoryId\"\xc8\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +

@@ -526,6 +526,8 @@ func (m *LogRegistration) CloneVT() *LogRegistration {
 	r.Group = m.Group
 	r.LogId = m.LogId
 	r.ReplacedLogId = m.ReplacedLogId
+	r.HistoryId = m.HistoryId
+	r.ReplacedHistoryId = m.ReplacedHistoryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1569,6 +1571,12 @@ func (this *LogRegistration) EqualVT(that *LogRegistration) bool {
 		return false
 	}
 	if this.ReplacedLogId != that.ReplacedLogId {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.ReplacedHistoryId != that.ReplacedHistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3124,6 +3132,18 @@ func (m *LogRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedHistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedHistoryId))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.ReplacedLogId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedLogId))
@@ -4068,6 +4088,12 @@ func (m *LogRegistration) SizeVT() (n int) {
 		n += 9
 	}
 	if m.ReplacedLogId != 0 {
+		n += 9
+	}
+	if m.HistoryId != 0 {
+		n += 9
+	}
+	if m.ReplacedHistoryId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -7133,6 +7159,26 @@ func (m *LogRegistration) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReplacedLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedHistoryId", wireType)
+			}
+			m.ReplacedHistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -10820,6 +10866,26 @@ func (m *LogRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReplacedLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedHistoryId", wireType)
+			}
+			m.ReplacedHistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -277,6 +277,8 @@ type Group struct {
 	// Identifies the regional log that may serve as this group, or 0 before one
 	// has registered. Replicas that are initialized again start a different log.
 	LogId uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Changes each time that the log may have lost committed entries.
+	HistoryId uint64 `protobuf:"fixed64,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Unset until the group's leader has reported its members.
 	Members       *GroupMembers `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -358,6 +360,13 @@ func (x *Group) GetLapseCount() uint32 {
 func (x *Group) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *Group) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -909,7 +918,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\bR\awitness\x12\x1c\n" +
-	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\x86\x02\n" +
+	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xa5\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +
@@ -918,7 +927,9 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\tdestroyed\x18\x05 \x01(\bR\tdestroyed\x12\x1f\n" +
 	"\vlapse_count\x18\x06 \x01(\rR\n" +
 	"lapseCount\x12\x15\n" +
-	"\x06log_id\x18\a \x01(\x06R\x05logId\x123\n" +
+	"\x06log_id\x18\a \x01(\x06R\x05logId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\b \x01(\x06R\thistoryId\x123\n" +
 	"\amembers\x18\x1e \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\"Q\n" +
 	"\fGroupMembers\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x15\n" +

@@ -95,6 +95,7 @@ func (m *Group) CloneVT() *Group {
 	r.Destroyed = m.Destroyed
 	r.LapseCount = m.LapseCount
 	r.LogId = m.LogId
+	r.HistoryId = m.HistoryId
 	r.Members = m.Members.CloneVT()
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
@@ -432,6 +433,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		return false
 	}
 	if this.LogId != that.LogId {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	if !this.Members.EqualVT(that.Members) {
@@ -903,6 +907,12 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.LogId != 0 {
 		i -= 8
@@ -1523,6 +1533,9 @@ func (m *Group) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LapseCount))
 	}
 	if m.LogId != 0 {
+		n += 9
+	}
+	if m.HistoryId != 0 {
 		n += 9
 	}
 	if m.Members != nil {
@@ -2326,6 +2339,16 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 30:
 			if wireType != 2 {
@@ -4142,6 +4165,16 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 30:
 			if wireType != 2 {

@@ -166,6 +166,24 @@ func (m *Command_SetLogId) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_StartHistory) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_StartHistory)(nil)
+	}
+	r := new(Command_StartHistory)
+	r.StartHistory = m.StartHistory
+	return r
+}
+
+func (m *Command_EndLostGrants) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_EndLostGrants)(nil)
+	}
+	r := new(Command_EndLostGrants)
+	r.EndLostGrants = m.EndLostGrants
+	return r
+}
+
 func (m *SessionList) CloneVT() *SessionList {
 	if m == nil {
 		return (*SessionList)(nil)
@@ -244,6 +262,8 @@ func (m *Header) CloneVT() *Header {
 	r.Version = m.Version
 	r.UnstableTermCount = m.UnstableTermCount
 	r.LogId = m.LogId
+	r.HistoryId = m.HistoryId
+	r.MayHaveLostGrants = m.MayHaveLostGrants
 	if rhs := m.View; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.View = vtpb.CloneVT()
@@ -695,6 +715,40 @@ func (this *Command_SetLogId) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_StartHistory) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_StartHistory)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.StartHistory != that.StartHistory {
+		return false
+	}
+	return true
+}
+
+func (this *Command_EndLostGrants) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_EndLostGrants)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.EndLostGrants != that.EndLostGrants {
+		return false
+	}
+	return true
+}
+
 func (this *SessionList) EqualVT(that *SessionList) bool {
 	if this == that {
 		return true
@@ -817,6 +871,12 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.LogId != that.LogId {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.MayHaveLostGrants != that.MayHaveLostGrants {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1328,6 +1388,32 @@ func (m *Command_SetLogId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x49
 	return len(dAtA) - i, nil
 }
+func (m *Command_StartHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_StartHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartHistory))
+	i--
+	dAtA[i] = 0x51
+	return len(dAtA) - i, nil
+}
+func (m *Command_EndLostGrants) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_EndLostGrants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndLostGrants))
+	i--
+	dAtA[i] = 0x59
+	return len(dAtA) - i, nil
+}
 func (m *SessionList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1582,6 +1668,22 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveLostGrants {
+		i--
+		if m.MayHaveLostGrants {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.LogId != 0 {
 		i -= 8
@@ -2175,6 +2277,24 @@ func (m *Command_SetLogId) SizeVT() (n int) {
 	n += 9
 	return n
 }
+func (m *Command_StartHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
+func (m *Command_EndLostGrants) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
 func (m *SessionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2284,6 +2404,12 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.LogId != 0 {
 		n += 9
+	}
+	if m.HistoryId != 0 {
+		n += 9
+	}
+	if m.MayHaveLostGrants {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2944,6 +3070,28 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Command_SetLogId{SetLogId: v}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartHistory", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_StartHistory{StartHistory: v}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndLostGrants", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_EndLostGrants{EndLostGrants: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3728,6 +3876,36 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostGrants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLostGrants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5250,6 +5428,28 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Command_SetLogId{SetLogId: v}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartHistory", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_StartHistory{StartHistory: v}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndLostGrants", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_EndLostGrants{EndLostGrants: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6046,6 +6246,36 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostGrants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLostGrants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
