@@ -1587,8 +1587,10 @@ type LogRegistration struct {
 	ReplacedLogId     uint64                 `protobuf:"fixed64,3,opt,name=replaced_log_id,json=replacedLogId,proto3" json:"replaced_log_id,omitempty"`
 	HistoryId         uint64                 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	ReplacedHistoryId uint64                 `protobuf:"fixed64,5,opt,name=replaced_history_id,json=replacedHistoryId,proto3" json:"replaced_history_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// At least this much time has passed on every client's clock since the log started history_id.
+	HistoryAgeMs  uint32 `protobuf:"varint,6,opt,name=history_age_ms,json=historyAgeMs,proto3" json:"history_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRegistration) Reset() {
@@ -1652,6 +1654,13 @@ func (x *LogRegistration) GetHistoryId() uint64 {
 func (x *LogRegistration) GetReplacedHistoryId() uint64 {
 	if x != nil {
 		return x.ReplacedHistoryId
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetHistoryAgeMs() uint32 {
+	if x != nil {
+		return x.HistoryAgeMs
 	}
 	return 0
 }
@@ -2089,14 +2098,15 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xb5\x01\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xdb\x01\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
 	"\x0freplaced_log_id\x18\x03 \x01(\x06R\rreplacedLogId\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x06R\thistoryId\x12.\n" +
-	"\x13replaced_history_id\x18\x05 \x01(\x06R\x11replacedHistoryId\"\xc8\x01\n" +
+	"\x13replaced_history_id\x18\x05 \x01(\x06R\x11replacedHistoryId\x12$\n" +
+	"\x0ehistory_age_ms\x18\x06 \x01(\rR\fhistoryAgeMs\"\xc8\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +

@@ -528,6 +528,7 @@ func (m *LogRegistration) CloneVT() *LogRegistration {
 	r.ReplacedLogId = m.ReplacedLogId
 	r.HistoryId = m.HistoryId
 	r.ReplacedHistoryId = m.ReplacedHistoryId
+	r.HistoryAgeMs = m.HistoryAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1577,6 +1578,9 @@ func (this *LogRegistration) EqualVT(that *LogRegistration) bool {
 		return false
 	}
 	if this.ReplacedHistoryId != that.ReplacedHistoryId {
+		return false
+	}
+	if this.HistoryAgeMs != that.HistoryAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3132,6 +3136,11 @@ func (m *LogRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryAgeMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ReplacedHistoryId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedHistoryId))
@@ -4095,6 +4104,9 @@ func (m *LogRegistration) SizeVT() (n int) {
 	}
 	if m.ReplacedHistoryId != 0 {
 		n += 9
+	}
+	if m.HistoryAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7180,6 +7192,25 @@ func (m *LogRegistration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryAgeMs", wireType)
+			}
+			m.HistoryAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10887,6 +10918,25 @@ func (m *LogRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplacedHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryAgeMs", wireType)
+			}
+			m.HistoryAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -152,7 +152,6 @@ type Command struct {
 	//	*Command_TermEvent
 	//	*Command_SetLogId
 	//	*Command_StartHistory
-	//	*Command_EndLostGrants
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,15 +284,6 @@ func (x *Command) GetStartHistory() uint64 {
 	return 0
 }
 
-func (x *Command) GetEndLostGrants() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_EndLostGrants); ok {
-			return x.EndLostGrants
-		}
-	}
-	return 0
-}
-
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -345,11 +335,6 @@ type Command_StartHistory struct {
 	StartHistory uint64 `protobuf:"fixed64,10,opt,name=start_history,json=startHistory,proto3,oneof"`
 }
 
-type Command_EndLostGrants struct {
-	// Every grant from before the history with this ID has expired.
-	EndLostGrants uint64 `protobuf:"fixed64,11,opt,name=end_lost_grants,json=endLostGrants,proto3,oneof"`
-}
-
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Adopt) isCommand_Kind() {}
@@ -369,8 +354,6 @@ func (*Command_TermEvent) isCommand_Kind() {}
 func (*Command_SetLogId) isCommand_Kind() {}
 
 func (*Command_StartHistory) isCommand_Kind() {}
-
-func (*Command_EndLostGrants) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -603,7 +586,6 @@ type Header struct {
 	UnstableTermCount uint32                 `protobuf:"varint,3,opt,name=unstable_term_count,json=unstableTermCount,proto3" json:"unstable_term_count,omitempty"`
 	LogId             uint64                 `protobuf:"fixed64,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	HistoryId         uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	MayHaveLostGrants bool                   `protobuf:"varint,6,opt,name=may_have_lost_grants,json=mayHaveLostGrants,proto3" json:"may_have_lost_grants,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -671,13 +653,6 @@ func (x *Header) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
-}
-
-func (x *Header) GetMayHaveLostGrants() bool {
-	if x != nil {
-		return x.MayHaveLostGrants
-	}
-	return false
 }
 
 type TableStart struct {
@@ -1122,7 +1097,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xb1\x04\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x87\x04\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
@@ -1138,8 +1113,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"set_log_id\x18\t \x01(\x06H\x00R\bsetLogId\x12%\n" +
 	"\rstart_history\x18\n" +
-	" \x01(\x06H\x00R\fstartHistory\x12(\n" +
-	"\x0fend_lost_grants\x18\v \x01(\x06H\x00R\rendLostGrantsB\x06\n" +
+	" \x01(\x06H\x00R\fstartHistoryB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
@@ -1159,15 +1133,14 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06waiter\x18\x05 \x01(\v2\x1a.meridian.lockstate.WaiterR\x06waiter\x129\n" +
 	"\ttable_end\x18\x06 \x01(\v2\x1c.meridian.lockstate.TableEndR\btableEnd\x12!\n" +
 	"\fremoved_lock\x18\a \x01(\tR\vremovedLock\x12'\n" +
-	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\"\xe5\x01\n" +
+	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\"\xb4\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
 	"\x13unstable_term_count\x18\x03 \x01(\rR\x11unstableTermCount\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\x06R\thistoryId\x12/\n" +
-	"\x14may_have_lost_grants\x18\x06 \x01(\bR\x11mayHaveLostGrants\"\x95\x01\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\"\x95\x01\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -1289,7 +1262,6 @@ func file_internal_lockstate_statepb_state_proto_init() {
 		(*Command_TermEvent)(nil),
 		(*Command_SetLogId)(nil),
 		(*Command_StartHistory)(nil),
-		(*Command_EndLostGrants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

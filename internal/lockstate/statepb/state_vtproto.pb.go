@@ -175,15 +175,6 @@ func (m *Command_StartHistory) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_EndLostGrants) CloneVT() isCommand_Kind {
-	if m == nil {
-		return (*Command_EndLostGrants)(nil)
-	}
-	r := new(Command_EndLostGrants)
-	r.EndLostGrants = m.EndLostGrants
-	return r
-}
-
 func (m *SessionList) CloneVT() *SessionList {
 	if m == nil {
 		return (*SessionList)(nil)
@@ -263,7 +254,6 @@ func (m *Header) CloneVT() *Header {
 	r.UnstableTermCount = m.UnstableTermCount
 	r.LogId = m.LogId
 	r.HistoryId = m.HistoryId
-	r.MayHaveLostGrants = m.MayHaveLostGrants
 	if rhs := m.View; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.View = vtpb.CloneVT()
@@ -732,23 +722,6 @@ func (this *Command_StartHistory) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_EndLostGrants) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_EndLostGrants)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.EndLostGrants != that.EndLostGrants {
-		return false
-	}
-	return true
-}
-
 func (this *SessionList) EqualVT(that *SessionList) bool {
 	if this == that {
 		return true
@@ -874,9 +847,6 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
-		return false
-	}
-	if this.MayHaveLostGrants != that.MayHaveLostGrants {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1401,19 +1371,6 @@ func (m *Command_StartHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x51
 	return len(dAtA) - i, nil
 }
-func (m *Command_EndLostGrants) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_EndLostGrants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= 8
-	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndLostGrants))
-	i--
-	dAtA[i] = 0x59
-	return len(dAtA) - i, nil
-}
 func (m *SessionList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1668,16 +1625,6 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MayHaveLostGrants {
-		i--
-		if m.MayHaveLostGrants {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.HistoryId != 0 {
 		i -= 8
@@ -2286,15 +2233,6 @@ func (m *Command_StartHistory) SizeVT() (n int) {
 	n += 9
 	return n
 }
-func (m *Command_EndLostGrants) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 9
-	return n
-}
 func (m *SessionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2407,9 +2345,6 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 9
-	}
-	if m.MayHaveLostGrants {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3081,17 +3016,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Command_StartHistory{StartHistory: v}
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndLostGrants", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Kind = &Command_EndLostGrants{EndLostGrants: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3886,26 +3810,6 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostGrants", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayHaveLostGrants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5439,17 +5343,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Command_StartHistory{StartHistory: v}
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndLostGrants", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Kind = &Command_EndLostGrants{EndLostGrants: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6256,26 +6149,6 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostGrants", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayHaveLostGrants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
