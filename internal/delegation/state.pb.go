@@ -38,9 +38,13 @@ type State struct {
 	FormerVoters []*v1.Voter `protobuf:"bytes,5,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
 	// Hashes of the latest successful admin calls, oldest first.
 	CallHashes []uint64 `protobuf:"fixed64,6,rep,packed,name=call_hashes,json=callHashes,proto3" json:"call_hashes,omitempty"`
-	// The cluster was restored from a backup, and grants of the previous
-	// generation may still be valid. No namespace has an owner.
-	Restoring     bool `protobuf:"varint,7,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Grants that this log does not know of may still be valid, so no namespace gets an owner.
+	Restoring bool `protobuf:"varint,7,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// At least every token of a namespace that the directory does not list, and of an earlier log.
+	TokenFloor int64 `protobuf:"varint,8,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	// From the latest StartTermCommand.
+	LeaderTerm    uint64 `protobuf:"varint,9,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	BranchId      uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,10 +128,33 @@ func (x *State) GetRestoring() bool {
 	return false
 }
 
+func (x *State) GetTokenFloor() int64 {
+	if x != nil {
+		return x.TokenFloor
+	}
+	return 0
+}
+
+func (x *State) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
+func (x *State) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
 // Command is one entry of the global log.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The median of a majority's wall clocks in Unix nanoseconds, or 0. From version 2.
+	WallClock int64 `protobuf:"varint,15,opt,name=wall_clock,json=wallClock,proto3" json:"wall_clock,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*Command_Admin
@@ -143,6 +170,8 @@ type Command struct {
 	//	*Command_ResetLapseCount
 	//	*Command_RegisterLog
 	//	*Command_Upgrade
+	//	*Command_StartTerm
+	//	*Command_RecoveryReport
 	//	*Command_SetMembers
 	//	*Command_ReinstateVoter
 	//	*Command_LowerLongestDuration
@@ -185,6 +214,13 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Command) GetWallClock() int64 {
+	if x != nil {
+		return x.WallClock
 	}
 	return 0
 }
@@ -313,6 +349,24 @@ func (x *Command) GetUpgrade() uint32 {
 	return 0
 }
 
+func (x *Command) GetStartTerm() *StartTermCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_StartTerm); ok {
+			return x.StartTerm
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecoveryReport() *peerpb.RecoveryReport {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RecoveryReport); ok {
+			return x.RecoveryReport
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetMembers() *SetMembersCommand {
 	if x != nil {
 		if x, ok := x.Action.(*Command_SetMembers); ok {
@@ -408,6 +462,14 @@ type Command_Upgrade struct {
 	Upgrade uint32 `protobuf:"varint,14,opt,name=upgrade,proto3,oneof"`
 }
 
+type Command_StartTerm struct {
+	StartTerm *StartTermCommand `protobuf:"bytes,16,opt,name=start_term,json=startTerm,proto3,oneof"`
+}
+
+type Command_RecoveryReport struct {
+	RecoveryReport *peerpb.RecoveryReport `protobuf:"bytes,17,opt,name=recovery_report,json=recoveryReport,proto3,oneof"`
+}
+
 type Command_SetMembers struct {
 	SetMembers *SetMembersCommand `protobuf:"bytes,20,opt,name=set_members,json=setMembers,proto3,oneof"`
 }
@@ -452,6 +514,10 @@ func (*Command_ResetLapseCount) isCommand_Action() {}
 func (*Command_RegisterLog) isCommand_Action() {}
 
 func (*Command_Upgrade) isCommand_Action() {}
+
+func (*Command_StartTerm) isCommand_Action() {}
+
+func (*Command_RecoveryReport) isCommand_Action() {}
 
 func (*Command_SetMembers) isCommand_Action() {}
 
@@ -893,10 +959,12 @@ func (x *SetVotersCommand) GetVoters() []*v1.Voter {
 	return nil
 }
 
-// FinishRestoreCommand clears State.restoring and assigns each namespace to its
-// home group.
+// FinishRestoreCommand clears State.restoring and assigns each namespace that has
+// no owner to its home group.
 type FinishRestoreCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The round whose wait has elapsed, or 0 under version 1.
+	RecoveryId    uint64 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +999,76 @@ func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
 	return file_internal_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
+}
+
+// StartTermCommand precedes every other command of a leader. From version 2.
+type StartTermCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Random, and not 0.
+	BranchId uint64 `protobuf:"fixed64,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// No majority could prove that it has every committed entry.
+	Unproven      bool `protobuf:"varint,3,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartTermCommand) Reset() {
+	*x = StartTermCommand{}
+	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartTermCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartTermCommand) ProtoMessage() {}
+
+func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartTermCommand.ProtoReflect.Descriptor instead.
+func (*StartTermCommand) Descriptor() ([]byte, []int) {
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StartTermCommand) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StartTermCommand) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
+func (x *StartTermCommand) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
 // SetMembersCommand covers several groups, so that they share one change of terms.
 type SetMembersCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -942,7 +1080,7 @@ type SetMembersCommand struct {
 
 func (x *SetMembersCommand) Reset() {
 	*x = SetMembersCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_delegation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1092,7 @@ func (x *SetMembersCommand) String() string {
 func (*SetMembersCommand) ProtoMessage() {}
 
 func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_delegation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1105,7 @@ func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
 func (*SetMembersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
@@ -989,7 +1127,7 @@ type MoveBatchCommand struct {
 
 func (x *MoveBatchCommand) Reset() {
 	*x = MoveBatchCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_delegation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1139,7 @@ func (x *MoveBatchCommand) String() string {
 func (*MoveBatchCommand) ProtoMessage() {}
 
 func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_delegation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1152,7 @@ func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
 func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
@@ -1042,7 +1180,7 @@ var File_internal_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1ainternal/peerpb/peer.proto\"\xaf\x02\n" +
+	"\x1finternal/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a%internal/peerpb/global_recovery.proto\x1a\x1ainternal/peerpb/peer.proto\"\x8e\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1051,9 +1189,18 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\rformer_voters\x18\x05 \x03(\v2\x12.meridian.v1.VoterR\fformerVoters\x12\x1f\n" +
 	"\vcall_hashes\x18\x06 \x03(\x06R\n" +
 	"callHashes\x12\x1c\n" +
-	"\trestoring\x18\a \x01(\bR\trestoring\"\xe3\b\n" +
+	"\trestoring\x18\a \x01(\bR\trestoring\x12\x1f\n" +
+	"\vtoken_floor\x18\b \x01(\x03R\n" +
+	"tokenFloor\x12\x1f\n" +
+	"\vleader_term\x18\t \x01(\x04R\n" +
+	"leaderTerm\x12\x1b\n" +
+	"\tbranch_id\x18\n" +
+	" \x01(\x06R\bbranchId\"\x94\n" +
+	"\n" +
 	"\aCommand\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"wall_clock\x18\x0f \x01(\x03R\twallClock\x129\n" +
 	"\x05admin\x18\x02 \x01(\v2!.meridian.delegation.AdminCommandH\x00R\x05admin\x129\n" +
 	"\x06revoke\x18\x03 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x06revoke\x12<\n" +
 	"\x06expire\x18\x04 \x01(\v2\".meridian.delegation.ExpireCommandH\x00R\x06expire\x12D\n" +
@@ -1070,7 +1217,10 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\x0efinish_restore\x18\v \x01(\v2).meridian.delegation.FinishRestoreCommandH\x00R\rfinishRestore\x12,\n" +
 	"\x11reset_lapse_count\x18\f \x01(\tH\x00R\x0fresetLapseCount\x12C\n" +
 	"\fregister_log\x18\r \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\vregisterLog\x12\x1a\n" +
-	"\aupgrade\x18\x0e \x01(\rH\x00R\aupgrade\x12I\n" +
+	"\aupgrade\x18\x0e \x01(\rH\x00R\aupgrade\x12F\n" +
+	"\n" +
+	"start_term\x18\x10 \x01(\v2%.meridian.delegation.StartTermCommandH\x00R\tstartTerm\x12H\n" +
+	"\x0frecovery_report\x18\x11 \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
 	"\vset_members\x18\x14 \x01(\v2&.meridian.delegation.SetMembersCommandH\x00R\n" +
 	"setMembers\x12)\n" +
 	"\x0freinstate_voter\x18\x15 \x01(\tH\x00R\x0ereinstateVoter\x126\n" +
@@ -1104,8 +1254,14 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\">\n" +
 	"\x10SetVotersCommand\x12*\n" +
-	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"\x16\n" +
-	"\x14FinishRestoreCommand\"?\n" +
+	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"7\n" +
+	"\x14FinishRestoreCommand\x12\x1f\n" +
+	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
+	"recoveryId\"_\n" +
+	"\x10StartTermCommand\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x1a\n" +
+	"\bunproven\x18\x03 \x01(\bR\bunproven\"?\n" +
 	"\x11SetMembersCommand\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\"\xca\x01\n" +
 	"\x10MoveBatchCommand\x128\n" +
@@ -1125,7 +1281,7 @@ func file_internal_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_delegation_state_proto_rawDescData
 }
 
-var file_internal_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
 	(*Command)(nil),                // 1: meridian.delegation.Command
@@ -1138,19 +1294,21 @@ var file_internal_delegation_state_proto_goTypes = []any{
 	(*AbortMoveCommand)(nil),       // 8: meridian.delegation.AbortMoveCommand
 	(*SetVotersCommand)(nil),       // 9: meridian.delegation.SetVotersCommand
 	(*FinishRestoreCommand)(nil),   // 10: meridian.delegation.FinishRestoreCommand
-	(*SetMembersCommand)(nil),      // 11: meridian.delegation.SetMembersCommand
-	(*MoveBatchCommand)(nil),       // 12: meridian.delegation.MoveBatchCommand
-	(*v1.Directory)(nil),           // 13: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 14: meridian.v1.Voter
-	(*peerpb.NamespaceReport)(nil), // 15: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 16: meridian.peer.LogRegistration
-	(v1.Policy)(0),                 // 17: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 18: meridian.peer.AdminCall
-	(*v1.Group)(nil),               // 19: meridian.v1.Group
+	(*StartTermCommand)(nil),       // 11: meridian.delegation.StartTermCommand
+	(*SetMembersCommand)(nil),      // 12: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 13: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 14: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 15: meridian.v1.Voter
+	(*peerpb.NamespaceReport)(nil), // 16: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 17: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 18: meridian.peer.RecoveryReport
+	(v1.Policy)(0),                 // 19: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 20: meridian.peer.AdminCall
+	(*v1.Group)(nil),               // 21: meridian.v1.Group
 }
 var file_internal_delegation_state_proto_depIdxs = []int32{
-	13, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	14, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	14, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	15, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
 	4,  // 2: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
 	2,  // 3: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
 	5,  // 4: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
@@ -1158,29 +1316,31 @@ var file_internal_delegation_state_proto_depIdxs = []int32{
 	6,  // 6: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
 	7,  // 7: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
 	8,  // 8: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	15, // 9: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	16, // 9: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
 	9,  // 10: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
 	10, // 11: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	16, // 12: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	11, // 13: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	12, // 14: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	17, // 15: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	17, // 16: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	18, // 17: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	3,  // 18: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	2,  // 19: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	3,  // 20: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 21: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	14, // 22: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	19, // 23: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	15, // 24: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	8,  // 25: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	7,  // 26: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 12: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	11, // 13: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	18, // 14: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	12, // 15: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	13, // 16: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	19, // 17: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	19, // 18: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	20, // 19: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	3,  // 20: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	2,  // 21: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	3,  // 22: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	3,  // 23: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	15, // 24: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	21, // 25: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	16, // 26: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	8,  // 27: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	7,  // 28: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_delegation_state_proto_init() }
@@ -1202,6 +1362,8 @@ func file_internal_delegation_state_proto_init() {
 		(*Command_ResetLapseCount)(nil),
 		(*Command_RegisterLog)(nil),
 		(*Command_Upgrade)(nil),
+		(*Command_StartTerm)(nil),
+		(*Command_RecoveryReport)(nil),
 		(*Command_SetMembers)(nil),
 		(*Command_ReinstateVoter)(nil),
 		(*Command_LowerLongestDuration)(nil),
@@ -1213,7 +1375,7 @@ func file_internal_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delegation_state_proto_rawDesc), len(file_internal_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -246,6 +246,8 @@ type Envelope struct {
 	FromRole v1.Role                `protobuf:"varint,3,opt,name=from_role,json=fromRole,proto3,enum=meridian.v1.Role" json:"from_role,omitempty"`
 	ToRole   v1.Role                `protobuf:"varint,4,opt,name=to_role,json=toRole,proto3,enum=meridian.v1.Role" json:"to_role,omitempty"`
 	Lane     Lane                   `protobuf:"varint,5,opt,name=lane,proto3,enum=meridian.peer.Lane" json:"lane,omitempty"`
+	// The sender's Directory.log_id, if directory.IsLogScoped is true for the body.
+	GlobalLogId uint64 `protobuf:"fixed64,40,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Replication
@@ -265,6 +267,10 @@ type Envelope struct {
 	//	*Envelope_AdminReply
 	//	*Envelope_LogRegistration
 	//	*Envelope_VersionReport
+	//	*Envelope_DirectoryConfirmation
+	//	*Envelope_RecoveryReport
+	//	*Envelope_WallClockQuery
+	//	*Envelope_WallClockReply
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +339,13 @@ func (x *Envelope) GetLane() Lane {
 		return x.Lane
 	}
 	return Lane_LANE_CONTROL
+}
+
+func (x *Envelope) GetGlobalLogId() uint64 {
+	if x != nil {
+		return x.GlobalLogId
+	}
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -495,6 +508,42 @@ func (x *Envelope) GetVersionReport() *VersionReport {
 	return nil
 }
 
+func (x *Envelope) GetDirectoryConfirmation() *DirectoryConfirmation {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_DirectoryConfirmation); ok {
+			return x.DirectoryConfirmation
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetRecoveryReport() *RecoveryReport {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_RecoveryReport); ok {
+			return x.RecoveryReport
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetWallClockQuery() *WallClockQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_WallClockQuery); ok {
+			return x.WallClockQuery
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetWallClockReply() *WallClockReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_WallClockReply); ok {
+			return x.WallClockReply
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -567,6 +616,22 @@ type Envelope_VersionReport struct {
 	VersionReport *VersionReport `protobuf:"bytes,22,opt,name=version_report,json=versionReport,proto3,oneof"`
 }
 
+type Envelope_DirectoryConfirmation struct {
+	DirectoryConfirmation *DirectoryConfirmation `protobuf:"bytes,41,opt,name=directory_confirmation,json=directoryConfirmation,proto3,oneof"`
+}
+
+type Envelope_RecoveryReport struct {
+	RecoveryReport *RecoveryReport `protobuf:"bytes,42,opt,name=recovery_report,json=recoveryReport,proto3,oneof"`
+}
+
+type Envelope_WallClockQuery struct {
+	WallClockQuery *WallClockQuery `protobuf:"bytes,43,opt,name=wall_clock_query,json=wallClockQuery,proto3,oneof"`
+}
+
+type Envelope_WallClockReply struct {
+	WallClockReply *WallClockReply `protobuf:"bytes,44,opt,name=wall_clock_reply,json=wallClockReply,proto3,oneof"`
+}
+
 func (*Envelope_Replication) isEnvelope_Body() {}
 
 func (*Envelope_Batch) isEnvelope_Body() {}
@@ -600,6 +665,14 @@ func (*Envelope_AdminReply) isEnvelope_Body() {}
 func (*Envelope_LogRegistration) isEnvelope_Body() {}
 
 func (*Envelope_VersionReport) isEnvelope_Body() {}
+
+func (*Envelope_DirectoryConfirmation) isEnvelope_Body() {}
+
+func (*Envelope_RecoveryReport) isEnvelope_Body() {}
+
+func (*Envelope_WallClockQuery) isEnvelope_Body() {}
+
+func (*Envelope_WallClockReply) isEnvelope_Body() {}
 
 // VersionReport goes from a replica to its leader while their group's log has an
 // earlier format version than the replica reads. Voters and regional leaders
@@ -1045,8 +1118,12 @@ func (x *LeaderInfo) GetLinkEpoch() int64 {
 // DirectoryQuery asks a voter for its Directory, which it sends
 // only if the index exceeds known_index.
 type DirectoryQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownIndex    uint64                 `protobuf:"varint,1,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KnownIndex uint64                 `protobuf:"varint,1,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
+	// If set, a directory of another log or branch is sent whatever its index.
+	Known *DirectoryPosition `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
+	// Asks for a DirectoryConfirmation instead.
+	Challenge     *Challenge `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1163,20 @@ func (x *DirectoryQuery) GetKnownIndex() uint64 {
 		return x.KnownIndex
 	}
 	return 0
+}
+
+func (x *DirectoryQuery) GetKnown() *DirectoryPosition {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *DirectoryQuery) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
 }
 
 // LeaseRequest renews a group's leases at an acceptor. A follower also sends it to
@@ -1988,14 +2079,14 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a!internal/peerpb/replication.proto\"\x97\n" +
-	"\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xfa\f\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
 	"\tfrom_role\x18\x03 \x01(\x0e2\x11.meridian.v1.RoleR\bfromRole\x12*\n" +
 	"\ato_role\x18\x04 \x01(\x0e2\x11.meridian.v1.RoleR\x06toRole\x12'\n" +
-	"\x04lane\x18\x05 \x01(\x0e2\x13.meridian.peer.LaneR\x04lane\x12E\n" +
+	"\x04lane\x18\x05 \x01(\x0e2\x13.meridian.peer.LaneR\x04lane\x12\"\n" +
+	"\rglobal_log_id\x18( \x01(\x06R\vglobalLogId\x12E\n" +
 	"\vreplication\x18\x06 \x01(\v2!.meridian.peer.ReplicationMessageH\x00R\vreplication\x12,\n" +
 	"\x05batch\x18\a \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12<\n" +
 	"\vbatch_reply\x18\b \x01(\v2\x19.meridian.peer.BatchReplyH\x00R\n" +
@@ -2018,7 +2109,11 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\vadmin_reply\x18\x14 \x01(\v2\x19.meridian.peer.AdminReplyH\x00R\n" +
 	"adminReply\x12K\n" +
 	"\x10log_registration\x18\x15 \x01(\v2\x1e.meridian.peer.LogRegistrationH\x00R\x0flogRegistration\x12E\n" +
-	"\x0eversion_report\x18\x16 \x01(\v2\x1c.meridian.peer.VersionReportH\x00R\rversionReportB\x06\n" +
+	"\x0eversion_report\x18\x16 \x01(\v2\x1c.meridian.peer.VersionReportH\x00R\rversionReport\x12]\n" +
+	"\x16directory_confirmation\x18) \x01(\v2$.meridian.peer.DirectoryConfirmationH\x00R\x15directoryConfirmation\x12H\n" +
+	"\x0frecovery_report\x18* \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
+	"\x10wall_clock_query\x18+ \x01(\v2\x1d.meridian.peer.WallClockQueryH\x00R\x0ewallClockQuery\x12I\n" +
+	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReplyB\x06\n" +
 	"\x04body\"6\n" +
 	"\rVersionReport\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xb5\x01\n" +
@@ -2054,10 +2149,12 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\tis_shared\x18\x05 \x01(\bR\bisShared\x12,\n" +
 	"\x12bulk_gateway_count\x18\x06 \x01(\rR\x10bulkGatewayCount\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\"1\n" +
+	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\"\xa1\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
-	"knownIndex\"\xe6\x01\n" +
+	"knownIndex\x126\n" +
+	"\x05known\x18\x02 \x01(\v2 .meridian.peer.DirectoryPositionR\x05known\x126\n" +
+	"\tchallenge\x18\x03 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xe6\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -2167,37 +2264,43 @@ func file_internal_peerpb_peer_proto_rawDescGZIP() []byte {
 var file_internal_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_peerpb_peer_proto_goTypes = []any{
-	(Lane)(0),                  // 0: meridian.peer.Lane
-	(BatchKind)(0),             // 1: meridian.peer.BatchKind
-	(BatchOutcome)(0),          // 2: meridian.peer.BatchOutcome
-	(NamespaceReportKind)(0),   // 3: meridian.peer.NamespaceReportKind
-	(*Envelope)(nil),           // 4: meridian.peer.Envelope
-	(*VersionReport)(nil),      // 5: meridian.peer.VersionReport
-	(*Batch)(nil),              // 6: meridian.peer.Batch
-	(*BatchReply)(nil),         // 7: meridian.peer.BatchReply
-	(*LockChange)(nil),         // 8: meridian.peer.LockChange
-	(*LeaderQuery)(nil),        // 9: meridian.peer.LeaderQuery
-	(*LeaderInfo)(nil),         // 10: meridian.peer.LeaderInfo
-	(*DirectoryQuery)(nil),     // 11: meridian.peer.DirectoryQuery
-	(*LeaseRequest)(nil),       // 12: meridian.peer.LeaseRequest
-	(*LeaseReply)(nil),         // 13: meridian.peer.LeaseReply
-	(*LeaseGrant)(nil),         // 14: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),     // 15: meridian.peer.AcceptorReport
-	(*PromiseReport)(nil),      // 16: meridian.peer.PromiseReport
-	(*NamespaceReport)(nil),    // 17: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),    // 18: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),        // 19: meridian.peer.ImportChunk
-	(*ImportReply)(nil),        // 20: meridian.peer.ImportReply
-	(*AdminCall)(nil),          // 21: meridian.peer.AdminCall
-	(*AdminReply)(nil),         // 22: meridian.peer.AdminReply
-	(v1.Role)(0),               // 23: meridian.v1.Role
-	(*ReplicationMessage)(nil), // 24: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),       // 25: meridian.v1.Directory
-	(*v1.LockState)(nil),       // 26: meridian.v1.LockState
-	(v1.Policy)(0),             // 27: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),    // 28: meridian.v1.GroupMembers
-	(*v1.AdminRequest)(nil),    // 29: meridian.v1.AdminRequest
-	(*v1.Response)(nil),        // 30: meridian.v1.Response
+	(Lane)(0),                     // 0: meridian.peer.Lane
+	(BatchKind)(0),                // 1: meridian.peer.BatchKind
+	(BatchOutcome)(0),             // 2: meridian.peer.BatchOutcome
+	(NamespaceReportKind)(0),      // 3: meridian.peer.NamespaceReportKind
+	(*Envelope)(nil),              // 4: meridian.peer.Envelope
+	(*VersionReport)(nil),         // 5: meridian.peer.VersionReport
+	(*Batch)(nil),                 // 6: meridian.peer.Batch
+	(*BatchReply)(nil),            // 7: meridian.peer.BatchReply
+	(*LockChange)(nil),            // 8: meridian.peer.LockChange
+	(*LeaderQuery)(nil),           // 9: meridian.peer.LeaderQuery
+	(*LeaderInfo)(nil),            // 10: meridian.peer.LeaderInfo
+	(*DirectoryQuery)(nil),        // 11: meridian.peer.DirectoryQuery
+	(*LeaseRequest)(nil),          // 12: meridian.peer.LeaseRequest
+	(*LeaseReply)(nil),            // 13: meridian.peer.LeaseReply
+	(*LeaseGrant)(nil),            // 14: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 15: meridian.peer.AcceptorReport
+	(*PromiseReport)(nil),         // 16: meridian.peer.PromiseReport
+	(*NamespaceReport)(nil),       // 17: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 18: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 19: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 20: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 21: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 22: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 23: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 24: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 25: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 26: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 27: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 28: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 29: meridian.peer.WallClockReply
+	(*v1.LockState)(nil),          // 30: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 31: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 32: meridian.peer.Challenge
+	(v1.Policy)(0),                // 33: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 34: meridian.v1.GroupMembers
+	(*v1.AdminRequest)(nil),       // 35: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 36: meridian.v1.Response
 }
 var file_internal_peerpb_peer_proto_depIdxs = []int32{
 	23, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -2220,24 +2323,30 @@ var file_internal_peerpb_peer_proto_depIdxs = []int32{
 	22, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
 	18, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	5,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	1,  // 20: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 21: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	8,  // 22: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	26, // 23: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	14, // 24: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	14, // 25: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	27, // 26: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	16, // 27: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	28, // 28: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	27, // 29: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 30: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	29, // 31: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	30, // 32: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	27, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	28, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	29, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	1,  // 24: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 25: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	8,  // 26: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	30, // 27: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	31, // 28: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	32, // 29: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	14, // 30: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	14, // 31: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	33, // 32: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	16, // 33: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	34, // 34: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	33, // 35: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 36: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	35, // 37: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	36, // 38: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -2245,6 +2354,7 @@ func file_internal_peerpb_peer_proto_init() {
 	if File_internal_peerpb_peer_proto != nil {
 		return
 	}
+	file_internal_peerpb_global_recovery_proto_init()
 	file_internal_peerpb_replication_proto_init()
 	file_internal_peerpb_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*Envelope_Replication)(nil),
@@ -2264,6 +2374,10 @@ func file_internal_peerpb_peer_proto_init() {
 		(*Envelope_AdminReply)(nil),
 		(*Envelope_LogRegistration)(nil),
 		(*Envelope_VersionReport)(nil),
+		(*Envelope_DirectoryConfirmation)(nil),
+		(*Envelope_RecoveryReport)(nil),
+		(*Envelope_WallClockQuery)(nil),
+		(*Envelope_WallClockReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

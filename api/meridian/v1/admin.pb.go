@@ -823,11 +823,13 @@ func (x *SetDuration) GetDurationMs() uint32 {
 	return 0
 }
 
-// AttestDestroyed states that a voter, or a whole region, will never run again.
+// AttestDestroyed states that a voter, a whole region or a group will never run
+// again. It is rejected while any of those nodes answers.
 type AttestDestroyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voter         string                 `protobuf:"bytes,1,opt,name=voter,proto3" json:"voter,omitempty"`
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Group         string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *AttestDestroyed) GetVoter() string {
 func (x *AttestDestroyed) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *AttestDestroyed) GetGroup() string {
+	if x != nil {
+		return x.Group
 	}
 	return ""
 }
@@ -1820,10 +1829,11 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\".\n" +
 	"\vSetDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
-	"durationMs\"?\n" +
+	"durationMs\"U\n" +
 	"\x0fAttestDestroyed\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\tR\x05voter\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\x1f\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\"\x1f\n" +
 	"\tAddMember\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\"\n" +
 	"\fRemoveMember\x12\x12\n" +

@@ -79,7 +79,7 @@ type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The global log index of the last change.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Raised by each restore from a backup; the highest bits of every epoch.
+	// The highest bits of the tokens that were issued under version 1.
 	Generation uint32   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Voters     []*Voter `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	Groups     []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -93,8 +93,18 @@ type Directory struct {
 	// every voter and every replica runs a release that reads this version.
 	Version uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// Identifies the global log. Indexes, epochs, table IDs and move IDs are
-	// comparable only within one log. It is 0 for a log that started at version 1.
-	LogId         uint64 `protobuf:"fixed64,9,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// comparable only within one log. It is 0 for a log that started at version 1,
+	// and for the first log of a development cluster.
+	LogId uint64 `protobuf:"fixed64,9,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// A random value that identifies the term of the leader that made the last change.
+	// A log that is rolled back reuses indexes and terms, but no branch ID.
+	BranchId uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// The latest branches that precede branch_id, oldest first.
+	Ancestors []*Branch `protobuf:"bytes,11,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// The highest token of any range that this log has assigned. 0 under version 1.
+	TokenLimit int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	// Set while the log is new, or may have lost committed entries.
+	Recovery      *Recovery `protobuf:"bytes,13,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +202,249 @@ func (x *Directory) GetLogId() uint64 {
 	return 0
 }
 
+func (x *Directory) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
+func (x *Directory) GetAncestors() []*Branch {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Directory) GetTokenLimit() int64 {
+	if x != nil {
+		return x.TokenLimit
+	}
+	return 0
+}
+
+func (x *Directory) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+type Branch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The index of the branch's last directory.
+	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Branch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Branch) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+// Recovery is the progress of a global log that must outlast the grants of another
+// log, or of entries that it has lost.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. Identifies one round of reports.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The round only tests whether entries were lost. Namespaces keep their owners.
+	Verifying bool `protobuf:"varint,2,opt,name=verifying,proto3" json:"verifying,omitempty"`
+	// The groups that may hold grants, sorted by name.
+	Groups []*RecoveryGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	// How long a grant can outlast the report of its group.
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// At least every token that is known from a backup or a report.
+	TokenFloor    int64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Recovery) GetVerifying() bool {
+	if x != nil {
+		return x.Verifying
+	}
+	return false
+}
+
+func (x *Recovery) GetGroups() []*RecoveryGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Recovery) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetTokenFloor() int64 {
+	if x != nil {
+		return x.TokenFloor
+	}
+	return 0
+}
+
+type RecoveryGroup struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// The group has adopted a directory of this round, or is attested as destroyed.
+	Reported bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	// The group has proved that its own log is complete.
+	Intact bool `protobuf:"varint,4,opt,name=intact,proto3" json:"intact,omitempty"`
+	// The leases that were running when an intact group reported.
+	RunningPolicies []Policy `protobuf:"varint,5,rep,packed,name=running_policies,json=runningPolicies,proto3,enum=meridian.v1.Policy" json:"running_policies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoveryGroup) Reset() {
+	*x = RecoveryGroup{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryGroup) ProtoMessage() {}
+
+func (x *RecoveryGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryGroup.ProtoReflect.Descriptor instead.
+func (*RecoveryGroup) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoveryGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecoveryGroup) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RecoveryGroup) GetReported() bool {
+	if x != nil {
+		return x.Reported
+	}
+	return false
+}
+
+func (x *RecoveryGroup) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
+func (x *RecoveryGroup) GetRunningPolicies() []Policy {
+	if x != nil {
+		return x.RunningPolicies
+	}
+	return nil
+}
+
 type Voter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -205,7 +458,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[1]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +470,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[1]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +483,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Voter) GetNode() string {
@@ -287,7 +540,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[2]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +552,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[2]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +565,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetName() string {
@@ -392,7 +645,7 @@ type GroupMembers struct {
 
 func (x *GroupMembers) Reset() {
 	*x = GroupMembers{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +657,7 @@ func (x *GroupMembers) String() string {
 func (*GroupMembers) ProtoMessage() {}
 
 func (x *GroupMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +670,7 @@ func (x *GroupMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMembers.ProtoReflect.Descriptor instead.
 func (*GroupMembers) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupMembers) GetNodes() []string {
@@ -457,7 +710,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +722,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +735,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetPolicy() Policy {
@@ -535,7 +788,7 @@ type LeaseTerms struct {
 
 func (x *LeaseTerms) Reset() {
 	*x = LeaseTerms{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +800,7 @@ func (x *LeaseTerms) String() string {
 func (*LeaseTerms) ProtoMessage() {}
 
 func (x *LeaseTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +813,7 @@ func (x *LeaseTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseTerms.ProtoReflect.Descriptor instead.
 func (*LeaseTerms) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseTerms) GetVoters() []string {
@@ -602,7 +855,7 @@ type AcceptorSet struct {
 
 func (x *AcceptorSet) Reset() {
 	*x = AcceptorSet{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +867,7 @@ func (x *AcceptorSet) String() string {
 func (*AcceptorSet) ProtoMessage() {}
 
 func (x *AcceptorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +880,7 @@ func (x *AcceptorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorSet.ProtoReflect.Descriptor instead.
 func (*AcceptorSet) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptorSet) GetRegion() string {
@@ -655,7 +908,7 @@ type Acceptor struct {
 
 func (x *Acceptor) Reset() {
 	*x = Acceptor{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +920,7 @@ func (x *Acceptor) String() string {
 func (*Acceptor) ProtoMessage() {}
 
 func (x *Acceptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +933,7 @@ func (x *Acceptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptor.ProtoReflect.Descriptor instead.
 func (*Acceptor) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Acceptor) GetNode() string {
@@ -703,7 +956,7 @@ type Namespace struct {
 	// The owner. Empty if the namespace is deleted or no group can take it.
 	Group  string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	Policy Policy `protobuf:"varint,3,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
-	// The high bits of the namespace's tokens. Raised by each assignment.
+	// Raised by each change of the owner or of the range of tokens.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Identifies the owner's lock table: the global log index of the creation or
 	// takeover that started it empty, or the id of the move that delivered it.
@@ -715,15 +968,19 @@ type Namespace struct {
 	// Takeover candidates in order of preference. Empty allows every region.
 	FailoverRegions []string `protobuf:"bytes,8,rep,name=failover_regions,json=failoverRegions,proto3" json:"failover_regions,omitempty"`
 	// The planned move or deletion in progress.
-	Move          *Move `protobuf:"bytes,9,opt,name=move,proto3" json:"move,omitempty"`
-	Deleted       bool  `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Move    *Move `protobuf:"bytes,9,opt,name=move,proto3" json:"move,omitempty"`
+	Deleted bool  `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The owner issues tokens above token_floor, up to token_limit. Both are 0 for an
+	// epoch that started under version 1, whose tokens have the epoch as their high bits.
+	TokenFloor    int64 `protobuf:"varint,11,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	TokenLimit    int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +992,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +1005,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Namespace) GetName() string {
@@ -821,6 +1078,20 @@ func (x *Namespace) GetDeleted() bool {
 	return false
 }
 
+func (x *Namespace) GetTokenFloor() int64 {
+	if x != nil {
+		return x.TokenFloor
+	}
+	return 0
+}
+
+func (x *Namespace) GetTokenLimit() int64 {
+	if x != nil {
+		return x.TokenLimit
+	}
+	return 0
+}
+
 // Move asks the owner to freeze a namespace and surrender it.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -838,7 +1109,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1121,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1134,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetId() uint64 {
@@ -898,7 +1169,7 @@ var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xd3\x02\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xf7\x03\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -913,7 +1184,30 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"durationMs\x12.\n" +
 	"\x13longest_duration_ms\x18\a \x01(\rR\x11longestDurationMs\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x15\n" +
-	"\x06log_id\x18\t \x01(\x06R\x05logId\"k\n" +
+	"\x06log_id\x18\t \x01(\x06R\x05logId\x12\x1b\n" +
+	"\tbranch_id\x18\n" +
+	" \x01(\x06R\bbranchId\x121\n" +
+	"\tancestors\x18\v \x03(\v2\x13.meridian.v1.BranchR\tancestors\x12\x1f\n" +
+	"\vtoken_limit\x18\f \x01(\x03R\n" +
+	"tokenLimit\x121\n" +
+	"\brecovery\x18\r \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\"7\n" +
+	"\x06Branch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xa6\x01\n" +
+	"\bRecovery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\tverifying\x18\x02 \x01(\bR\tverifying\x122\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x06groups\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1f\n" +
+	"\vtoken_floor\x18\x05 \x01(\x03R\n" +
+	"tokenFloor\"\xaf\x01\n" +
+	"\rRecoveryGroup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
+	"\breported\x18\x03 \x01(\bR\breported\x12\x16\n" +
+	"\x06intact\x18\x04 \x01(\bR\x06intact\x12>\n" +
+	"\x10running_policies\x18\x05 \x03(\x0e2\x13.meridian.v1.PolicyR\x0frunningPolicies\"k\n" +
 	"\x05Voter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -953,7 +1247,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\tacceptors\x18\x02 \x03(\v2\x15.meridian.v1.AcceptorR\tacceptors\"4\n" +
 	"\bAcceptor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\tR\x05group\"\xba\x02\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\"\xfc\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -966,7 +1260,11 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x10failover_regions\x18\b \x03(\tR\x0ffailoverRegions\x12%\n" +
 	"\x04move\x18\t \x01(\v2\x11.meridian.v1.MoveR\x04move\x12\x18\n" +
 	"\adeleted\x18\n" +
-	" \x01(\bR\adeleted\"\x98\x01\n" +
+	" \x01(\bR\adeleted\x12\x1f\n" +
+	"\vtoken_floor\x18\v \x01(\x03R\n" +
+	"tokenFloor\x12\x1f\n" +
+	"\vtoken_limit\x18\f \x01(\x03R\n" +
+	"tokenLimit\"\x98\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +
@@ -991,39 +1289,46 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
-	(Policy)(0),          // 0: meridian.v1.Policy
-	(*Directory)(nil),    // 1: meridian.v1.Directory
-	(*Voter)(nil),        // 2: meridian.v1.Voter
-	(*Group)(nil),        // 3: meridian.v1.Group
-	(*GroupMembers)(nil), // 4: meridian.v1.GroupMembers
-	(*Lease)(nil),        // 5: meridian.v1.Lease
-	(*LeaseTerms)(nil),   // 6: meridian.v1.LeaseTerms
-	(*AcceptorSet)(nil),  // 7: meridian.v1.AcceptorSet
-	(*Acceptor)(nil),     // 8: meridian.v1.Acceptor
-	(*Namespace)(nil),    // 9: meridian.v1.Namespace
-	(*Move)(nil),         // 10: meridian.v1.Move
+	(Policy)(0),           // 0: meridian.v1.Policy
+	(*Directory)(nil),     // 1: meridian.v1.Directory
+	(*Branch)(nil),        // 2: meridian.v1.Branch
+	(*Recovery)(nil),      // 3: meridian.v1.Recovery
+	(*RecoveryGroup)(nil), // 4: meridian.v1.RecoveryGroup
+	(*Voter)(nil),         // 5: meridian.v1.Voter
+	(*Group)(nil),         // 6: meridian.v1.Group
+	(*GroupMembers)(nil),  // 7: meridian.v1.GroupMembers
+	(*Lease)(nil),         // 8: meridian.v1.Lease
+	(*LeaseTerms)(nil),    // 9: meridian.v1.LeaseTerms
+	(*AcceptorSet)(nil),   // 10: meridian.v1.AcceptorSet
+	(*Acceptor)(nil),      // 11: meridian.v1.Acceptor
+	(*Namespace)(nil),     // 12: meridian.v1.Namespace
+	(*Move)(nil),          // 13: meridian.v1.Move
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
-	2,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
-	3,  // 1: meridian.v1.Directory.groups:type_name -> meridian.v1.Group
-	9,  // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
-	5,  // 3: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
-	4,  // 4: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
-	0,  // 5: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
-	6,  // 6: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
-	6,  // 7: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
-	7,  // 8: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
-	8,  // 9: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
-	0,  // 10: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	10, // 11: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	0,  // 12: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
+	6,  // 1: meridian.v1.Directory.groups:type_name -> meridian.v1.Group
+	12, // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
+	2,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
+	3,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
+	4,  // 5: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
+	0,  // 6: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
+	8,  // 7: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
+	7,  // 8: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
+	0,  // 9: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
+	9,  // 10: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
+	9,  // 11: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
+	10, // 12: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
+	11, // 13: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
+	0,  // 14: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
+	13, // 15: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	0,  // 16: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -1037,7 +1342,7 @@ func file_api_meridian_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

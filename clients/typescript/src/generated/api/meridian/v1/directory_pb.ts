@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/directory.proto.
  */
 export const file_api_meridian_v1_directory: GenFile = /*@__PURE__*/
-  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSL1AQoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGIkkKBVZvdGVyEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg8KB3dpdG5lc3MYAyABKAgSEQoJZGVzdHJveWVkGAQgASgIItMBCgVHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIiCgZsZWFzZXMYAyADKAsyEi5tZXJpZGlhbi52MS5MZWFzZRIQCghkcmFpbmluZxgEIAEoCBIRCglkZXN0cm95ZWQYBSABKAgSEwoLbGFwc2VfY291bnQYBiABKA0SDgoGbG9nX2lkGAcgASgGEhIKCmhpc3RvcnlfaWQYCCABKAYSKgoHbWVtYmVycxgeIAEoCzIZLm1lcmlkaWFuLnYxLkdyb3VwTWVtYmVycyI8CgxHcm91cE1lbWJlcnMSDQoFbm9kZXMYASADKAkSDgoGbG9nX2lkGAIgASgGEg0KBWluZGV4GAMgASgEIqUBCgVMZWFzZRIjCgZwb2xpY3kYASABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAiABKAQSDwoHcmV2b2tlZBgDIAEoCBImCgV0ZXJtcxgEIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMSLwoOcHJldmlvdXNfdGVybXMYBSABKAsyFy5tZXJpZGlhbi52MS5MZWFzZVRlcm1zInQKCkxlYXNlVGVybXMSDgoGdm90ZXJzGAEgAygJEhYKDnJlbmV3YWxfcXVvcnVtGAIgASgNEhMKC2R1cmF0aW9uX21zGAMgASgNEikKB3JlZ2lvbnMYFCADKAsyGC5tZXJpZGlhbi52MS5BY2NlcHRvclNldCJHCgtBY2NlcHRvclNldBIOCgZyZWdpb24YASABKAkSKAoJYWNjZXB0b3JzGAIgAygLMhUubWVyaWRpYW4udjEuQWNjZXB0b3IiJwoIQWNjZXB0b3ISDAoEbm9kZRgBIAEoCRINCgVncm91cBgCIAEoCSLgAQoJTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDQoFZ3JvdXAYAiABKAkSIwoGcG9saWN5GAMgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Eg0KBWVwb2NoGAQgASgEEhAKCHRhYmxlX2lkGAUgASgEEhAKCGltcG9ydGVkGAYgASgIEhIKCmhvbWVfZ3JvdXAYByABKAkSGAoQZmFpbG92ZXJfcmVnaW9ucxgIIAMoCRIfCgRtb3ZlGAkgASgLMhEubWVyaWRpYW4udjEuTW92ZRIPCgdkZWxldGVkGAogASgIImsKBE1vdmUSCgoCaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSIwoGcG9saWN5GAMgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhcKD3NldHNfaG9tZV9ncm91cBgEIAEoCCpdCgZQb2xpY3kSFgoSUE9MSUNZX1VOU1BFQ0lGSUVEEAASEwoPUE9MSUNZX0FOWV9QRUVSEAESEwoPUE9MSUNZX01BSk9SSVRZEAISEQoNUE9MSUNZX1BJTk5FRBADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z");
+  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSLuAgoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeSIoCgZCcmFuY2gSCgoCaWQYASABKAYSEgoKbGFzdF9pbmRleBgCIAEoBCJ7CghSZWNvdmVyeRIKCgJpZBgBIAEoBhIRCgl2ZXJpZnlpbmcYAiABKAgSKgoGZ3JvdXBzGAMgAygLMhoubWVyaWRpYW4udjEuUmVjb3ZlcnlHcm91cBIPCgd3YWl0X21zGAQgASgNEhMKC3Rva2VuX2Zsb29yGAUgASgDIn4KDVJlY292ZXJ5R3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSEAoIcmVwb3J0ZWQYAyABKAgSDgoGaW50YWN0GAQgASgIEi0KEHJ1bm5pbmdfcG9saWNpZXMYBSADKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiSQoFVm90ZXISDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHd2l0bmVzcxgDIAEoCBIRCglkZXN0cm95ZWQYBCABKAgi0wEKBUdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEiIKBmxlYXNlcxgDIAMoCzISLm1lcmlkaWFuLnYxLkxlYXNlEhAKCGRyYWluaW5nGAQgASgIEhEKCWRlc3Ryb3llZBgFIAEoCBITCgtsYXBzZV9jb3VudBgGIAEoDRIOCgZsb2dfaWQYByABKAYSEgoKaGlzdG9yeV9pZBgIIAEoBhIqCgdtZW1iZXJzGB4gASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzIjwKDEdyb3VwTWVtYmVycxINCgVub2RlcxgBIAMoCRIOCgZsb2dfaWQYAiABKAYSDQoFaW5kZXgYAyABKAQipQEKBUxlYXNlEiMKBnBvbGljeRgBIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgCIAEoBBIPCgdyZXZva2VkGAMgASgIEiYKBXRlcm1zGAQgASgLMhcubWVyaWRpYW4udjEuTGVhc2VUZXJtcxIvCg5wcmV2aW91c190ZXJtcxgFIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMidAoKTGVhc2VUZXJtcxIOCgZ2b3RlcnMYASADKAkSFgoOcmVuZXdhbF9xdW9ydW0YAiABKA0SEwoLZHVyYXRpb25fbXMYAyABKA0SKQoHcmVnaW9ucxgUIAMoCzIYLm1lcmlkaWFuLnYxLkFjY2VwdG9yU2V0IkcKC0FjY2VwdG9yU2V0Eg4KBnJlZ2lvbhgBIAEoCRIoCglhY2NlcHRvcnMYAiADKAsyFS5tZXJpZGlhbi52MS5BY2NlcHRvciInCghBY2NlcHRvchIMCgRub2RlGAEgASgJEg0KBWdyb3VwGAIgASgJIooCCglOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYBCABKAQSEAoIdGFibGVfaWQYBSABKAQSEAoIaW1wb3J0ZWQYBiABKAgSEgoKaG9tZV9ncm91cBgHIAEoCRIYChBmYWlsb3Zlcl9yZWdpb25zGAggAygJEh8KBG1vdmUYCSABKAsyES5tZXJpZGlhbi52MS5Nb3ZlEg8KB2RlbGV0ZWQYCiABKAgSEwoLdG9rZW5fZmxvb3IYCyABKAMSEwoLdG9rZW5fbGltaXQYDCABKAMiawoETW92ZRIKCgJpZBgBIAEoBBIZChFkZXN0aW5hdGlvbl9ncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSFwoPc2V0c19ob21lX2dyb3VwGAQgASgIKl0KBlBvbGljeRIWChJQT0xJQ1lfVU5TUEVDSUZJRUQQABITCg9QT0xJQ1lfQU5ZX1BFRVIQARITCg9QT0xJQ1lfTUFKT1JJVFkQAhIRCg1QT0xJQ1lfUElOTkVEEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM");
 
 /**
  * Directory is the whole state of the global group. A published Directory is
@@ -27,7 +27,7 @@ export type Directory = Message<"meridian.v1.Directory"> & {
   index: bigint;
 
   /**
-   * Raised by each restore from a backup; the highest bits of every epoch.
+   * The highest bits of the tokens that were issued under version 1.
    *
    * @generated from field: uint32 generation = 2;
    */
@@ -74,11 +74,41 @@ export type Directory = Message<"meridian.v1.Directory"> & {
 
   /**
    * Identifies the global log. Indexes, epochs, table IDs and move IDs are
-   * comparable only within one log. It is 0 for a log that started at version 1.
+   * comparable only within one log. It is 0 for a log that started at version 1,
+   * and for the first log of a development cluster.
    *
    * @generated from field: fixed64 log_id = 9;
    */
   logId: bigint;
+
+  /**
+   * A random value that identifies the term of the leader that made the last change.
+   * A log that is rolled back reuses indexes and terms, but no branch ID.
+   *
+   * @generated from field: fixed64 branch_id = 10;
+   */
+  branchId: bigint;
+
+  /**
+   * The latest branches that precede branch_id, oldest first.
+   *
+   * @generated from field: repeated meridian.v1.Branch ancestors = 11;
+   */
+  ancestors: Branch[];
+
+  /**
+   * The highest token of any range that this log has assigned. 0 under version 1.
+   *
+   * @generated from field: int64 token_limit = 12;
+   */
+  tokenLimit: bigint;
+
+  /**
+   * Set while the log is new, or may have lost committed entries.
+   *
+   * @generated from field: meridian.v1.Recovery recovery = 13;
+   */
+  recovery?: Recovery | undefined;
 };
 
 /**
@@ -87,6 +117,123 @@ export type Directory = Message<"meridian.v1.Directory"> & {
  */
 export const DirectorySchema: GenMessage<Directory> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_directory, 0);
+
+/**
+ * @generated from message meridian.v1.Branch
+ */
+export type Branch = Message<"meridian.v1.Branch"> & {
+  /**
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * The index of the branch's last directory.
+   *
+   * @generated from field: uint64 last_index = 2;
+   */
+  lastIndex: bigint;
+};
+
+/**
+ * Describes the message meridian.v1.Branch.
+ * Use `create(BranchSchema)` to create a new message.
+ */
+export const BranchSchema: GenMessage<Branch> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 1);
+
+/**
+ * Recovery is the progress of a global log that must outlast the grants of another
+ * log, or of entries that it has lost.
+ *
+ * @generated from message meridian.v1.Recovery
+ */
+export type Recovery = Message<"meridian.v1.Recovery"> & {
+  /**
+   * Random. Identifies one round of reports.
+   *
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * The round only tests whether entries were lost. Namespaces keep their owners.
+   *
+   * @generated from field: bool verifying = 2;
+   */
+  verifying: boolean;
+
+  /**
+   * The groups that may hold grants, sorted by name.
+   *
+   * @generated from field: repeated meridian.v1.RecoveryGroup groups = 3;
+   */
+  groups: RecoveryGroup[];
+
+  /**
+   * How long a grant can outlast the report of its group.
+   *
+   * @generated from field: uint32 wait_ms = 4;
+   */
+  waitMs: number;
+
+  /**
+   * At least every token that is known from a backup or a report.
+   *
+   * @generated from field: int64 token_floor = 5;
+   */
+  tokenFloor: bigint;
+};
+
+/**
+ * Describes the message meridian.v1.Recovery.
+ * Use `create(RecoverySchema)` to create a new message.
+ */
+export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 2);
+
+/**
+ * @generated from message meridian.v1.RecoveryGroup
+ */
+export type RecoveryGroup = Message<"meridian.v1.RecoveryGroup"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string region = 2;
+   */
+  region: string;
+
+  /**
+   * The group has adopted a directory of this round, or is attested as destroyed.
+   *
+   * @generated from field: bool reported = 3;
+   */
+  reported: boolean;
+
+  /**
+   * The group has proved that its own log is complete.
+   *
+   * @generated from field: bool intact = 4;
+   */
+  intact: boolean;
+
+  /**
+   * The leases that were running when an intact group reported.
+   *
+   * @generated from field: repeated meridian.v1.Policy running_policies = 5;
+   */
+  runningPolicies: Policy[];
+};
+
+/**
+ * Describes the message meridian.v1.RecoveryGroup.
+ * Use `create(RecoveryGroupSchema)` to create a new message.
+ */
+export const RecoveryGroupSchema: GenMessage<RecoveryGroup> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 3);
 
 /**
  * @generated from message meridian.v1.Voter
@@ -120,7 +267,7 @@ export type Voter = Message<"meridian.v1.Voter"> & {
  * Use `create(VoterSchema)` to create a new message.
  */
 export const VoterSchema: GenMessage<Voter> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 1);
+  messageDesc(file_api_meridian_v1_directory, 4);
 
 /**
  * Group is a regional consensus group.
@@ -194,7 +341,7 @@ export type Group = Message<"meridian.v1.Group"> & {
  * Use `create(GroupSchema)` to create a new message.
  */
 export const GroupSchema: GenMessage<Group> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 2);
+  messageDesc(file_api_meridian_v1_directory, 5);
 
 /**
  * GroupMembers lists the voting replicas of a group.
@@ -227,7 +374,7 @@ export type GroupMembers = Message<"meridian.v1.GroupMembers"> & {
  * Use `create(GroupMembersSchema)` to create a new message.
  */
 export const GroupMembersSchema: GenMessage<GroupMembers> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 3);
+  messageDesc(file_api_meridian_v1_directory, 6);
 
 /**
  * Lease covers all of a group's namespaces that have one policy.
@@ -270,7 +417,7 @@ export type Lease = Message<"meridian.v1.Lease"> & {
  * Use `create(LeaseSchema)` to create a new message.
  */
 export const LeaseSchema: GenMessage<Lease> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 4);
+  messageDesc(file_api_meridian_v1_directory, 7);
 
 /**
  * LeaseTerms is the configuration of a lease: it runs while renewal_quorum of its
@@ -307,7 +454,7 @@ export type LeaseTerms = Message<"meridian.v1.LeaseTerms"> & {
  * Use `create(LeaseTermsSchema)` to create a new message.
  */
 export const LeaseTermsSchema: GenMessage<LeaseTerms> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 5);
+  messageDesc(file_api_meridian_v1_directory, 8);
 
 /**
  * AcceptorSet acknowledges a renewal when a majority of its acceptors do.
@@ -331,7 +478,7 @@ export type AcceptorSet = Message<"meridian.v1.AcceptorSet"> & {
  * Use `create(AcceptorSetSchema)` to create a new message.
  */
 export const AcceptorSetSchema: GenMessage<AcceptorSet> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 6);
+  messageDesc(file_api_meridian_v1_directory, 9);
 
 /**
  * @generated from message meridian.v1.Acceptor
@@ -355,7 +502,7 @@ export type Acceptor = Message<"meridian.v1.Acceptor"> & {
  * Use `create(AcceptorSchema)` to create a new message.
  */
 export const AcceptorSchema: GenMessage<Acceptor> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 7);
+  messageDesc(file_api_meridian_v1_directory, 10);
 
 /**
  * @generated from message meridian.v1.Namespace
@@ -379,7 +526,7 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
   policy: Policy;
 
   /**
-   * The high bits of the namespace's tokens. Raised by each assignment.
+   * Raised by each change of the owner or of the range of tokens.
    *
    * @generated from field: uint64 epoch = 4;
    */
@@ -425,6 +572,19 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
    * @generated from field: bool deleted = 10;
    */
   deleted: boolean;
+
+  /**
+   * The owner issues tokens above token_floor, up to token_limit. Both are 0 for an
+   * epoch that started under version 1, whose tokens have the epoch as their high bits.
+   *
+   * @generated from field: int64 token_floor = 11;
+   */
+  tokenFloor: bigint;
+
+  /**
+   * @generated from field: int64 token_limit = 12;
+   */
+  tokenLimit: bigint;
 };
 
 /**
@@ -432,7 +592,7 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
  * Use `create(NamespaceSchema)` to create a new message.
  */
 export const NamespaceSchema: GenMessage<Namespace> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 8);
+  messageDesc(file_api_meridian_v1_directory, 11);
 
 /**
  * Move asks the owner to freeze a namespace and surrender it.
@@ -473,7 +633,7 @@ export type Move = Message<"meridian.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 9);
+  messageDesc(file_api_meridian_v1_directory, 12);
 
 /**
  * @generated from enum meridian.v1.Policy
