@@ -2,6 +2,8 @@ module github.com/cinderholt/meridian
 
 go 1.26.8
 
+toolchain go1.26.12
+
 require (
 	connectrpc.com/connect v1.21.1
 	connectrpc.com/grpchealth v1.5.0

@@ -2,6 +2,8 @@ module github.com/cinderholt/meridian/bench
 
 go 1.26.8
 
+toolchain go1.26.12
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/cinderholt/meridian v0.0.0-00010101000000-000000000000

@@ -14,6 +14,18 @@ if [[ ! $version =~ ^[A-Za-z0-9.+_-]+$ ]]; then
 	echo "VERSION ($version) must contain only letters, digits, '.', '+', '_' and '-'" >&2
 	exit 1
 fi
+# The go command ignores the toolchain directive under GOTOOLCHAIN=local.
+required_toolchain=$(sed -n 's/^toolchain //p' go.mod)
+toolchain=$(go env GOVERSION)
+# For sort, a tilde marks a prerelease.
+if ! printf '%s\n' "$required_toolchain" "$toolchain" | sed 's/rc/~rc/' | sort --version-sort --check=quiet; then
+	echo "The Go toolchain ($toolchain) is older than that of go.mod ($required_toolchain), and lacks security fixes." >&2
+	if [[ -z ${PLATFORMS:-} ]]; then
+		echo "Upgrade Go or set GOTOOLCHAIN=auto. For a test build, set PLATFORMS." >&2
+		exit 1
+	fi
+	echo "Do not publish these archives." >&2
+fi
 # A source tree without a repository has no commit time.
 modification_time=$(git log -1 --format=%ct 2>/dev/null || date +%s)
 tar=$(command -v gtar || command -v tar)

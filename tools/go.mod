@@ -2,6 +2,8 @@ module github.com/cinderholt/meridian/tools
 
 go 1.26.8
 
+toolchain go1.26.12
+
 tool (
 	connectrpc.com/connect/cmd/protoc-gen-connect-go
 	github.com/bufbuild/buf/cmd/buf
