@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
 )
 
 var errUnknownNode = errors.New("unknown node")
@@ -74,19 +71,19 @@ func (m *Member) addNode(call *peerpb.AdminCall, name string) error {
 		return fmt.Errorf("%w: the configuration of %s has no node %q in group %s; add it to the file and reload every server",
 			errUnknownNode, m.environment.Node().Name, name, m.options.Group)
 	}
-	nodes := append(slices.Clone(m.membership.Nodes), name)
+	nodes := append(slices.Clone(m.Membership().Nodes), name)
 	slices.Sort(nodes)
 	return m.proposeNodes(call, slices.Compact(nodes))
 }
 
 func (m *Member) removeNode(call *peerpb.AdminCall, name string) error {
-	if !slices.Contains(m.membership.Nodes, name) && m.environment.Config().FindNode(name) == nil {
+	if !slices.Contains(m.Membership().Nodes, name) && m.environment.Config().FindNode(name) == nil {
 		return fmt.Errorf("%w: group %s has no member %q", errUnknownNode, m.options.Group, name)
 	}
 	now := m.environment.Now()
 	var voterCount, responsiveCount int
-	for _, member := range m.membership.Members {
-		if !member.Learner && member.Node != name && slices.Contains(m.membership.Nodes, member.Node) {
+	for _, member := range m.Membership().Members {
+		if !member.Learner && member.Node != name && slices.Contains(m.Membership().Nodes, member.Node) {
 			voterCount++
 			if m.isResponsive(member.Id, now) {
 				responsiveCount++
@@ -97,7 +94,7 @@ func (m *Member) removeNode(call *peerpb.AdminCall, name string) error {
 		return fmt.Errorf("without %s, group %s would have %d responsive voters of %d, which is no quorum",
 			name, m.options.Group, responsiveCount, voterCount)
 	}
-	return m.proposeNodes(call, slices.DeleteFunc(slices.Clone(m.membership.Nodes), func(node string) bool { return node == name }))
+	return m.proposeNodes(call, slices.DeleteFunc(slices.Clone(m.Membership().Nodes), func(node string) bool { return node == name }))
 }
 
 // proposeNodes changes the set of nodes; reconcileMembership does the rest.
@@ -106,17 +103,17 @@ func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
 		return fmt.Errorf("%s does not lead group %s", m.environment.Node().Name, m.options.Group)
 	}
 	if m.isStale(call) {
-		if !slices.Equal(nodes, m.membership.Nodes) {
-			return fmt.Errorf("another request changed the members of group %s during this one; they are now %v", m.options.Group, m.membership.Nodes)
+		if !slices.Equal(nodes, m.Membership().Nodes) {
+			return fmt.Errorf("another request changed the members of group %s during this one; they are now %v", m.options.Group, m.Membership().Nodes)
 		}
 		m.ReplyToAdminCall(call, &meridianv1.Response{})
 		return nil
 	}
 	// An unchanged set is logged too, which invalidates the delayed calls before it.
-	membership := m.membership.CloneVT()
+	membership := m.Membership().CloneVT()
 	membership.Nodes = nodes
 	membership.NodesVersion++
-	if m.proposeMembershipChange(raftpb.ConfChangeUpdateNode, raft.None, membership) {
+	if m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership) {
 		m.changes.call = call
 	}
 	return nil
@@ -138,18 +135,16 @@ func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
 	if m.isStale(call) {
 		return fmt.Errorf("%s restarted during this request, so its present disk is not attested", m.environment.Node().Name)
 	}
-	if m.isJoining() {
-		return fmt.Errorf("the disk of %s is empty or belongs to a replaced member of group %s; the node can only rejoin through a leader",
-			m.environment.Node().Name, m.options.Group)
+	local := m.describeLocal()
+	wasRecovering, awaitedNodes := m.recovery.IsRecovering(local), m.recovery.ListAwaitedNodes(local)
+	actions, err := m.recovery.Attest(local)
+	if err != nil {
+		return fmt.Errorf("the disk of %s in group %s %w", m.environment.Node().Name, m.options.Group, err)
 	}
-	if m.isRecovering() {
-		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", m.listAwaitedNodes())
+	if wasRecovering {
+		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", awaitedNodes)
 	}
-	if !m.recovery.isActive {
-		m.activate(m.summarizeReplies())
-	}
-	// A current disk has forgotten nothing, and the log that set the floor may be gone.
-	m.recovery.voteFloor = storage.Position{}
+	m.performActions(actions)
 	m.ReplyToAdminCall(call, &meridianv1.Response{})
 	return nil
 }

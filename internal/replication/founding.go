@@ -24,11 +24,11 @@ func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
 // checkFoundingHash reports whether the node called from, which has membership,
 // can be in this member's group. If not, a member that has no entry yet stops.
 func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) bool {
-	own, other := m.membership.FoundingHash, membership.GetFoundingHash()
+	own, other := m.Membership().FoundingHash, membership.GetFoundingHash()
 	if own == other || own == 0 || other == 0 {
 		return true
 	}
-	if m.log.getLastPosition().Index == foundingIndex {
+	if m.node.LastPosition().Index == foundingIndex {
 		m.fail(fmt.Errorf("this node and %s were initialized from different configuration or backup files; "+
 			"to join a running group, remove %s and start without init; to found one, initialize every member again from the same files",
 			from, m.options.Directory))

@@ -7,13 +7,13 @@ package replication
 //
 // The result is valid from SetLeadership(true) on, and never changes to false
 // within a term. A log with no entry since Initialize counts as proven.
-func (m *Member) IsHistoryProven() bool { return !m.recovery.isHistoryUnproven }
+func (m *Member) IsHistoryProven() bool { return !m.isHistoryUnproven }
 
 // MarkHistoryHandled reports that the entry that is being applied makes the state
 // safe even if earlier commits were lost. It does nothing unless this member leads,
 // so Apply may call it on every member, and for an entry that is replayed.
 func (m *Member) MarkHistoryHandled() {
 	if m.isLeader {
-		m.recovery.isHistoryUnproven = false
+		m.isHistoryUnproven = false
 	}
 }

@@ -1,6 +1,10 @@
 // Package replication runs one member of a Raft group inside an actor. It adds
-// what the Raft library leaves out: durable storage, snapshots, election timers,
-// membership, and safe recovery from an old or empty disk. Both tiers use it.
+// what the Raft library leaves out: durable storage, snapshots, membership, and
+// safe recovery from an old or empty disk. Both tiers use it.
+//
+// Member connects three parts to the actor's environment: package raftadapter
+// wraps the library, package recovery decides when a starting member may take part,
+// and package storage keeps the log.
 package replication
 
 import (
@@ -9,26 +13,12 @@ import (
 	"io"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
+	"github.com/cinderholt/meridian/internal/replication/recovery"
 	"github.com/cinderholt/meridian/internal/storage"
 	"github.com/cinderholt/meridian/internal/vfs"
-)
-
-const (
-	maxAppendSize      = 1 << 20
-	maxInflightAppends = 1024
-	// maxInflightBytes bounds the burst to a member that catches up, which delays
-	// everything else on the leader's network link.
-	maxInflightBytes    = 4 << 20
-	maxUncommittedBytes = 64 << 20
-	// maxApplySize bounds one Flush, so that a backlog delays neither heartbeats
-	// nor the proposals that keep the disks and the followers busy.
-	maxApplySize = 64 << 10
 )
 
 // StateMachine is the replicated state. It is called on the actor's thread.
@@ -88,62 +78,23 @@ type Member struct {
 	options     Options
 	environment actor.Environment
 	store       *storage.Store
-	log         *memoryLog
-	raft        *raft.RawNode
-	// hardState is current in memory; the disk may lag.
-	hardState  storage.HardState
-	softState  raft.SoftState
-	applied    storage.Position
-	membership *peerpb.Membership
-	peers      map[uint64]*peer
-	isLeader   bool
-	hasFailed  bool
-	// startID is random, and identifies this start of the member.
-	startID uint64
+	node        *raftadapter.Node
+	recovery    *recovery.Machine
+	// recoveryMembership is the applied membership, in the types of package recovery.
+	recoveryMembership recovery.Membership
+	peers              map[uint64]*peer
+	isLeader           bool
+	hasFailed          bool
+	isHistoryUnproven  bool
 
 	writer    writerState
 	snapshots snapshotState
-	reads     readState
-	election  electionState
-	recovery  recoveryState
 	changes   changeState
 	counters  counters
 }
 
 type counters struct {
-	logSyncs, logEntries, logBytes, snapshots, leaderChanges, rejoins uint64
-}
-
-// startRaft replaces the Raft state machine with a follower at m.hardState.
-func (m *Member) startRaft() {
-	m.log.hardState = &raftpb.HardState{
-		Term: new(m.hardState.Term), Vote: new(m.hardState.Vote), Commit: new(m.hardState.Commit),
-	}
-	m.log.confState = buildConfState(m.membership)
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        cmp.Or(m.hardState.MemberID, reservedMemberID),
-		HeartbeatTick:             1,
-		ElectionTick:              2 * heartbeatsPerTimeout,
-		Storage:                   m.log,
-		Applied:                   m.applied.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendSize,
-		MaxCommittedSizePerReady:  maxApplySize,
-		MaxUncommittedEntriesSize: maxUncommittedBytes,
-		MaxInflightMsgs:           maxInflightAppends,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		ReadOnlyOption:            raft.ReadOnlySafe,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{m.environment.Logger()},
-	})
-	if err != nil {
-		panic(err) // NewRawNode reports an invalid configuration by its own panic.
-	}
-	m.raft = node
-	m.updateSoftState(raft.SoftState{})
+	logSyncs, logEntries, logBytes, snapshots, rejoins uint64
 }
 
 // Propose appends a copy of data to the log. It reports false if the member does not lead,
@@ -151,19 +102,28 @@ func (m *Member) startRaft() {
 // the member loses its leadership.
 func (m *Member) Propose(data []byte) bool {
 	// A member that receives the entry after a membership change thus learns that
-	// the change is committed. getReportedPosition relies on that.
-	return m.isLeader && !m.changes.isPending && m.raft.Propose(data) == nil
+	// the change is committed. A learner's recovery reply relies on that.
+	return m.isLeader && !m.changes.isPending && m.node.Propose(data)
 }
+
+// ReadIndex calls done exactly once. If confirmed is true, a quorum confirmed the
+// leader after this call, and the state machine has every entry that was
+// committed before it.
+func (m *Member) ReadIndex(done func(confirmed bool)) { m.node.ReadIndex(done) }
 
 // Tick checks the member's timeouts.
 func (m *Member) Tick() {
 	now := m.environment.Now()
-	m.tickRecovery(now)
-	if m.recovery.isActive {
-		m.tickElection(now)
+	m.performActions(m.recovery.Tick(m.describeLocal(), now))
+	if m.recovery.IsActive() {
+		isWriting := m.writer.startedAt != 0
+		wasPaused := m.node.TickElection(now, isWriting, m.recovery.MayCampaign(m.describeLocal()))
+		if isWriting && now.Sub(m.writer.startedAt) > diskStallTimeout && !wasPaused {
+			m.TransferLeadership(nil)
+		}
 	}
-	m.expireReads(now)
-	if m.softState.RaftState == raft.StateLeader {
+	m.node.ExpireReads(now)
+	if m.node.Role() == raftadapter.RoleLeader {
 		// Not only once isLeader is set: the term's first commit may need a snapshot.
 		m.expireSnapshotTransfers(now)
 	}
@@ -172,99 +132,34 @@ func (m *Member) Tick() {
 	}
 }
 
-// Flush sends messages, starts disk writes, and applies committed entries.
+// Flush sends messages, starts disk writes, and applies committed entries. It
+// applies a bounded size, so that a backlog delays neither heartbeats nor the
+// proposals that keep the disks and the followers busy.
 func (m *Member) Flush() {
 	for appliedSize := 0; !m.hasFailed; {
-		m.startRead()
-		if !m.raft.HasReady() {
+		if !m.node.HasReady() {
 			m.startWrite()
-			if m.raft.HasReady() {
+			if m.node.HasReady() {
 				continue
 			}
 			m.maintainSnapshots()
 			return
 		}
-		if appliedSize >= maxApplySize {
+		if appliedSize >= raftadapter.MaxApplySize {
 			// The completion of empty work schedules the next Flush.
 			m.environment.RunInBackground(func() error { return nil }, func(error) {})
 			return
 		}
-		appliedSize += m.handleReady(m.raft.Ready())
-	}
-}
-
-func (m *Member) handleReady(ready raft.Ready) (appliedSize int) {
-	for _, message := range ready.Messages {
-		switch {
-		case message.GetTo() == raft.LocalAppendThread:
-			m.queueWrite(message)
-		case message.GetTo() == raft.LocalApplyThread:
-			// Always last; it is applied below, once the disk is busy.
-		case message.GetType() == raftpb.MsgVote:
-			// A vote exists only in a term that its candidate has on disk, so
-			// a member that forgot its vote learns that term when it recovers.
-			m.writer.pending.responses = append(m.writer.pending.responses, message)
-		default:
-			m.sendRaftMessage(message)
+		size, err := m.node.HandleReady(m.startWrite)
+		if err != nil {
+			m.fail(err)
 		}
-	}
-	if ready.SoftState != nil {
-		m.updateSoftState(*ready.SoftState)
-	}
-	m.startWrite()
-
-	for _, entry := range ready.CommittedEntries {
-		if m.hasFailed {
-			return appliedSize
-		}
-		m.applyEntry(entry)
-		appliedSize += getEntrySize(entry)
-	}
-	if len(ready.CommittedEntries) > 0 {
-		m.snapshots.unsavedLogSize += appliedSize
-		m.deliverResponses(ready.Messages[len(ready.Messages)-1].GetResponses())
-	}
-	m.completeReads(ready.ReadStates)
-	return appliedSize
-}
-
-func (m *Member) applyEntry(entry *raftpb.Entry) {
-	m.applied = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	switch {
-	case entry.GetType() != raftpb.EntryNormal:
-		m.applyMembershipChange(entry)
-	case len(entry.GetData()) > 0:
-		m.options.StateMachine.Apply(entry.GetIndex(), entry.GetData())
-	}
-	if !m.isLeader && m.softState.RaftState == raft.StateLeader && entry.GetTerm() == m.hardState.Term {
-		m.isLeader = true
-		m.changes = changeState{}
-		m.environment.Logger().Info("became leader", "term", m.hardState.Term)
-		m.options.StateMachine.SetLeadership(true)
+		appliedSize += size
+		m.snapshots.unsavedLogSize += size
 	}
 }
 
-func (m *Member) updateSoftState(state raft.SoftState) {
-	previous := m.softState
-	m.softState = state
-	if state.RaftState == raft.StateCandidate {
-		m.election.failedCampaigns++
-		m.resetElectionTimer(m.environment.Now())
-	}
-	if m.isLeader && state.RaftState != raft.StateLeader {
-		m.isLeader = false
-		m.resetElectionTimer(m.environment.Now())
-		m.environment.Logger().Info("stopped leading", "term", m.hardState.Term)
-		m.options.StateMachine.SetLeadership(false)
-	}
-	if state.Lead != previous.Lead {
-		if state.Lead != raft.None {
-			m.counters.leaderChanges++
-			m.election.failedCampaigns = 0
-		}
-		m.failReads()
-	}
-}
+func (m *Member) getID() uint64 { return m.node.HardState().MemberID }
 
 func (m *Member) fail(err error) {
 	m.hasFailed = true

@@ -1,16 +1,13 @@
 package replication
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
 )
 
 // changeState is a leader's progress in changing the membership, which it does
@@ -21,17 +18,8 @@ type changeState struct {
 	call *peerpb.AdminCall
 	// A learner has caught up once it has catchUpIndex, which was committed
 	// between one and two heartbeat intervals ago.
-	catchUpIndex, nextCatchUpIndex uint64
+	catchUpIndex, nextCatchUpIndex raftlog.Index
 	catchUpIndexSetAt              clock.Instant
-}
-
-func findMember(membership *peerpb.Membership, id uint64) *peerpb.Member {
-	for _, member := range membership.Members {
-		if member.Id == id {
-			return member
-		}
-	}
-	return nil
 }
 
 func findNodeMember(membership *peerpb.Membership, node string, isLearner bool) *peerpb.Member {
@@ -44,8 +32,7 @@ func findNodeMember(membership *peerpb.Membership, node string, isLearner bool) 
 }
 
 func (m *Member) setMembership(membership *peerpb.Membership) {
-	m.membership = membership
-	m.recordMembership(membership)
+	m.recoveryMembership = decodeMembership(membership)
 	for _, member := range membership.Members {
 		m.registerPeer(member.Id, member.Node)
 	}
@@ -54,17 +41,17 @@ func (m *Member) setMembership(membership *peerpb.Membership) {
 // reconcileMembership takes the next step toward one voting ID for each node.
 func (m *Member) reconcileMembership(now clock.Instant) {
 	state := &m.changes
-	if now.Sub(state.catchUpIndexSetAt) > m.getHeartbeatInterval() {
-		state.catchUpIndex, state.nextCatchUpIndex, state.catchUpIndexSetAt = state.nextCatchUpIndex, m.hardState.Commit, now
+	if now.Sub(state.catchUpIndexSetAt) > m.node.HeartbeatInterval() {
+		state.catchUpIndex, state.nextCatchUpIndex, state.catchUpIndexSetAt = state.nextCatchUpIndex, m.node.HardState().Commit, now
 	}
-	for _, member := range m.membership.Members {
-		switch isRemoved := !slices.Contains(m.membership.Nodes, member.Node); {
-		case isRemoved && member.Id == m.hardState.MemberID:
+	for _, member := range m.Membership().Members {
+		switch isRemoved := !slices.Contains(m.Membership().Nodes, member.Node); {
+		case isRemoved && member.Id == m.getID():
 			m.TransferLeadership(nil)
 		case isRemoved:
 			m.proposeRemoval(member)
 		case !member.Learner:
-		case findNodeMember(m.membership, member.Node, false) != nil:
+		case findNodeMember(m.Membership(), member.Node, false) != nil:
 			// Format version 1 allows a second ID for a node. The node rejoins under its voting one.
 			m.proposeRemoval(member)
 		case m.hasCaughtUp(member.Id):
@@ -74,11 +61,11 @@ func (m *Member) reconcileMembership(now clock.Instant) {
 }
 
 func (m *Member) hasCaughtUp(learnerID uint64) bool {
-	return m.changes.catchUpIndex != 0 && m.getMatchIndex(learnerID) >= max(m.changes.catchUpIndex, m.membership.Index)
+	return m.changes.catchUpIndex != 0 && m.node.GetProgress(learnerID).Match >= max(m.changes.catchUpIndex, raftlog.Index(m.Membership().Index))
 }
 
 func (m *Member) copyMembershipWithout(id uint64) *peerpb.Membership {
-	membership := m.membership.CloneVT()
+	membership := m.Membership().CloneVT()
 	membership.Members = slices.DeleteFunc(membership.Members, func(member *peerpb.Member) bool { return member.Id == id })
 	return membership
 }
@@ -87,49 +74,40 @@ func (m *Member) copyMembershipWithout(id uint64) *peerpb.Membership {
 func (m *Member) proposeMember(member *peerpb.Member) {
 	membership := m.copyMembershipWithout(member.Id)
 	membership.Members = append(membership.Members, member)
-	m.proposeMembershipChange(getAdditionType(member), member.Id, membership)
-}
-
-func getAdditionType(member *peerpb.Member) raftpb.ConfChangeType {
+	kind := raftadapter.ChangeAddVoter
 	if member.Learner {
-		return raftpb.ConfChangeAddLearnerNode
+		kind = raftadapter.ChangeAddLearner
 	}
-	return raftpb.ConfChangeAddNode
+	m.proposeMembershipChange(kind, member.Id, membership)
 }
 
 func (m *Member) proposeRemoval(member *peerpb.Member) {
-	m.proposeMembershipChange(raftpb.ConfChangeRemoveNode, member.Id, m.copyMembershipWithout(member.Id))
+	m.proposeMembershipChange(raftadapter.ChangeRemove, member.Id, m.copyMembershipWithout(member.Id))
 }
 
-// proposeMembershipChange logs the resulting membership beside the library's
-// change. The library ignores a change whose id is raft.None.
-func (m *Member) proposeMembershipChange(kind raftpb.ConfChangeType, id uint64, result *peerpb.Membership) bool {
+func (m *Member) proposeMembershipChange(kind raftadapter.ChangeType, id uint64, result *peerpb.Membership) bool {
 	if m.changes.isPending {
 		return false
 	}
-	change := &raftpb.ConfChange{Type: &kind, NodeId: &id, Context: protocol.Marshal(result)}
-	m.changes.isPending = m.raft.ProposeConfChange(change) == nil
+	m.changes.isPending = m.node.ProposeMembership(kind, id, result)
 	return m.changes.isPending
 }
 
-func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
-	change, membership := &raftpb.ConfChange{}, &peerpb.Membership{}
-	err := proto.Unmarshal(entry.GetData(), change)
-	if err == nil {
-		err = membership.UnmarshalVT(change.GetContext())
-	}
-	if err != nil {
-		m.fail(fmt.Errorf("decode the membership change at index %d: %w", entry.GetIndex(), err))
+// receiveJoinRequest proposes the rejoin entry of the node called from, or adds
+// that node as a learner if it has no member.
+func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
+	isRecorded := slices.ContainsFunc(m.Membership().Members, func(member *peerpb.Member) bool {
+		return member.Id == request.MemberId || member.RejoinRequestId == request.MemberId
+	})
+	if !m.isLeader || isRecorded || request.MembershipIndex != m.Membership().Index || !slices.Contains(m.Membership().Nodes, from) {
 		return
 	}
-	membership.Index = entry.GetIndex()
-	m.setMembership(membership)
-	m.raft.ApplyConfChange(change)
-	// Saves the commit index, so that a restart finds this membership.
-	m.writer.pending.needsSync = true
-
-	if call := m.changes.call; call != nil && m.isLeader {
-		m.ReplyToAdminCall(call, &meridianv1.Response{})
+	membership := m.Membership().CloneVT()
+	member := cmp.Or(findNodeMember(membership, from, false), findNodeMember(membership, from, true))
+	if member == nil {
+		m.proposeMember(&peerpb.Member{Id: request.MemberId, Node: from, Learner: true})
+		return
 	}
-	m.changes.isPending, m.changes.call = false, nil
+	member.RejoinRequestId, member.RejoinTerm = request.MemberId, m.Term()
+	m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
 }

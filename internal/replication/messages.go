@@ -1,10 +1,9 @@
 package replication
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
 )
 
 // peer is what this process knows about a member ID.
@@ -14,9 +13,6 @@ type peer struct {
 	lastEmptyAppendAt clock.Instant
 	// snapshotDeadline is when an unacknowledged snapshot counts as lost.
 	snapshotDeadline clock.Instant
-	// campaignTerm is the highest term in which the member has asked for a vote,
-	// and campaignStartID the start of the member that asked first.
-	campaignTerm, campaignStartID uint64
 }
 
 func (m *Member) registerPeer(id uint64, node string) *peer {
@@ -37,7 +33,7 @@ func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
 	case *peerpb.ReplicationMessage_Raft:
 		m.receiveRaftMessage(from, body.Raft)
 	case *peerpb.ReplicationMessage_RecoveryQuery:
-		m.answerRecoveryQuery(from, body.RecoveryQuery)
+		m.performActions(m.recovery.ReceiveQuery(m.describeLocal(), from, decodeQuery(body.RecoveryQuery)))
 	case *peerpb.ReplicationMessage_RecoveryReply:
 		m.receiveRecoveryReply(from, body.RecoveryReply)
 	case *peerpb.ReplicationMessage_JoinRequest:
@@ -45,81 +41,45 @@ func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
 	}
 }
 
-func (m *Member) receiveRaftMessage(from string, encoded *peerpb.RaftMessage) {
-	if !m.recovery.isActive || encoded.To != m.hardState.MemberID {
+func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
+	if !m.admitRaftMessage(from, message) {
 		return
 	}
-	message, sender := decodeMessage(encoded), m.registerPeer(encoded.From, from)
-	if !m.matchCampaign(sender, encoded) || !m.admitRaftMessage(message) {
-		return
+	m.registerPeer(message.From, from).lastHeardAt = m.environment.Now()
+	var snapshotMembership *peerpb.Membership
+	if message.Snapshot != nil {
+		// A snapshot without a membership is ignored.
+		snapshotMembership, _, _ = decodeSnapshotHeader(message.Snapshot.Data)
 	}
-	now := m.environment.Now()
-	sender.lastHeardAt = now
-	if isFromLeader(message) && encoded.Term >= m.hardState.Term {
-		m.election.lastLeaderContactAt = now
-		m.resetElectionTimer(now)
-	}
-	m.stepRaft(message)
+	m.node.Step(message, snapshotMembership)
 }
 
-// matchCampaign reports false for a vote or vote request that belongs to another
-// start of the candidate. A candidate with an old disk can campaign twice in one
-// term, and a delayed vote for its first campaign may have been forgotten too.
-func (m *Member) matchCampaign(sender *peer, message *peerpb.RaftMessage) bool {
-	switch raftpb.MessageType(message.Type) {
-	case raftpb.MsgVote:
-		if message.Term > sender.campaignTerm {
-			sender.campaignTerm, sender.campaignStartID = message.Term, message.CandidateStartId
-		}
-		return message.CandidateStartId == sender.campaignStartID
-	case raftpb.MsgVoteResp:
-		return message.CandidateStartId == m.startID || message.CandidateStartId == 0
-	default:
-		return true
-	}
-}
-
-func isFromLeader(message *raftpb.Message) bool {
-	kind := message.GetType()
-	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
-}
-
-func (m *Member) stepRaft(message *raftpb.Message) {
-	// Step fails only for a message that it ignores, such as a removed member's.
-	_ = m.raft.Step(message)
-}
-
-func (m *Member) sendRaftMessage(message *raftpb.Message) {
+func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 	destination := m.peers[message.GetTo()]
 	if destination == nil {
 		return
 	}
-	lane, candidateStartID := peerpb.Lane_LANE_CONTROL, uint64(0)
-	switch message.GetType() {
-	case raftpb.MsgApp:
+	lane := peerpb.Lane_LANE_CONTROL
+	switch raftadapter.MessageType(message.Type) {
+	case raftadapter.MessageAppend:
 		lane = peerpb.Lane_LANE_DATA
 		if len(message.GetEntries()) == 0 && m.options.Tuning.DefersCommitNotices {
 			// Some must pass, since they also detect a lost append.
 			now := m.environment.Now()
-			if now.Sub(destination.lastEmptyAppendAt) < m.getHeartbeatInterval() {
+			if now.Sub(destination.lastEmptyAppendAt) < m.node.HeartbeatInterval() {
 				return
 			}
 			destination.lastEmptyAppendAt = now
 		}
-	case raftpb.MsgVote:
-		candidateStartID = m.startID
-	case raftpb.MsgVoteResp:
-		candidateStartID = destination.campaignStartID
-		if !message.GetReject() {
-			m.resetElectionTimer(m.environment.Now())
-		}
-	case raftpb.MsgSnap:
+	case raftadapter.MessageVote:
+		message.CandidateStartId = m.recovery.StartID()
+	case raftadapter.MessageVoteResponse:
+		message.CandidateStartId = m.recovery.GetCandidateStartID(destination.node)
+	case raftadapter.MessageSnapshot:
 		lane = peerpb.Lane_LANE_BULK
-		destination.snapshotDeadline = m.environment.Now().Add(m.getSnapshotTimeout(message.GetSnapshot()))
+		destination.snapshotDeadline = m.environment.Now().Add(m.getSnapshotTimeout(message.Snapshot))
 	}
-	encoded := encodeMessage(message)
-	encoded.CandidateStartId = candidateStartID
-	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: encoded}})
+	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}})
 }
 
 func (m *Member) sendMessage(node string, lane peerpb.Lane, message *peerpb.ReplicationMessage) {

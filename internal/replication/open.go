@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
+	"github.com/cinderholt/meridian/internal/replication/recovery"
 	"github.com/cinderholt/meridian/internal/storage"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
@@ -38,7 +41,7 @@ func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []
 	}
 	membership.FoundingHash = computeFoundingHash(membership, state)
 	data := append(encodeSnapshotHeader(membership), state...)
-	return store.InstallSnapshot(hardState, storage.Position{Term: 1, Index: foundingIndex}, data)
+	return store.InstallSnapshot(hardState, raftlog.Position{Term: 1, Index: foundingIndex}, data)
 }
 
 // Open loads a member and starts its recovery. A member whose store is empty or
@@ -68,25 +71,21 @@ func Open(options Options) (*Member, error) {
 		return nil, err
 	}
 
-	m := &Member{
-		options:     options,
-		environment: environment,
-		store:       store,
-		log:         &memoryLog{},
-		hardState:   recovered.HardState,
-		peers:       map[uint64]*peer{},
-		startID:     environment.Random().Uint64(),
-	}
-	m.reads.lastID = m.startID
-	m.startRecovery()
-	m.setMembership(&peerpb.Membership{})
+	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}}
+	m.node = raftadapter.New(raftadapter.Options{
+		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
+	}, recovered.HardState)
+	m.recovery = recovery.New(recovery.Options{
+		Node: environment.Node().Name, Random: environment.Random(),
+		ElectionTimeout: options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
+	})
 	if recovered.Snapshot.Index > 0 {
 		if err := m.restoreSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
 		}
 	}
-	m.log.appendEntries(decodeEntries(recovered.Entries))
-	m.writer.durable = m.log.getLastPosition()
-	m.startRaft()
+	m.node.LoadEntries(recovered.Entries)
+	m.writer.durable = m.node.LastPosition()
+	m.node.Restart()
 	return m, nil
 }

@@ -14,11 +14,11 @@ import (
 func (m *Member) getPrecondition(request *meridianv1.AdminRequest) uint64 {
 	switch request.GetAction().(type) {
 	case *meridianv1.AdminRequest_AddMember, *meridianv1.AdminRequest_RemoveMember:
-		return m.membership.NodesVersion + 1
+		return m.Membership().NodesVersion + 1
 	case *meridianv1.AdminRequest_TransferLeadership:
-		return m.hardState.Term + 1
+		return m.Term() + 1
 	case *meridianv1.AdminRequest_AttestDiskCurrent:
-		return m.startID | 1
+		return m.recovery.StartID() | 1
 	default:
 		return 0
 	}

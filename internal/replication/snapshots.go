@@ -6,13 +6,10 @@ import (
 	"io"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
 )
 
 const (
@@ -28,7 +25,7 @@ const (
 
 // capture is the state at one log position, not yet encoded.
 type capture struct {
-	position   storage.Position
+	position   raftlog.Position
 	membership *peerpb.Membership
 	writeState func(io.Writer) error
 }
@@ -60,7 +57,7 @@ func (c *capture) encode() ([]byte, error) {
 }
 
 type snapshotState struct {
-	savedIndex     uint64
+	savedIndex     raftlog.Index
 	savedSize      int
 	unsavedLogSize int
 	// unsaved waits for the local log to be durable up to its position.
@@ -68,15 +65,15 @@ type snapshotState struct {
 	isSaving bool
 	// outgoingIndex is the index of the snapshot that is being built or held for
 	// a lagging member, or 0. outgoingDeadline is when an unused one is dropped.
-	outgoingIndex    uint64
+	outgoingIndex    raftlog.Index
 	outgoingDeadline clock.Instant
 }
 
 func (m *Member) captureState() *capture {
-	return &capture{m.applied, m.membership, m.options.StateMachine.CaptureSnapshot()}
+	return &capture{m.node.Applied(), m.Membership(), m.options.StateMachine.CaptureSnapshot()}
 }
 
-func (m *Member) restoreSnapshot(position storage.Position, data []byte) error {
+func (m *Member) restoreSnapshot(position raftlog.Position, data []byte) error {
 	membership, state, err := decodeSnapshotHeader(data)
 	if err == nil {
 		err = m.options.StateMachine.RestoreSnapshot(state)
@@ -84,8 +81,7 @@ func (m *Member) restoreSnapshot(position storage.Position, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore the snapshot at index %d: %w", position.Index, err)
 	}
-	*m.log = memoryLog{compacted: position}
-	m.applied = position
+	m.node.ResetLog(position, membership)
 	m.setMembership(membership)
 	m.snapshots.savedIndex, m.snapshots.savedSize = position.Index, len(data)
 	m.snapshots.unsaved, m.snapshots.unsavedLogSize = nil, 0
@@ -104,7 +100,7 @@ func (m *Member) saveSnapshot() {
 		return
 	}
 	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
-	interval += interval / 100 * int(m.startID%maxJitterPercent)
+	interval += interval / 100 * int(m.recovery.StartID()%maxJitterPercent)
 	if state.unsaved == nil && state.unsavedLogSize > interval {
 		state.unsaved, state.unsavedLogSize = m.captureState(), 0
 	}
@@ -130,12 +126,13 @@ func (m *Member) buildOutgoingSnapshot() {
 	state := &m.snapshots
 	if state.outgoingIndex != 0 {
 		isBuilt := state.outgoingDeadline != clock.Never
-		if isBuilt && (m.log.outgoingSnapshot == nil || m.environment.Now() > state.outgoingDeadline) {
-			state.outgoingIndex, m.log.outgoingSnapshot = 0, nil
+		if isBuilt && (!m.node.HasOfferedSnapshot() || m.environment.Now() > state.outgoingDeadline) {
+			state.outgoingIndex = 0
+			m.node.DropOfferedSnapshot()
 		}
 		return
 	}
-	if !m.log.isSnapshotRequested {
+	if !m.node.IsSnapshotRequested() {
 		return
 	}
 	captured := m.captureState()
@@ -145,44 +142,42 @@ func (m *Member) buildOutgoingSnapshot() {
 		data, err = captured.encode()
 		return err
 	}, func() {
-		m.log.isSnapshotRequested = false
-		m.log.outgoingSnapshot = buildSnapshot(captured.position, captured.membership, data)
+		m.node.OfferSnapshot(captured.position, captured.membership, data)
 		state.outgoingDeadline = m.environment.Now().Add(4 * m.options.ElectionTimeout)
 	})
 }
 
-func (m *Member) getSnapshotTimeout(snapshot *raftpb.Snapshot) time.Duration {
+func (m *Member) getSnapshotTimeout(snapshot *peerpb.RaftSnapshot) time.Duration {
 	return 4*m.options.ElectionTimeout + time.Duration(len(snapshot.GetData()))*time.Second/minSnapshotBytesPerSecond
 }
 
 func (m *Member) expireSnapshotTransfers(now clock.Instant) {
-	for _, member := range m.membership.Members {
+	for _, member := range m.Membership().Members {
 		if destination := m.peers[member.Id]; destination.snapshotDeadline != 0 && now > destination.snapshotDeadline {
 			destination.snapshotDeadline = 0
-			// The library ignores this if the member has acknowledged the snapshot.
-			m.raft.ReportSnapshot(member.Id, raft.SnapshotFailure)
+			m.node.ReportSnapshotLost(member.Id)
 		}
 	}
 }
 
 func (m *Member) compactMemoryLog() {
 	retainedSize := m.options.Tuning.RetainedLogSize
-	if m.log.size <= retainedSize+retainedSize/8 {
+	if m.node.LogSize() <= retainedSize+retainedSize/8 {
 		return
 	}
-	unneededIndex := m.applied.Index
+	unneededIndex := m.node.Applied().Index
 	if m.snapshots.outgoingIndex != 0 {
 		unneededIndex = min(unneededIndex, m.snapshots.outgoingIndex)
 	}
-	if m.softState.RaftState == raft.StateLeader {
+	if m.node.Role() == raftadapter.RoleLeader {
 		now := m.environment.Now()
-		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m.node.VisitProgress(func(progress raftadapter.Progress) {
 			// A member is silent while it restores a large snapshot.
-			if progress.PendingSnapshot != 0 || m.isResponsive(id, now) {
+			if progress.PendingSnapshot != 0 || m.isResponsive(progress.MemberID, now) {
 				unneededIndex = min(unneededIndex, max(progress.Match, progress.PendingSnapshot))
 			}
 		})
 	}
-	m.log.compact(unneededIndex, retainedSize)
-	m.log.compact(m.applied.Index, maxRetentionFactor*retainedSize)
+	m.node.CompactLog(unneededIndex, retainedSize)
+	m.node.CompactLog(m.node.Applied().Index, maxRetentionFactor*retainedSize)
 }

@@ -1,11 +1,10 @@
 package replication
 
 import (
-	"go.etcd.io/raft/v3"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
 )
 
 // IsLeader reports the last value given to StateMachine.SetLeadership. Another
@@ -18,56 +17,56 @@ func (m *Member) Leader() string {
 	if m.isLeader {
 		return m.environment.Node().Name
 	}
-	if leader := m.peers[m.softState.Lead]; leader != nil && m.softState.Lead != m.hardState.MemberID {
+	if leader := m.peers[m.node.LeaderID()]; leader != nil && m.node.LeaderID() != m.getID() {
 		return leader.node
 	}
 	return ""
 }
 
-// Term returns the current Raft term.
-func (m *Member) Term() uint64 { return m.hardState.Term }
+// Term returns the current Raft term, as messages and statuses carry it.
+func (m *Member) Term() uint64 { return uint64(m.node.HardState().Term) }
 
 // Applied returns the position of the last entry that the state machine reflects.
-func (m *Member) Applied() storage.Position { return m.applied }
+func (m *Member) Applied() raftlog.Position { return m.node.Applied() }
 
 // Membership returns the applied membership, which must not be modified.
-func (m *Member) Membership() *peerpb.Membership { return m.membership }
+func (m *Member) Membership() *peerpb.Membership { return m.node.Membership() }
 
 // GetStatus describes the member to an operator.
 func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 	status := &meridianv1.ConsensusStatus{
 		State:         m.describeState(),
 		Leader:        m.Leader(),
-		Term:          m.hardState.Term,
-		LastIndex:     m.log.getLastPosition().Index,
-		AppliedIndex:  m.applied.Index,
-		SnapshotIndex: m.snapshots.savedIndex,
+		Term:          m.Term(),
+		LastIndex:     uint64(m.node.LastPosition().Index),
+		AppliedIndex:  uint64(m.node.Applied().Index),
+		SnapshotIndex: uint64(m.snapshots.savedIndex),
 	}
-	for _, node := range m.membership.Nodes {
-		if findNodeMember(m.membership, node, false) != nil {
+	for _, node := range m.Membership().Nodes {
+		if findNodeMember(m.Membership(), node, false) != nil {
 			status.Voters = append(status.Voters, node)
 		} else {
 			status.Learners = append(status.Learners, node)
 		}
 	}
 	if status.State == "recovering" {
-		status.AwaitedNodes = m.listAwaitedNodes()
+		status.AwaitedNodes = m.recovery.ListAwaitedNodes(m.describeLocal())
 	}
 	return status
 }
 
 func (m *Member) describeState() string {
-	self := findMember(m.recovery.newestMembership, m.hardState.MemberID)
+	local := m.describeLocal()
 	switch {
-	case m.isJoining():
+	case m.recovery.IsJoining(local):
 		return "joining"
-	case m.isRecovering():
+	case m.recovery.IsRecovering(local):
 		return "recovering"
-	case self.Learner:
+	case m.recovery.FindSelf(local).IsLearner:
 		return "learner"
 	case m.isLeader:
 		return "leader"
-	case m.softState.RaftState == raft.StateFollower:
+	case m.node.Role() == raftadapter.RoleFollower:
 		return "follower"
 	default:
 		return "candidate"
@@ -80,6 +79,6 @@ func (m *Member) AddCounters(counters map[string]uint64) {
 	counters["log_entries"] = m.counters.logEntries
 	counters["log_bytes"] = m.counters.logBytes
 	counters["snapshots"] = m.counters.snapshots
-	counters["leader_changes"] = m.counters.leaderChanges
+	counters["leader_changes"] = m.node.LeaderChangeCount()
 	counters["rejoins"] = m.counters.rejoins
 }

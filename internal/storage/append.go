@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -42,13 +43,14 @@ func (s *Store) Append(state HardState, entries []*peerpb.RaftEntry) error {
 	s.mutex.Lock()
 	snapshotIndex, lastIndex := s.snapshotIndex, s.lastIndex
 	s.mutex.Unlock()
-	var maxIndex uint64
+	var maxIndex raftlog.Index
 	recordSize := recordHeaderSize + payloadPrefixSize
 	for _, entry := range entries {
-		if entry.Index <= snapshotIndex || entry.Index > lastIndex+1 {
-			return fmt.Errorf("append: entry index %d is outside [%d, %d]", entry.Index, snapshotIndex+1, lastIndex+1)
+		index := raftlog.Index(entry.Index)
+		if index <= snapshotIndex || index > lastIndex+1 {
+			return fmt.Errorf("append: entry index %d is outside [%d, %d]", index, snapshotIndex+1, lastIndex+1)
 		}
-		lastIndex, maxIndex = entry.Index, max(maxIndex, entry.Index)
+		lastIndex, maxIndex = index, max(maxIndex, index)
 		recordSize += entryHeaderSize + len(entry.Data)
 	}
 	if recordSize > maxRecordSize {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 // BenchmarkAppend reports latency percentiles on the disk that holds TMPDIR.
@@ -46,7 +48,7 @@ func startSnapshotLoop(b *testing.B, store *Store) {
 	go func() {
 		var err error
 		for err == nil && !isDone.Load() {
-			_, err = store.SaveSnapshot(Position{}, writeBytes(data))
+			_, err = store.SaveSnapshot(raftlog.Position{}, writeBytes(data))
 		}
 		result <- err
 	}()
@@ -60,7 +62,7 @@ func BenchmarkSaveSnapshot(b *testing.B) {
 	store, _ := openStore(b, newDiskOptions(b, 0))
 	writeData := writeBytes(slices.Repeat([]byte{1}, 64<<20))
 	for b.Loop() {
-		size, err := store.SaveSnapshot(Position{}, writeData)
+		size, err := store.SaveSnapshot(raftlog.Position{}, writeData)
 		require.NoError(b, err)
 		b.SetBytes(size)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -19,7 +20,7 @@ const goldenDirectory = "testdata/version1"
 var (
 	shouldCreateGolden = flag.Bool("create-golden", false, "create "+goldenDirectory+", which must not exist")
 
-	goldenState = Recovered{HardState{7, 2, 9, 13}, Position{1, 11}, []byte("state at 11"),
+	goldenState = Recovered{HardState{7, 2, 9, 13}, raftlog.NewPosition(1, 11), []byte("state at 11"),
 		slices.Concat(makeEntries(1, 20, 12), makeEntries(2, 20, 13, 14))}
 	goldenLastSegment = formatSegmentName(4)
 )
@@ -70,7 +71,7 @@ func TestGoldenDirectory(t *testing.T) {
 	_, options := newMemoryOptions()
 	options.SegmentSize = 200
 	store, _ := openStore(t, options)
-	require.NoError(t, store.InstallSnapshot(HardState{MemberID: 7}, Position{1, 10}, nil))
+	require.NoError(t, store.InstallSnapshot(HardState{MemberID: 7}, raftlog.NewPosition(1, 10), nil))
 	require.NoError(t, store.Append(HardState{7, 1, 7, 11}, makeEntries(1, 20, 11, 12)))
 	require.NoError(t, store.Append(HardState{7, 1, 7, 12}, makeEntries(1, 20, 13, 14, 15)))
 	require.NoError(t, store.Append(HardState{7, 2, 9, 12}, makeEntries(2, 20, 13)))
@@ -142,7 +143,7 @@ func TestMissingOrSwappedFileIsCorruption(t *testing.T) {
 func TestMissingSnapshotIsCorruptionWithoutEntries(t *testing.T) {
 	_, options := newMemoryOptions()
 	store, _ := openStore(t, options)
-	require.NoError(t, store.InstallSnapshot(HardState{}, Position{1, 1}, nil))
+	require.NoError(t, store.InstallSnapshot(HardState{}, raftlog.NewPosition(1, 1), nil))
 	require.NoError(t, store.Append(HardState{Term: 2}, nil))
 	image := readImage(t, options)
 	delete(image, snapshotName)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -102,7 +103,7 @@ func (c *crashTest) runStep() {
 	case choice == 0 || c.hasFailed:
 		c.restartStore()
 	case choice == 1:
-		installed := Recovered{c.generateHardState(), Position{c.random.Uint64(), c.getNewestState().Snapshot.Index + c.random.Uint64N(9)}, c.generateData(), nil}
+		installed := Recovered{c.generateHardState(), raftlog.NewPosition(c.random.Uint64(), uint64(c.getNewestState().Snapshot.Index)+c.random.Uint64N(9)), c.generateData(), nil}
 		c.runAtomicCall(func(state *Recovered) { *state = installed }, func() error {
 			return c.store.InstallSnapshot(installed.HardState, installed.Snapshot, installed.SnapshotData)
 		})
@@ -118,7 +119,8 @@ func (c *crashTest) runStep() {
 func (c *crashTest) getNewestState() *Recovered { return &c.allowed[len(c.allowed)-1] }
 
 func (c *crashTest) generateHardState() HardState {
-	return HardState{c.random.Uint64(), c.random.Uint64(), c.random.Uint64(), c.random.Uint64N(c.getNewestState().getLastIndex() + 5)}
+	commit := raftlog.Index(c.random.Uint64N(uint64(c.getNewestState().getLastIndex()) + 5))
+	return HardState{c.random.Uint64(), raftlog.Term(c.random.Uint64()), c.random.Uint64(), commit}
 }
 
 // generateData sometimes exceeds the segment size.
@@ -161,11 +163,11 @@ func (c *crashTest) runInBackground(call func() error) (succeeded bool) {
 }
 
 func (c *crashTest) appendEntries() {
-	hardState, index := c.generateHardState(), c.getNewestState().getLastIndex()
+	hardState, index := c.generateHardState(), uint64(c.getNewestState().getLastIndex())
 	entries := make([]*peerpb.RaftEntry, c.random.IntN(4))
 	for i := range entries {
 		if index++; c.random.IntN(8) == 0 {
-			index -= c.random.Uint64N(index - c.getNewestState().Snapshot.Index)
+			index -= c.random.Uint64N(index - uint64(c.getNewestState().Snapshot.Index))
 		}
 		entries[i] = &peerpb.RaftEntry{Term: c.random.Uint64(), Index: index, Type: int32(c.random.Uint32())}
 		if c.random.IntN(8) != 0 {
@@ -187,7 +189,7 @@ func (c *crashTest) saveSnapshot() {
 		return
 	}
 	entry := entries[c.random.IntN(len(entries))]
-	position, data := Position{entry.Term, entry.Index}, c.generateData()
+	position, data := raftlog.NewPosition(entry.Term, entry.Index), c.generateData()
 	c.allowChange(func(state *Recovered) {
 		*state = Recovered{state.HardState, position, data, state.Entries[position.Index-state.Snapshot.Index:]}
 	})

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 func requireClassifiedError(t *testing.T, err error) {
@@ -14,7 +16,7 @@ func requireClassifiedError(t *testing.T, err error) {
 
 func requireContiguousEntries(t *testing.T, recovered Recovered) {
 	for i, entry := range recovered.Entries {
-		require.Equal(t, recovered.Snapshot.Index+1+uint64(i), entry.Index)
+		require.Equal(t, uint64(recovered.Snapshot.Index)+1+uint64(i), entry.Index)
 	}
 }
 
@@ -23,7 +25,7 @@ func FuzzReplaySegment(f *testing.F) {
 		f.Add(file, int64(0))
 	}
 	f.Fuzz(func(t *testing.T, file []byte, startOffset int64) {
-		recovered := Recovered{Snapshot: Position{1, 12}}
+		recovered := Recovered{Snapshot: raftlog.NewPosition(1, 12)}
 		segment, err := recovered.replaySegment(file, testIdentity, startOffset)
 		if err != nil {
 			requireClassifiedError(t, err)
@@ -38,9 +40,9 @@ func FuzzReplaySegment(f *testing.F) {
 func FuzzApplyPayload(f *testing.F) {
 	f.Add(encodeRecord(nil, HardState{1, 2, 3, 4}, 1, makeEntries(1, 3, 1, 2, 3, 2))[recordHeaderSize:], uint64(1))
 	f.Fuzz(func(t *testing.T, payload []byte, snapshotIndex uint64) {
-		recovered := Recovered{Snapshot: Position{1, snapshotIndex}}
+		recovered := Recovered{Snapshot: raftlog.NewPosition(1, snapshotIndex)}
 		if maxIndex, err := recovered.applyPayload(payload); err == nil {
-			require.LessOrEqual(t, recovered.getLastIndex(), max(maxIndex, snapshotIndex))
+			require.LessOrEqual(t, recovered.getLastIndex(), max(maxIndex, raftlog.Index(snapshotIndex)))
 			requireContiguousEntries(t, recovered)
 		}
 	})

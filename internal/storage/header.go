@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 const (
@@ -32,7 +34,7 @@ type segmentHeader struct {
 
 // snapshotHeader is stored as is: its fields and their order are the disk format.
 type snapshotHeader struct {
-	Position Position
+	Position raftlog.Position
 	// HardState applies if no record follows the snapshot.
 	HardState HardState
 	// Recovery starts in segment StartSequence at StartOffset. An offset of 0

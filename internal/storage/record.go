@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 const (
@@ -20,10 +21,10 @@ const (
 
 // encodeRecord overwrites buffer with a record whose header is left for
 // fillRecordHeader.
-func encodeRecord(buffer []byte, state HardState, snapshotIndex uint64, entries []*peerpb.RaftEntry) []byte {
+func encodeRecord(buffer []byte, state HardState, snapshotIndex raftlog.Index, entries []*peerpb.RaftEntry) []byte {
 	var header [recordHeaderSize]byte
 	buffer = append(buffer[:0], header[:]...)
-	for _, field := range [...]uint64{state.MemberID, state.Term, state.Vote, state.Commit, snapshotIndex} {
+	for _, field := range [...]uint64{state.MemberID, uint64(state.Term), state.Vote, uint64(state.Commit), uint64(snapshotIndex)} {
 		buffer = byteOrder.AppendUint64(buffer, field)
 	}
 	for _, entry := range entries {
@@ -61,27 +62,29 @@ func readRecord(file []byte, salt uint64, offset int64) []byte {
 	return rest[:size]
 }
 
-func (r *Recovered) getLastIndex() uint64 { return r.Snapshot.Index + uint64(len(r.Entries)) }
+func (r *Recovered) getLastIndex() raftlog.Index {
+	return r.Snapshot.Index + raftlog.Index(len(r.Entries))
+}
 
 // applyPayload replays one Append, and returns its highest entry index.
-func (r *Recovered) applyPayload(payload []byte) (maxIndex uint64, err error) {
+func (r *Recovered) applyPayload(payload []byte) (maxIndex raftlog.Index, err error) {
 	if len(payload) < payloadPrefixSize {
 		return 0, fmt.Errorf("payload has %d bytes, expected at least %d", len(payload), payloadPrefixSize)
 	}
 	r.HardState = HardState{
 		MemberID: byteOrder.Uint64(payload),
-		Term:     byteOrder.Uint64(payload[8:]),
+		Term:     raftlog.Term(byteOrder.Uint64(payload[8:])),
 		Vote:     byteOrder.Uint64(payload[16:]),
-		Commit:   byteOrder.Uint64(payload[24:]),
+		Commit:   raftlog.Index(byteOrder.Uint64(payload[24:])),
 	}
-	if required := byteOrder.Uint64(payload[32:]); required > r.Snapshot.Index {
+	if required := raftlog.Index(byteOrder.Uint64(payload[32:])); required > r.Snapshot.Index {
 		return 0, fmt.Errorf("snapshot is missing or stale: its index is %d, expected at least %d", r.Snapshot.Index, required)
 	}
 	for rest := payload[payloadPrefixSize:]; len(rest) > 0; {
 		if len(rest) < entryHeaderSize || int(byteOrder.Uint32(rest[20:])) > len(rest)-entryHeaderSize {
 			return 0, fmt.Errorf("entry exceeds the remaining %d bytes", len(rest))
 		}
-		index, size := byteOrder.Uint64(rest[8:]), entryHeaderSize+int(byteOrder.Uint32(rest[20:]))
+		index, size := raftlog.Index(byteOrder.Uint64(rest[8:])), entryHeaderSize+int(byteOrder.Uint32(rest[20:]))
 		switch {
 		case index <= r.Snapshot.Index:
 			// The snapshot covers this entry, but it still replaced all later ones.
@@ -91,7 +94,7 @@ func (r *Recovered) applyPayload(payload []byte) (maxIndex uint64, err error) {
 		default:
 			r.Entries = append(r.Entries[:index-1-r.Snapshot.Index], &peerpb.RaftEntry{
 				Term:  byteOrder.Uint64(rest),
-				Index: index,
+				Index: uint64(index),
 				Type:  int32(byteOrder.Uint32(rest[16:])),
 				// A copy, so that one entry does not keep a whole segment in memory.
 				Data: append([]byte(nil), rest[entryHeaderSize:size]...),

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 const segmentSuffix = ".log"
@@ -16,7 +18,7 @@ type segmentInfo struct {
 	startOffset int64
 	fileSize    int64
 	// maxIndex is the highest entry index from startOffset on, replaced or not.
-	maxIndex uint64
+	maxIndex raftlog.Index
 }
 
 func formatSegmentName(sequence uint64) string {
@@ -31,7 +33,7 @@ func parseSegmentName(name string) (sequence uint64, isSegment bool) {
 // replayedSegment is the result of reading one segment.
 type replayedSegment struct {
 	header   segmentHeader
-	maxIndex uint64
+	maxIndex raftlog.Index
 	// lastRecord ends at endOffset. It is nil if no record was replayed.
 	lastRecord []byte
 	endOffset  int64

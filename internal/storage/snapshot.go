@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // the segments that it covers, and returns the size of the data. The entry at
 // position must be committed and already durable in the log. After an error the
 // store remains usable, with either snapshot.
-func (s *Store) SaveSnapshot(position Position, writeData func(io.Writer) error) (size int64, err error) {
+func (s *Store) SaveSnapshot(position raftlog.Position, writeData func(io.Writer) error) (size int64, err error) {
 	if err := s.beginOperation(); err != nil {
 		return 0, err
 	}
@@ -43,7 +45,7 @@ func (s *Store) SaveSnapshot(position Position, writeData func(io.Writer) error)
 
 // InstallSnapshot atomically and durably replaces the snapshot, the whole log and
 // the hard state. After an error the outcome is unknown, and every later call fails.
-func (s *Store) InstallSnapshot(state HardState, position Position, data []byte) error {
+func (s *Store) InstallSnapshot(state HardState, position raftlog.Position, data []byte) error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}

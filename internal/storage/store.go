@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -39,10 +40,12 @@ type Identity struct {
 }
 
 // HardState is a member's durable state besides its log and snapshot.
-type HardState struct{ MemberID, Term, Vote, Commit uint64 }
-
-// Position identifies a log entry.
-type Position struct{ Term, Index uint64 }
+type HardState struct {
+	MemberID uint64
+	Term     raftlog.Term
+	Vote     uint64
+	Commit   raftlog.Index
+}
 
 // Options configure Open and Quarantine.
 type Options struct {
@@ -58,7 +61,7 @@ type Options struct {
 type Recovered struct {
 	// HardState.Commit is between Snapshot.Index and the last index, inclusive.
 	HardState    HardState
-	Snapshot     Position
+	Snapshot     raftlog.Position
 	SnapshotData []byte
 	// Entries are contiguous from Snapshot.Index+1.
 	Entries []*peerpb.RaftEntry
@@ -82,7 +85,7 @@ type Store struct {
 	failure   error
 	hardState HardState
 	// Invariant: snapshotIndex <= lastIndex, and both are durable.
-	snapshotIndex, lastIndex uint64
+	snapshotIndex, lastIndex raftlog.Index
 	// segments are those that recovery reads, oldest first. The last is active.
 	segments         []segmentInfo
 	spares           []spareSegment

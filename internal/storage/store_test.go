@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -78,13 +79,13 @@ func TestNewStoreIsEmptyAndLocked(t *testing.T) {
 func TestInvalidCallsChangeNothing(t *testing.T) {
 	_, options := newMemoryOptions()
 	store, _ := openStore(t, options)
-	expected := Recovered{HardState{Commit: 5}, Position{1, 5}, []byte("state"), nil}
+	expected := Recovered{HardState{Commit: 5}, raftlog.NewPosition(1, 5), []byte("state"), nil}
 	require.NoError(t, store.InstallSnapshot(HardState{}, expected.Snapshot, expected.SnapshotData))
 
 	require.ErrorContains(t, store.Append(HardState{}, makeEntries(1, 1, 5)), "index 5 is outside [6, 6]")
 	require.ErrorContains(t, store.Append(HardState{}, makeEntries(1, 1, 6, 8)), "index 8 is outside [6, 7]")
 	for _, index := range []uint64{4, 6} {
-		_, err := store.SaveSnapshot(Position{1, index}, writeBytes(nil))
+		_, err := store.SaveSnapshot(raftlog.NewPosition(1, index), writeBytes(nil))
 		require.ErrorContains(t, err, "outside the durable log [5, 5]")
 	}
 	_, err := store.SaveSnapshot(expected.Snapshot, func(io.Writer) error { return io.ErrNoProgress })
@@ -110,17 +111,17 @@ func TestSnapshotSucceedsAfterFailedCleanup(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := store.SaveSnapshot(Position{}, writeBytes(nil))
+	_, err := store.SaveSnapshot(raftlog.Position{}, writeBytes(nil))
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	memory.SetFaultInjector(nil)
-	require.NoError(t, store.InstallSnapshot(HardState{}, Position{1, 1}, nil))
+	require.NoError(t, store.InstallSnapshot(HardState{}, raftlog.NewPosition(1, 1), nil))
 }
 
 func TestRecordsBeforeAnInstalledSnapshotStayDiscarded(t *testing.T) {
 	_, options := newMemoryOptions()
 	store, _ := openStore(t, options)
 	require.NoError(t, store.Append(HardState{Term: 1}, makeEntries(1, 1, 1, 2, 3)))
-	expected := Recovered{HardState{Term: 2, Commit: 2}, Position{2, 2}, []byte("state"), nil}
+	expected := Recovered{HardState{Term: 2, Commit: 2}, raftlog.NewPosition(2, 2), []byte("state"), nil}
 	require.NoError(t, store.InstallSnapshot(expected.HardState, expected.Snapshot, nil))
 	_, err := store.SaveSnapshot(expected.Snapshot, writeBytes(expected.SnapshotData))
 	require.NoError(t, err)
@@ -142,7 +143,7 @@ func TestSteadyStateOnlyOverwritesRecycledSegments(t *testing.T) {
 		require.False(t, store.NeedsSpareSegment())
 		require.NoError(t, store.Append(HardState{}, makeEntries(1, 100, index)))
 		if index%20 == 2 {
-			_, err := store.SaveSnapshot(Position{1, index}, writeBytes(nil))
+			_, err := store.SaveSnapshot(raftlog.NewPosition(1, index), writeBytes(nil))
 			require.NoError(t, err)
 		}
 	}
@@ -150,7 +151,7 @@ func TestSteadyStateOnlyOverwritesRecycledSegments(t *testing.T) {
 	// Equal sizes put an old record of the recycled file exactly at the end of the log.
 	require.NoError(t, store.Append(HardState{}, makeEntries(1, 100, 301)))
 	_, recovered := reopenStore(t, store)
-	require.Equal(t, uint64(301), recovered.getLastIndex())
+	require.Equal(t, raftlog.Index(301), recovered.getLastIndex())
 }
 
 func TestSyncCounts(t *testing.T) {
@@ -163,7 +164,7 @@ func TestSyncCounts(t *testing.T) {
 
 	clear(counts)
 	data := bytes.Repeat([]byte("abc"), bulkSyncInterval)
-	size, err := store.SaveSnapshot(Position{1, 2}, writeBytes(data))
+	size, err := store.SaveSnapshot(raftlog.NewPosition(1, 2), writeBytes(data))
 	require.NoError(t, err)
 	require.EqualValues(t, len(data), size)
 	require.Equal(t, 4, counts[vfs.OperationSync])
@@ -193,11 +194,11 @@ func TestBackgroundWorkRunsConcurrentlyWithAppend(t *testing.T) {
 	})
 	workers.Go(func() {
 		for !isDone.Load() && snapshotErr == nil {
-			_, snapshotErr = store.SaveSnapshot(Position{1, durableIndex.Load()}, writeBytes([]byte("state")))
+			_, snapshotErr = store.SaveSnapshot(raftlog.NewPosition(1, durableIndex.Load()), writeBytes([]byte("state")))
 		}
 	})
 	for index := uint64(1); index <= entryCount && appendErr == nil; index++ {
-		appendErr = store.Append(HardState{Commit: index}, makeEntries(1, 200, index))
+		appendErr = store.Append(HardState{Commit: raftlog.Index(index)}, makeEntries(1, 200, index))
 		durableIndex.Store(index)
 	}
 	isDone.Store(true)

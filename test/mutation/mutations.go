@@ -11,22 +11,22 @@ type mutation struct {
 var safetyMutations = []mutation{
 	// Durability and recovery.
 	{"fsync", "storage/append.go", "return s.active.file.Sync()", "return nil"},
-	{"reply-after-write", "replication/writer.go", "m.counters.logSyncs++", "m.deliverResponses(write.responses)"},
-	{"vote-floor", "replication/recovery.go", "m.activate(term, floor)", "m.activate(term, storage.Position{})"},
-	{"term-adoption", "replication/recovery.go", "if term > m.hardState.Term || m.hardState.Vote == 0 {", "if false {"},
-	{"all-recovery-replies", "replication/recovery.go", "func (m *Member) completeRecoveryRound() {", `func (m *Member) completeRecoveryRound() {
-		if count := len(m.listAwaitedNodes()); !m.recovery.isActive && !m.isJoining() && count > 0 && count <= (len(m.membership.Members)-3)/2 {
-			m.activate(m.summarizeReplies())
+	{"reply-after-write", "replication/writer.go", "m.counters.logSyncs++", "m.node.CompleteWrite(write)"},
+	{"vote-floor", "replication/recovery/rounds.go", "local.MemberID, term, floor)", "local.MemberID, term, raftlog.Position{})"},
+	{"term-adoption", "replication/raftadapter/node.go", "if term > n.hardState.Term || n.hardState.Vote == 0 {", "if false {"},
+	{"all-recovery-replies", "replication/recovery/machine.go", "m.adoptCommitIndex(local)", `m.adoptCommitIndex(local)
+		if count := len(m.ListAwaitedNodes(local)); !m.isActive && !m.IsJoining(local) && count > 0 && count <= (len(local.Membership.Members)-3)/2 {
+			term, floor := m.summarizeReplies()
+			m.activate(RuleAllReplies, local.MemberID, term, floor)
 		}`},
-	{"second-recovery-round", "replication/recovery.go", "case !m.isRoundConfirmed():", "case false:"},
-	{"same-start-in-both-rounds", "replication/recovery.go", "previous.StartId != reply.GetStartId()", "reply == nil"},
-	{"heartbeat-commit", "replication/progress.go", "heartbeat.Commit = nil", ""},
-	{"rejoin-entry", "replication/rejoin.go", "self := findRequester(state.newestMembership, state.joinRequestID)",
-		"self := findNodeMember(state.newestMembership, m.environment.Node().Name, false)"},
-	{"rejoin-term", "replication/rejoin.go", "m.activate(commitTerm,", "m.activate(0*commitTerm,"},
-	{"quorum-size-during-reset", "replication/progress.go", "applyChange(raftpb.ConfChangeAddNode, reservedMemberID)", ""},
-	{"vote-of-earlier-start", "replication/messages.go", "message.CandidateStartId == m.startID", "true"},
-	{"adopted-commit-match", "replication/recovery.go", "term == committed.Term", "term != 0"},
+	{"second-recovery-round", "replication/recovery/rounds.go", "case !m.isRoundConfirmed(local):", "case false:"},
+	{"same-start-in-both-rounds", "replication/recovery/rounds.go", "previous.StartID != m.round.replies[member.Node].StartID", "previous.StartID == 0"},
+	{"heartbeat-commit", "replication/raftadapter/progress.go", "heartbeat.Commit = nil", ""},
+	{"rejoin-entry", "replication/recovery/rejoin.go", "member.ID == m.joinRequestID || member.RejoinRequestID == m.joinRequestID", "member.Node == m.options.Node"},
+	{"rejoin-term", "replication/recovery/rejoin.go", "self.ID, commitTerm,", "self.ID, 0*commitTerm,"},
+	{"quorum-size-during-reset", "replication/raftadapter/progress.go", "applyChange(ChangeAddVoter, ReservedMemberID)", ""},
+	{"vote-of-earlier-start", "replication/recovery.go", "message.CandidateStartId == m.recovery.StartID()", "true"},
+	{"adopted-commit-match", "replication/raftadapter/node.go", "raftlog.Term(term) == position.Term", "term != 0"},
 
 	// Sessions and reads.
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
@@ -83,12 +83,11 @@ var safetyMutations = []mutation{
 var livenessMutations = []mutation{
 	{"request-id-order", "lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
 	{"snapshot-retry", "replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
-	{"learner-position", "replication/recovery.go", "last := m.getReportedPosition()", "last := m.log.getLastPosition()"},
-	{"progress-reset", "replication/recovery.go", "m.resetProgress(message.GetFrom())", ""},
-	{"adopted-commit", "replication/recovery.go", "m.adoptCommitIndex()", ""},
-	{"forwarded-commit", "replication/recovery.go", "m.getNewestCommitted(),",
-		"&peerpb.CommittedEntry{Term: m.applied.Term, Index: m.applied.Index, CommitTerm: m.hardState.Term},"},
-	{"attestation-clears-floor", "replication/admin.go", "m.recovery.voteFloor =", "_ ="},
+	{"learner-position", "replication/recovery/machine.go", "getReportedPosition(local)", "local.Last"},
+	{"progress-reset", "replication/raftadapter/node.go", "n.resetProgress(message.GetFrom())", ""},
+	{"adopted-commit", "replication/recovery/machine.go", "m.adoptCommitIndex(local)", ""},
+	{"forwarded-commit", "replication/recovery/machine.go", "m.getNewestCommitted(local),", "CommittedEntry{local.Applied, local.Term},"},
+	{"attestation-clears-floor", "replication/recovery/machine.go", "m.voteFloor = raftlog.Position{}", ""},
 	{"deletion-under-elections", "regional/leadership.go", "r.state.StartLeading(now)", "r.state.StartLeading(now); clear(r.frozenAt)"},
 	{"expiry-under-elections", "lockstate/state.go", "maxUnstableTerms = 3", "maxUnstableTerms = 1 << 30"},
 }
@@ -96,10 +95,11 @@ var livenessMutations = []mutation{
 // unitTestMutations remove a guard against a message order that no scenario
 // produces. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
-	{"adopted-commit-term", "replication/recovery.go", "m.adoptTerm(committed.CommitTerm)", ""},
-	{"rejoin-commit-term", "replication/rejoin.go", "state.reportedCommitted.GetCommitTerm()", "0"},
-	{"rejoin-floor", "replication/rejoin.go", "Term: self.RejoinTerm, Index: state.newestMembership.Index", ""},
-	{"no-vote-with-empty-log", "replication/recovery.go", "return !m.hasEmptyLog() && ", "return "},
-	{"no-attested-empty-log", "replication/recovery.go", "!m.hasCurrentID() || m.hasEmptyLog()", "!m.hasCurrentID()"},
-	{"one-campaign-per-term", "replication/messages.go", "return message.CandidateStartId == sender.campaignStartID", "return true"},
+	{"adopted-commit-term", "replication/recovery.go", "action.Entry.CommitTerm", "0"},
+	{"rejoin-commit-term", "replication/recovery/rejoin.go", "m.reportedCommitted.CommitTerm", "0"},
+	{"rejoin-floor", "replication/recovery/rejoin.go", "Term: self.RejoinTerm, Index: membership.Index", ""},
+	{"no-vote-with-empty-log", "replication/recovery/votes.go", "return !local.hasEmptyLog() && ", "return "},
+	{"no-attested-empty-log", "replication/recovery/machine.go", " || local.hasEmptyLog()", ""},
+	{"one-campaign-per-term", "replication/recovery/votes.go", "return startID == m.GetCandidateStartID(node)", "return true"},
+	{"read-after-own-commit", "replication/raftadapter/reads.go", "raftlog.Term(status.GetTerm()) != n.applied.Term", "raftlog.Term(status.GetTerm()) == 0"},
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/storage"
 )
 
@@ -28,9 +29,9 @@ func (s *simulation) readDurableState(n *node, g *group) storage.Recovered {
 	return recovered
 }
 
-func containsPosition(recovered storage.Recovered, position storage.Position) bool {
+func containsPosition(recovered storage.Recovered, position raftlog.Position) bool {
 	return recovered.Snapshot.Index >= position.Index || slices.ContainsFunc(recovered.Entries, func(entry *peerpb.RaftEntry) bool {
-		return entry.Index == position.Index && entry.Term == position.Term
+		return raftlog.NewPosition(entry.Term, entry.Index) == position
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 const (
@@ -20,14 +21,17 @@ const (
 // groupHistory is what the members of a group have done, across restarts.
 type groupHistory struct {
 	leadersByTerm  map[uint64]*role
-	termsByIndex   map[uint64]uint64
-	digestsByIndex map[uint64]uint64
+	termsByIndex   map[raftlog.Index]raftlog.Term
+	digestsByIndex map[raftlog.Index]uint64
 	// membership is the newest that any member has applied.
 	membership *peerpb.Membership
 }
 
 func newGroupHistory() groupHistory {
-	return groupHistory{leadersByTerm: map[uint64]*role{}, termsByIndex: map[uint64]uint64{}, digestsByIndex: map[uint64]uint64{}}
+	return groupHistory{
+		leadersByTerm: map[uint64]*role{},
+		termsByIndex:  map[raftlog.Index]raftlog.Term{}, digestsByIndex: map[raftlog.Index]uint64{},
+	}
 }
 
 // checkMember runs after each step of a replica or voter.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -47,10 +47,10 @@ func (s *simulation) damageDisk(n *node, restartAt time.Duration, damage func())
 // entry that was the leader's last after the damage.
 func (s *simulation) trackRepair(n *node, g *group) {
 	n.unrepairedCounts[g.role]++
-	var target storage.Position
+	var target raftlog.Position
 	s.pollUntil(repairCheckInterval, func() bool {
 		if !g.isVoting(n) {
-			target = storage.Position{}
+			target = raftlog.Position{}
 			return false
 		}
 		if target.Index != 0 && containsPosition(s.readDurableState(n, g), target) {
@@ -58,7 +58,7 @@ func (s *simulation) trackRepair(n *node, g *group) {
 			n.unrepairedCounts[g.role]--
 			return true
 		}
-		if leader := g.findLeader().member; leader.GetStatus().LastIndex == leader.Applied().Index {
+		if leader := g.findLeader().member; leader.GetStatus().LastIndex == uint64(leader.Applied().Index) {
 			target = leader.Applied()
 		}
 		return false

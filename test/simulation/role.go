@@ -12,6 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/regional"
 	"github.com/cinderholt/meridian/internal/replication"
 	"github.com/cinderholt/meridian/internal/routing"
@@ -38,7 +39,7 @@ type role struct {
 	// The other fields are unset for a gateway.
 	group             *group
 	member            *replication.Member
-	checkedIndex      uint64
+	checkedIndex      raftlog.Index
 	checkedTerm       uint64
 	checkedMembership *peerpb.Membership
 }

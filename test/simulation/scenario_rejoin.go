@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 // hasRejoined reports whether a leader has admitted the running process of n to g.
@@ -31,7 +32,7 @@ func (s *simulation) startRejoinScript() (g *group, leader, restarted *node) {
 func (s *simulation) runDataLossDuringRejoin() {
 	g, leader, restarted := s.startRejoinScript()
 	s.waitForInstant("the member catches up", func() bool {
-		return g.hasRejoined(restarted) && restarted.roles[g.role].member.Applied().Index >= g.membership.Index
+		return g.hasRejoined(restarted) && restarted.roles[g.role].member.Applied().Index >= raftlog.Index(g.membership.Index)
 	})
 	s.damageDisk(leader, time.Hour, leader.eraseDisk)
 	s.finishScript()
@@ -142,7 +143,7 @@ func (s *simulation) runRemovalKnownOnlyToRemovedMember() {
 	if s.random.drawBool(0.5) {
 		s.dropMessages(allNodes, newNodeSet(removed), kindAppend)
 	}
-	s.waitForInstant("the removal of its member is proposed", func() bool { return member.GetStatus().LastIndex > member.Applied().Index })
+	s.waitForInstant("the removal of its member is proposed", func() bool { return member.GetStatus().LastIndex > uint64(member.Applied().Index) })
 	s.dropMessages(newNodeSet(leader), newNodeSet(followers[1:]...), allKinds)
 	s.runFor(exchangeTime)
 	removed.kill(s.now) // It learns of its removal from the leader's recovery reply.

@@ -159,6 +159,6 @@ func (s *simulation) waitForOwner(groups ...string) {
 func (s *simulation) waitForRevocationProposal() *rule {
 	appends := s.holdMessages(newNodeSet(s.global.nodes...), allNodes, kindAppend|kindSnapshot)
 	leader := s.global.findLeader().member
-	s.waitForCondition("a revocation is proposed", func() bool { return leader.GetStatus().LastIndex > leader.Applied().Index })
+	s.waitForCondition("a revocation is proposed", func() bool { return leader.GetStatus().LastIndex > uint64(leader.Applied().Index) })
 	return appends
 }

@@ -1,4 +1,4 @@
-package replication
+package raftadapter
 
 import (
 	"slices"
@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 // entryOverhead approximates an entry's memory beyond its data.
@@ -14,11 +14,15 @@ const entryOverhead = 128
 
 func getEntrySize(entry *raftpb.Entry) int { return len(entry.GetData()) + entryOverhead }
 
+func getEntryPosition(entry *raftpb.Entry) raftlog.Position {
+	return raftlog.NewPosition(entry.GetTerm(), entry.GetIndex())
+}
+
 // memoryLog is the raft.Storage: the tail of the log, including entries whose
 // write is still in progress. The disk is read only at startup.
 type memoryLog struct {
 	// compacted is the position of the entry before entries[0].
-	compacted storage.Position
+	compacted raftlog.Position
 	entries   []*raftpb.Entry
 	size      int
 
@@ -36,10 +40,10 @@ func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error)
 }
 
 func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	if low <= l.compacted.Index {
+	if low < l.getFirstIndex() {
 		return nil, raft.ErrCompacted
 	}
-	entries := l.entries[low-l.compacted.Index-1 : high-l.compacted.Index-1]
+	entries := l.entries[low-l.getFirstIndex() : high-l.getFirstIndex()]
 	size := uint64(0)
 	for i, entry := range entries {
 		if size += uint64(getEntrySize(entry)); size > maxSize && i > 0 {
@@ -50,11 +54,11 @@ func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) 
 }
 
 func (l *memoryLog) Term(index uint64) (uint64, error) {
-	switch {
+	switch index := raftlog.Index(index); {
 	case index < l.compacted.Index:
 		return 0, raft.ErrCompacted
 	case index == l.compacted.Index:
-		return l.compacted.Term, nil
+		return uint64(l.compacted.Term), nil
 	case index > l.getLastPosition().Index:
 		return 0, raft.ErrUnavailable
 	default:
@@ -62,9 +66,11 @@ func (l *memoryLog) Term(index uint64) (uint64, error) {
 	}
 }
 
-func (l *memoryLog) LastIndex() (uint64, error) { return l.getLastPosition().Index, nil }
+func (l *memoryLog) LastIndex() (uint64, error) { return uint64(l.getLastPosition().Index), nil }
 
-func (l *memoryLog) FirstIndex() (uint64, error) { return l.compacted.Index + 1, nil }
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.getFirstIndex(), nil }
+
+func (l *memoryLog) getFirstIndex() uint64 { return uint64(l.compacted.Index) + 1 }
 
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
 	snapshot := l.outgoingSnapshot
@@ -76,12 +82,11 @@ func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
 	return snapshot, nil
 }
 
-func (l *memoryLog) getLastPosition() storage.Position {
+func (l *memoryLog) getLastPosition() raftlog.Position {
 	if len(l.entries) == 0 {
 		return l.compacted
 	}
-	last := l.entries[len(l.entries)-1]
-	return storage.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+	return getEntryPosition(l.entries[len(l.entries)-1])
 }
 
 // appendEntries replaces the entries at and after entries[0].
@@ -89,7 +94,7 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	if keptCount := int(entries[0].GetIndex() - l.compacted.Index - 1); keptCount < len(l.entries) {
+	if keptCount := int(entries[0].GetIndex() - l.getFirstIndex()); keptCount < len(l.entries) {
 		for _, entry := range l.entries[keptCount:] {
 			l.size -= getEntrySize(entry)
 		}
@@ -104,18 +109,12 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 
 // compact drops entries up to maxIndex while the log exceeds retainedSize. No
 // unsent message may exist.
-func (l *memoryLog) compact(maxIndex uint64, retainedSize int) {
+func (l *memoryLog) compact(maxIndex raftlog.Index, retainedSize int) {
 	for l.size > retainedSize && l.compacted.Index < maxIndex {
 		first := l.entries[0]
-		l.compacted = storage.Position{Term: first.GetTerm(), Index: first.GetIndex()}
+		l.compacted = getEntryPosition(first)
 		l.size -= getEntrySize(first)
 		l.entries[0] = nil
 		l.entries = l.entries[1:]
 	}
-}
-
-// isBehind reports whether a log that ends at position loses Raft's
-// up-to-date comparison to one that ends at other.
-func isBehind(position, other storage.Position) bool {
-	return position.Term < other.Term || position.Term == other.Term && position.Index < other.Index
 }

@@ -1,4 +1,4 @@
-package replication
+package raftadapter
 
 import (
 	"fmt"
@@ -6,7 +6,7 @@ import (
 )
 
 // raftLogger forwards the Raft library's errors. Its other lines name members by
-// ID and report expected races; Member logs the same events by node name.
+// ID and report expected races; package replication logs the same events by node name.
 type raftLogger struct{ logger *slog.Logger }
 
 func (raftLogger) Debug(...any)            {}

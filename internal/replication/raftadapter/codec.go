@@ -1,14 +1,26 @@
-package replication
+package raftadapter
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+)
+
+// MessageType is the type of peerpb.RaftMessage.Type. Its values are part of the peer protocol.
+type MessageType = raftpb.MessageType
+
+// The types of message that callers distinguish.
+const (
+	MessageAppend         = raftpb.MsgApp
+	MessageAppendResponse = raftpb.MsgAppResp
+	MessageVote           = raftpb.MsgVote
+	MessageVoteResponse   = raftpb.MsgVoteResp
+	MessageSnapshot       = raftpb.MsgSnap
+	MessageHeartbeat      = raftpb.MsgHeartbeat
+	MessageHandover       = raftpb.MsgTimeoutNow
+	MessageRead           = raftpb.MsgReadIndex
+	MessagePreVote        = raftpb.MsgPreVote
 )
 
 func encodeMessage(message *raftpb.Message) *peerpb.RaftMessage {
@@ -26,14 +38,13 @@ func encodeMessage(message *raftpb.Message) *peerpb.RaftMessage {
 		Context:    message.GetContext(),
 	}
 	if snapshot := message.GetSnapshot(); snapshot != nil {
-		position := getSnapshotPosition(snapshot)
-		encoded.Snapshot = &peerpb.RaftSnapshot{Term: position.Term, Index: position.Index, Data: snapshot.GetData()}
+		encoded.Snapshot = encodeSnapshot(snapshot)
 	}
 	return encoded
 }
 
 // decodeMessage points into encoded; the library never writes through a field.
-func decodeMessage(encoded *peerpb.RaftMessage) *raftpb.Message {
+func decodeMessage(encoded *peerpb.RaftMessage, snapshotMembership *peerpb.Membership) *raftpb.Message {
 	message := &raftpb.Message{
 		Type:       (*raftpb.MessageType)(&encoded.Type),
 		To:         &encoded.To,
@@ -47,11 +58,9 @@ func decodeMessage(encoded *peerpb.RaftMessage) *raftpb.Message {
 		RejectHint: &encoded.RejectHint,
 		Context:    encoded.Context,
 	}
-	if snapshot := encoded.Snapshot; snapshot != nil {
-		// The library ignores a MsgSnap without a snapshot.
-		if membership, _, err := decodeSnapshotHeader(snapshot.Data); err == nil {
-			message.Snapshot = buildSnapshot(storage.Position{Term: snapshot.Term, Index: snapshot.Index}, membership, snapshot.Data)
-		}
+	// The library ignores a MsgSnap without a snapshot.
+	if snapshot := encoded.Snapshot; snapshot != nil && snapshotMembership != nil {
+		message.Snapshot = buildSnapshot(raftlog.NewPosition(snapshot.Term, snapshot.Index), snapshotMembership, snapshot.Data)
 	}
 	return message
 }
@@ -76,30 +85,19 @@ func decodeEntries(encoded []*peerpb.RaftEntry) []*raftpb.Entry {
 	return entries
 }
 
-func encodeSnapshotHeader(membership *peerpb.Membership) []byte {
-	return protowire.AppendBytes(nil, protocol.Marshal(membership))
+func encodeSnapshot(snapshot *raftpb.Snapshot) *peerpb.RaftSnapshot {
+	metadata := snapshot.GetMetadata()
+	return &peerpb.RaftSnapshot{Term: metadata.GetTerm(), Index: metadata.GetIndex(), Data: snapshot.GetData()}
 }
 
-func decodeSnapshotHeader(data []byte) (membership *peerpb.Membership, state []byte, err error) {
-	header, size := protowire.ConsumeBytes(data)
-	if size < 0 {
-		return nil, nil, fmt.Errorf("membership: %w", protowire.ParseError(size))
-	}
-	membership = &peerpb.Membership{}
-	if err := membership.UnmarshalVT(header); err != nil {
-		return nil, nil, fmt.Errorf("membership: %w", err)
-	}
-	return membership, data[size:], nil
-}
-
-func buildSnapshot(position storage.Position, membership *peerpb.Membership, data []byte) *raftpb.Snapshot {
+func buildSnapshot(position raftlog.Position, membership *peerpb.Membership, data []byte) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{
-		Term: &position.Term, Index: &position.Index, ConfState: buildConfState(membership),
+		Term: new(uint64(position.Term)), Index: new(uint64(position.Index)), ConfState: buildConfState(membership),
 	}}
 }
 
-func getSnapshotPosition(snapshot *raftpb.Snapshot) storage.Position {
-	return storage.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+func getSnapshotPosition(snapshot *raftpb.Snapshot) raftlog.Position {
+	return raftlog.NewPosition(snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex())
 }
 
 func buildConfState(membership *peerpb.Membership) *raftpb.ConfState {

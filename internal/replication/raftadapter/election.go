@@ -1,0 +1,125 @@
+package raftadapter
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+)
+
+const (
+	heartbeatsPerTimeout = 6
+	// maxCampaignBackoff multiplies the timeout, for disks that need longer
+	// than one timeout to sync a vote.
+	maxCampaignBackoff = 16
+)
+
+// electionState replaces the library's election timer, which counts ticks and
+// draws from crypto/rand, so it could not be replayed. Only a leader is ticked.
+type electionState struct {
+	campaignAt          clock.Instant
+	lastLeaderContactAt clock.Instant
+	lastHeartbeatAt     clock.Instant
+	lastTickAt          clock.Instant
+	failedCampaigns     int
+	leaderChangeCount   uint64
+}
+
+// HeartbeatInterval returns the time between a leader's heartbeats.
+func (n *Node) HeartbeatInterval() time.Duration {
+	return n.options.ElectionTimeout / heartbeatsPerTimeout
+}
+
+// LastLeaderContactAt returns when the node last led or heard from a leader.
+func (n *Node) LastLeaderContactAt() clock.Instant { return n.election.lastLeaderContactAt }
+
+// LeaderChangeCount returns how often the node has learned of a leader.
+func (n *Node) LeaderChangeCount() uint64 { return n.election.leaderChangeCount }
+
+// StartElectionTimer schedules a first campaign that waits only for its jitter.
+// Where there is a leader, its followers refuse the pre-vote.
+func (n *Node) StartElectionTimer() {
+	now := n.environment.Now()
+	n.election.lastLeaderContactAt = now
+	n.resetElectionTimer(now.Add(-n.options.ElectionTimeout))
+}
+
+func (n *Node) resetElectionTimer(now clock.Instant) {
+	timeout := n.options.ElectionTimeout * time.Duration(min(max(n.election.failedCampaigns-1, 1), maxCampaignBackoff))
+	delay := timeout + time.Duration(n.environment.Random().Int64N(int64(timeout/2)))
+	if n.options.CampaignsLast {
+		delay += timeout
+	}
+	n.election.campaignAt = now.Add(delay)
+}
+
+func (n *Node) recordLeaderContact(message *raftpb.Message) {
+	if raftlog.Term(message.GetTerm()) >= n.hardState.Term {
+		n.election.lastLeaderContactAt = n.environment.Now()
+		n.resetElectionTimer(n.election.lastLeaderContactAt)
+	}
+}
+
+// observeElection is called when the soft state has changed from previous.
+func (n *Node) observeElection(previous raft.SoftState) {
+	if n.Role() == RoleCandidate {
+		n.election.failedCampaigns++
+	}
+	if n.Role() == RoleCandidate || previous.RaftState == RoleLeader {
+		n.resetElectionTimer(n.environment.Now())
+	}
+	if n.LeaderID() != previous.Lead && n.LeaderID() != raft.None {
+		n.election.leaderChangeCount++
+		n.election.failedCampaigns = 0
+	}
+}
+
+// TickElection sends a leader's heartbeats, or starts a campaign that is due.
+// isWriting delays the campaign, and mayCampaign must be true for it. The result
+// reports that the process itself did not run for half an election timeout.
+func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (wasPaused bool) {
+	timeout := n.options.ElectionTimeout
+	wasPaused = now.Sub(n.election.lastTickAt) > timeout/2
+	n.election.lastTickAt = now
+
+	if n.Role() == RoleLeader {
+		n.election.lastLeaderContactAt = now
+		if now.Sub(n.election.lastHeartbeatAt) >= n.HeartbeatInterval()-actor.TickInterval/2 {
+			n.election.lastHeartbeatAt = now
+			n.raw.Tick()
+		}
+		return wasPaused
+	}
+	if wasPaused {
+		// The leader's heartbeats may still be in the socket buffer.
+		return true
+	}
+	if now.Sub(n.election.lastLeaderContactAt) > timeout*3/4 {
+		// A follower that remembers a leader refuses every vote.
+		_ = n.raw.ForgetLeader()
+	}
+	if now >= n.election.campaignAt && !isWriting {
+		n.resetElectionTimer(now)
+		if mayCampaign {
+			_ = n.raw.Campaign() // A learner ignores it.
+		}
+	}
+	return false
+}
+
+// TransferLeadership starts a leader's handover to the member that selectSuccessor
+// returns, unless that is 0. It reports whether a handover is in progress.
+func (n *Node) TransferLeadership(selectSuccessor func() uint64) bool {
+	if status := n.raw.BasicStatus(); status.RaftState != RoleLeader || status.LeadTransferee != raft.None {
+		return status.LeadTransferee != raft.None
+	}
+	successor := selectSuccessor()
+	if successor != raft.None {
+		n.raw.TransferLeader(successor)
+	}
+	return successor != raft.None
+}
