@@ -7,7 +7,9 @@ package descriptors
 
 import (
 	"cmp"
+	"log/slog"
 	"net"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -43,20 +45,32 @@ func checkConnection(conn net.Conn) error {
 	return cmp.Or(err, reserveErr)
 }
 
-// LimitListener makes a TCP listener close a connection that has a reserved
-// descriptor, and fail as if the process had none left.
-func LimitListener(listener net.Listener) net.Listener { return limitedListener{listener} }
+// LimitListener makes a TCP listener close each connection that has a reserved
+// descriptor, so that its client tries another node at once. Accept returns no
+// error for it, because a caller's backoff would delay all that are queued behind it.
+func LimitListener(listener net.Listener, logger *slog.Logger) net.Listener {
+	return &limitedListener{Listener: listener, logger: logger}
+}
 
-type limitedListener struct{ net.Listener }
+type limitedListener struct {
+	net.Listener
+	logger       *slog.Logger
+	refusedCount atomic.Uint64
+}
 
-func (l limitedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	if err := checkConnection(conn); err != nil {
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if err = checkConnection(conn); err == nil {
+			return conn, nil
+		}
 		_ = conn.Close()
-		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: err}
+		// Anyone who can reach the port can cause a refusal, so only powers of two are logged.
+		if count := l.refusedCount.Add(1); count&(count-1) == 0 {
+			l.logger.Warn("cannot accept a client connection", "listen_address", l.Addr(), "refused_count", count, "error", err)
+		}
 	}
-	return conn, nil
 }

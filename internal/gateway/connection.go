@@ -82,8 +82,11 @@ func (c *connection) performHandshake() (identity string, err error) {
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
 	}
-	c.socket.beginHandshake(c.gateway.handshakeSlots)
-	defer c.socket.endHandshake()
+	c.socket.handshake = &handshake{scheduler: c.gateway.handshakes, conn: c.socket.TCPConn}
+	defer func() {
+		c.socket.handshake.releaseSlot()
+		c.socket.handshake = nil
+	}()
 	c.stream, identity = &c.socket, access.Anonymous
 	if c.gateway.tlsConfig != nil {
 		stream := tls.Server(&c.socket, c.gateway.tlsConfig)

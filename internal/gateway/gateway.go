@@ -34,7 +34,7 @@ const (
 	defaultIdleTimeout = 10 * time.Second
 	// maxReaderCount readers saturate one router.
 	maxReaderCount = 4
-	// acceptRetryInterval applies when the process is out of file descriptors.
+	// acceptRetryInterval applies when even the reserved file descriptors are in use.
 	acceptRetryInterval = 250 * time.Millisecond
 )
 
@@ -68,8 +68,7 @@ type Gateway struct {
 	startedAt       time.Time
 	lastReaderIndex atomic.Uint64
 	counters        counters
-	// handshakeSlots bounds the handshakes that use a processor at one time.
-	handshakeSlots chan struct{}
+	handshakes      *handshakeScheduler
 
 	// lifetime ends at Close. goroutines counts the acceptor and the readers.
 	lifetime   context.Context
@@ -107,17 +106,17 @@ func Start(options Options) (*Gateway, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	g := &Gateway{
-		options:   options,
-		listener:  descriptors.LimitListener(listener),
-		router:    routing.NewRouter(options.Loop),
-		access:    access.NewController(options.Config, usesTLS),
-		auditLog:  auditLog,
-		startedAt: time.Now(),
-
-		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		options:    options,
+		listener:   descriptors.LimitListener(listener, options.Logger),
+		router:     routing.NewRouter(options.Loop),
+		access:     access.NewController(options.Config, usesTLS),
+		auditLog:   auditLog,
+		startedAt:  time.Now(),
+		handshakes: newHandshakeScheduler(runtime.GOMAXPROCS(0)),
 	}
 	if usesTLS {
 		g.tlsConfig = options.Credentials.ServerConfig()
+		g.tlsConfig.GetConfigForClient = admitHandshake
 	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.inbox = newInbox(options.Loop, g.router)

@@ -30,8 +30,8 @@ type socket struct {
 	// TCPConn is closed after the handshake, and detached replaces it.
 	*net.TCPConn
 	detached nonblocking.DetachedSocket
-	// handshakeSlots is a semaphore. It is nil after the handshake.
-	handshakeSlots chan struct{}
+	// handshake is nil once the prefaces are exchanged.
+	handshake *handshake
 
 	// The mutex is needed because a TLS read can write.
 	mutex     sync.Mutex
@@ -54,24 +54,9 @@ func (s *socket) detach() error {
 	return err
 }
 
-// beginHandshake occupies one of slots until endHandshake, except while Read waits
-// for the client. Otherwise the cryptography of thousands of reconnecting clients
-// would fill the scheduler's run queues, ahead of renewals and Raft heartbeats.
-func (s *socket) beginHandshake(slots chan struct{}) {
-	s.handshakeSlots = slots
-	slots <- struct{}{}
-}
-
-func (s *socket) endHandshake() {
-	<-s.handshakeSlots
-	s.handshakeSlots = nil
-}
-
 func (s *socket) Read(data []byte) (int, error) {
-	if slots := s.handshakeSlots; slots != nil {
-		<-slots
-		defer s.beginHandshake(slots)
-		return s.TCPConn.Read(data)
+	if s.handshake != nil {
+		return s.handshake.Read(data)
 	}
 	return s.detached.Read(data)
 }
@@ -87,8 +72,8 @@ func (s *socket) discardInput(timeout time.Duration) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	if s.handshakeSlots != nil {
-		return s.TCPConn.Write(data)
+	if s.handshake != nil {
+		return s.handshake.Write(data)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -95,7 +95,7 @@ func Start(options Options) (*Server, error) {
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(usesTLS)
 	s.server.Protocols.SetUnencryptedHTTP2(!usesTLS)
-	go s.serveConnections(descriptors.LimitListener(listener))
+	go s.serveConnections(descriptors.LimitListener(listener, options.Logger))
 	return s, nil
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -43,6 +44,12 @@ func TestConnectionsLeaveDescriptorsForTheLog(t *testing.T) {
 			require.NoError(t, err)
 			t.Cleanup(func() { _ = conn.Close() })
 		}
+	}
+	// A further client is served or refused at once, however many were refused before it.
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node.ClientAddress, tlsConfig)
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
+	if err == nil {
+		require.NoError(t, conn.NetConn().Close())
 	}
 	c.writeUntilSnapshot("us-east-1")
 	require.NotEqual(t, devcluster.StateExited, c.getNode(name).State)
