@@ -31,7 +31,8 @@ const closeTimeout = 2 * time.Second
 // Client is a connection to a Meridian cluster. It reconnects and fails over
 // between its endpoints by itself, without losing locks.
 type Client struct {
-	config Config
+	// dialer belongs to the goroutine that has set isDialing.
+	dialer *dialer
 	// lifetime ends when Close has finished with the connection.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -55,21 +56,25 @@ type Client struct {
 }
 
 // Connect returns a client once one of config.Endpoints has answered. If none
-// does, it fails with ErrUnavailable and the cause for each. ctx bounds only
-// this call.
-func Connect(ctx context.Context, config Config) (*Client, error) {
+// does, it fails with ErrUnavailable and the cause for each, or keeps trying if
+// options has [WithWaitForAvailability]. ctx bounds only this call.
+func Connect(ctx context.Context, config Config, options ...CallOption) (*Client, error) {
 	config, err := config.normalize()
 	if err != nil {
 		return nil, err
 	}
-	connection, err := dialAnyEndpoint(ctx, config, config.Endpoints)
+	dialer := newDialer(config)
+	connection, err := dialer.dialAnyAddress(ctx)
+	if err != nil && mergeCallOptions(options).waitForAvailability {
+		connection, err = dialer.redialUntilConnected(ctx, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: no gateway is reachable: %w", ErrUnavailable, err)
 	}
 
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	c := &Client{config: config, core: clientcore.New(clock.Now(), rand.New(rand.NewChaCha8(seed)))}
+	c := &Client{dialer: dialer, core: clientcore.New(clock.Now(), rand.New(rand.NewChaCha8(seed)))}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.closeOnce = sync.OnceValue(c.shutDown)
 

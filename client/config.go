@@ -19,15 +19,19 @@ const defaultDialTimeout = 5 * time.Second
 // Config says how to reach a cluster.
 type Config struct {
 	// Endpoints lists gateways as host:port, normally those of the local region.
+	// A host name stands for all of its addresses.
 	Endpoints []string
 	// TLS is usually the result of LoadTLS. Nil selects plaintext.
 	TLS *tls.Config
-	// DialTimeout bounds one attempt to connect to one endpoint, handshakes
-	// included. The default is 5 s.
+	// DialTimeout bounds one attempt to connect to one address, handshakes
+	// included. The default is 5 s. An address that sends nothing is skipped sooner.
 	DialTimeout time.Duration
 	// DialContext opens the TCP connection to an endpoint, for example through a
 	// proxy. Nil selects a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// LookupHost returns the IP addresses of a host name. Nil selects the system's
+	// resolver, unless DialContext is set, which then receives the name itself.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 }
 
 // LoadTLS returns a configuration for mutual TLS from PEM files. It accepts only
@@ -79,6 +83,9 @@ func (c Config) normalize() (Config, error) {
 		return c, fmt.Errorf("%w: Config.DialTimeout (%s) must not be negative", ErrInvalidArgument, c.DialTimeout)
 	}
 	c.DialTimeout = cmp.Or(c.DialTimeout, defaultDialTimeout)
+	if c.DialContext == nil && c.LookupHost == nil {
+		c.LookupHost = net.DefaultResolver.LookupHost
+	}
 	if c.DialContext == nil {
 		c.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext // PING does the work of TCP keep-alives.
 	}

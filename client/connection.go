@@ -13,8 +13,7 @@ const maxRetainedBufferSize = 256 << 10
 
 // connection is one connection to a gateway, with a reader and a writer goroutine.
 type connection struct {
-	endpoint string
-	region   string
+	region string
 	// socket is what is closed: closing a TLS stream can block.
 	socket net.Conn
 	stream net.Conn

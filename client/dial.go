@@ -5,8 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -15,69 +16,79 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// dialStagger is how long one endpoint may delay the attempt at the next.
-const dialStagger = 500 * time.Millisecond
+// initialSilenceTimeout is how long an address may take to accept a connection,
+// and then to send its first byte, before the next address is tried.
+const initialSilenceTimeout = 500 * time.Millisecond
 
-type dialResult struct {
-	connection *connection
-	err        error
+var (
+	errSilentAddress = errors.New("no response")
+	// errCertificateRejected needs an operator, so no call waits for it to pass.
+	errCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
+)
+
+// dialer opens a client's connections, one attempt at a time. Concurrent attempts
+// would multiply the handshakes of gateways that are slow because of handshakes.
+// It is not safe for concurrent use.
+type dialer struct {
+	config   Config
+	resolver addressResolver
 }
 
-// dialAnyEndpoint tries each of endpoints once, in random order, and returns the
-// first connection that answers. endpoints must not be empty.
-func dialAnyEndpoint(ctx context.Context, config Config, endpoints []string) (*connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		results      = make(chan dialResult)
-		order        = rand.Perm(len(endpoints))
-		runningCount int
-		first        *connection
-		errs         []error
-	)
-	for len(order) > 0 || runningCount > 0 {
-		if len(order) > 0 {
-			endpoint := endpoints[order[0]]
-			order = order[1:]
-			runningCount++
-			go func() {
-				connection, err := dialEndpoint(ctx, config, endpoint)
-				results <- dialResult{connection, err}
-			}()
-		}
-		select {
-		case <-time.After(dialStagger):
-		case result := <-results:
-			runningCount--
-			switch {
-			case result.err != nil:
-				errs = append(errs, result.err)
-			case first == nil:
-				first, order = result.connection, nil
-				cancel()
-			default:
-				result.connection.socket.Close()
+func newDialer(config Config) *dialer {
+	return &dialer{config: config, resolver: newAddressResolver(config)}
+}
+
+// dialAnyAddress returns the first connection that answers. It tries every address
+// once. Until DialTimeout has passed it then repeats the silent ones, with twice
+// the timeout in each round, in case the network is slow.
+func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
+	addresses, lookupErr := d.resolver.listAddresses(ctx)
+	errs := make([]error, len(addresses))
+	repeatUntil := time.Now().Add(d.config.DialTimeout)
+	needsAttempt := func(err error) bool {
+		return err == nil || errors.Is(err, errSilentAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
+	}
+	for silenceTimeout := initialSilenceTimeout; slices.ContainsFunc(errs, needsAttempt); silenceTimeout *= 2 {
+		for index, address := range addresses {
+			if !needsAttempt(errs[index]) {
+				continue
 			}
+			connection, err := d.dialAddress(ctx, address, silenceTimeout)
+			if err == nil {
+				d.resolver.lastConnected = address
+				return connection, nil
+			}
+			errs[index] = fmt.Errorf("%s: %w", address, err)
 		}
 	}
-	if first == nil {
-		return nil, errors.Join(errs...)
+	if lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) }) {
+		errs = append(errs, errCertificateRejected)
 	}
-	return first, nil
+	return nil, errors.Join(append(errs, lookupErr)...)
 }
 
-func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, config.DialTimeout)
+// isAuthenticationFailure reports that one side has rejected the other's certificate.
+func isAuthenticationFailure(err error) bool {
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	// crypto/tls has no exported type for an alert that it receives.
+	alert, isNetworkError := errors.AsType[*net.OpError](err)
+	return isUnverified || isNetworkError && alert.Op == "remote error"
+}
+
+// dialAddress fails with errSilentAddress if the gateway may be dead. One that has
+// sent a byte is running, and has all of DialTimeout to reach this client's handshake.
+func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenceTimeout time.Duration) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.config.DialTimeout)
 	defer cancel()
-	socket, err := config.DialContext(ctx, "tcp", endpoint)
+	socket, err := d.openSocket(ctx, address, silenceTimeout)
 	if err != nil {
 		return nil, err
 	}
-	connection := &connection{endpoint: endpoint, socket: socket, stream: nonblocking.WrapConn(socket)}
-	if config.TLS != nil {
-		tlsConfig := config.TLS.Clone()
+	connection := &connection{socket: socket, stream: &firstByteConn{Conn: nonblocking.WrapConn(socket), timeout: silenceTimeout}}
+	if d.config.TLS != nil {
+		tlsConfig := d.config.TLS.Clone()
 		if tlsConfig.ServerName == "" {
-			tlsConfig.ServerName, _, _ = net.SplitHostPort(endpoint)
+			tlsConfig.ServerName, _, _ = net.SplitHostPort(address.endpoint)
 		}
 		connection.stream = tls.Client(connection.stream, tlsConfig)
 	}
@@ -90,12 +101,48 @@ func dialEndpoint(ctx context.Context, config Config, endpoint string) (*connect
 	}
 	if err != nil {
 		socket.Close()
-		if config.TLS == nil && ctx.Err() == nil {
+		if d.config.TLS == nil && ctx.Err() == nil && !errors.Is(err, errSilentAddress) {
 			err = fmt.Errorf("%w (this client has no TLS configuration)", err)
 		}
-		return nil, fmt.Errorf("handshake with %s: %w", endpoint, err)
+		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return connection, nil
+}
+
+func (d *dialer) openSocket(ctx context.Context, address gatewayAddress, timeout time.Duration) (net.Conn, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	socket, err := d.config.DialContext(ctx, "tcp", address.resolved)
+	if err != nil && !time.Now().Before(deadline) {
+		err = fmt.Errorf("%w for %s", errSilentAddress, timeout)
+	}
+	return socket, err
+}
+
+// firstByteConn fails its first Read with errSilentAddress after timeout.
+type firstByteConn struct {
+	net.Conn
+	// timeout is 0 after the first Read.
+	timeout time.Duration
+}
+
+func (c *firstByteConn) Read(data []byte) (int, error) {
+	if c.timeout == 0 {
+		return c.Conn.Read(data)
+	}
+	// On a socket without deadlines, DialTimeout still ends the attempt.
+	_ = c.SetReadDeadline(time.Now().Add(c.timeout))
+	size, err := c.Conn.Read(data)
+	_ = c.SetReadDeadline(time.Time{})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("%w for %s", errSilentAddress, c.timeout)
+	}
+	c.timeout = 0
+	return size, err
 }
 
 // performHandshake exchanges prefaces and a PING, which proves that the gateway
@@ -106,7 +153,6 @@ func (c *connection) performHandshake() error {
 	if _, err := c.stream.Write(handshake); err != nil {
 		return err
 	}
-	sentAt := time.Now()
 	if err := protocol.ReadPreface(c.stream, protocol.ClientMagic); err != nil {
 		return err
 	}
@@ -124,7 +170,7 @@ func (c *connection) performHandshake() error {
 				return err
 			}
 			if response.Id == ping.Id {
-				c.region, c.liveness.roundTrip = response.Message, time.Since(sentAt)
+				c.region = response.Message
 				return nil
 			}
 		}

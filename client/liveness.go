@@ -12,11 +12,14 @@ const (
 	idlePingInterval = 2 * time.Second
 	// probeDelay is the silence, while a response is expected, that causes a PING.
 	probeDelay = 150 * time.Millisecond
-	// probeTimeout, plus two round trips, is how long that PING may be unanswered
-	// before other endpoints are dialed.
-	probeTimeout = 300 * time.Millisecond
+	// minProbeTimeout is how long that PING may be unanswered before a new connection
+	// is dialed. A gateway that has answered one slowly is busy: for busyDuration,
+	// it gets twice that delay, up to maxProbeTimeout.
+	minProbeTimeout = 300 * time.Millisecond
+	maxProbeTimeout = 2 * time.Second
+	busyDuration    = 5 * time.Second
 	// disconnectTimeout is the further silence after which the connection is
-	// closed although no other endpoint has answered.
+	// closed although no new one has answered.
 	disconnectTimeout = 4 * time.Second
 )
 
@@ -36,7 +39,13 @@ type liveness struct {
 	// deadline ends state, unless that is livenessIdle.
 	deadline   clock.Instant
 	lastSentAt clock.Instant
-	roundTrip  time.Duration
+	// probedAt is when the state last became livenessProbing.
+	probedAt clock.Instant
+	// busyProbeTimeout replaces minProbeTimeout until busyUntil.
+	busyProbeTimeout time.Duration
+	busyUntil        clock.Instant
+	// cancelDial, if set, ends the search for this connection's replacement.
+	cancelDial func()
 }
 
 func (l *liveness) recordSend(now clock.Instant) {
@@ -47,9 +56,29 @@ func (l *liveness) recordSend(now clock.Instant) {
 }
 
 func (l *liveness) recordReceive(now clock.Instant, isResponseExpected bool) {
+	if l.state >= livenessProbing {
+		l.finishProbe(now)
+	}
 	l.state = livenessIdle
 	if isResponseExpected {
 		l.state, l.deadline = livenessAwaiting, now.Add(probeDelay)
+	}
+}
+
+func (l *liveness) finishProbe(now clock.Instant) {
+	if timeout := 2 * now.Sub(l.probedAt); timeout > minProbeTimeout {
+		l.busyProbeTimeout, l.busyUntil = min(timeout, maxProbeTimeout), now.Add(busyDuration)
+	}
+	if l.cancelDial != nil {
+		l.cancelDial()
+		l.cancelDial = nil
+	}
+}
+
+func (l *liveness) startProbe(now clock.Instant) {
+	l.state, l.probedAt, l.deadline = livenessProbing, now, now.Add(minProbeTimeout)
+	if now < l.busyUntil {
+		l.deadline = now.Add(l.busyProbeTimeout)
 	}
 }
 
@@ -76,7 +105,7 @@ func (c *Client) checkLiveness() {
 	switch l.state {
 	case livenessIdle:
 	case livenessAwaiting:
-		l.state, l.deadline = livenessProbing, now.Add(probeTimeout+2*min(l.roundTrip, probeTimeout))
+		l.startProbe(now)
 		c.core.SendPing()
 	case livenessProbing:
 		l.state, l.deadline = livenessSuspect, now.Add(disconnectTimeout)

@@ -22,7 +22,10 @@ const (
 	operationTimeout = 5 * time.Minute
 )
 
-const endpointsVariable = "MERIDIAN_ENDPOINTS"
+const (
+	endpointsVariable       = "MERIDIAN_ENDPOINTS"
+	waitForAvailabilityFlag = "wait-for-availability"
+)
 
 var connectionFlags = []struct{ name, variable, usage string }{
 	{"endpoints", endpointsVariable, "comma-separated gateways as host:port"},
@@ -89,6 +92,14 @@ For a local cluster, start "meridian dev" and run:
 		return nil, &exitError{exitUsage, err}
 	}
 	connected, err := client.Connect(ctx, config)
+	// A command without the flag does not wait.
+	if shouldWait, _ := command.Flags().GetBool(waitForAvailabilityFlag); shouldWait && errors.Is(err, client.ErrUnavailable) {
+		printDiagnostic(command.ErrOrStderr(), "waiting for a gateway: %v", err)
+		connected, err = client.Connect(ctx, config, client.WithWaitForAvailability())
+		if err != nil && ctx.Err() != nil {
+			return nil, &exitError{exitTimeout, fmt.Errorf("timed out: %w", err)}
+		}
+	}
 	if errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrResourceExhausted) {
 		return nil, &exitError{exitUnavailable, fmt.Errorf(
 			"%w\nCheck that the cluster is running, and that --endpoints, --ca-file, --cert-file and --key-file (or MERIDIAN_*) belong to it", err)}

@@ -40,6 +40,11 @@ type requestHandler func(request *meridianv1.Request, response *meridianv1.Respo
 func startMockGateway(t *testing.T, handle requestHandler) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	serveMockListener(t, listener, handle)
+	return listener.Addr().String()
+}
+
+func serveMockListener(t *testing.T, listener net.Listener, handle requestHandler) {
 	var server sync.WaitGroup
 	t.Cleanup(func() {
 		listener.Close()
@@ -54,7 +59,6 @@ func startMockGateway(t *testing.T, handle requestHandler) string {
 			serveMockConnection(connection, handle)
 		}
 	})
-	return listener.Addr().String()
 }
 
 func serveMockConnection(connection net.Conn, handle requestHandler) {

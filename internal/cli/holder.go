@@ -38,7 +38,7 @@ func (h *lockHolder) addFlags(command *cobra.Command) {
 	flags.DurationVar(&h.ttl, "ttl", client.DefaultTTL, "how long the lock outlives its last renewal")
 	flags.StringVar(&h.label, "label", "", "name of this session, shown to operators (default HOST:PID)")
 	flags.BoolVar(&h.try, "try", false, "fail at once if the lock is taken")
-	flags.BoolVar(&h.waitForAvailability, "wait-for-availability", false, "wait for an unreachable or overloaded owner instead of failing")
+	flags.BoolVar(&h.waitForAvailability, waitForAvailabilityFlag, false, "wait for an unreachable or overloaded gateway or owner instead of failing")
 }
 
 // cutCommandLine returns the arguments before "--". It checks the command that

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"container/heap"
 	"fmt"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -128,10 +129,28 @@ func (c *Core) retryDueCalls() {
 		if watch, ok := call.operation.(*Watch); ok {
 			watch.sendUnwatch()
 		}
-		if c.disconnectCause == nil || call.operation.handleUnavailable(fmt.Errorf("%w: no gateway is reachable: %s", ErrUnavailable, c.disconnectCause.Error())) {
+		if c.disconnectCause == nil || call.operation.handleUnavailable(c.newDisconnectedError()) {
 			c.transmit(call)
 		}
 	}
+}
+
+func (c *Core) newDisconnectedError() error {
+	return fmt.Errorf("%w: no gateway is reachable: %s", ErrUnavailable, c.disconnectCause.Error())
+}
+
+// CancelCalls follows SetDisconnected if waiting cannot remove its cause. It fails
+// all acquisitions, queries and watches. Grants keep their deadlines.
+func (c *Core) CancelCalls() {
+	for _, call := range c.listCalls() {
+		if operation, ok := call.operation.(interface{ Cancel(cause error) }); ok {
+			operation.Cancel(c.newDisconnectedError())
+		}
+	}
+}
+
+func (c *Core) listCalls() []*call {
+	return slices.Concat(c.awaiting.collect(), c.parked.collect(), c.delayed)
 }
 
 func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {

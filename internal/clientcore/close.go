@@ -19,7 +19,7 @@ func (s *Session) Close(done Handler) {
 // Close fails all queries and watches with ErrClosed, and closes all sessions.
 func (c *Core) Close(done Handler) {
 	c.isClosed = true
-	for _, call := range slices.Concat(c.awaiting.collect(), c.parked.collect(), c.delayed) {
+	for _, call := range c.listCalls() {
 		if call.attachment == nil {
 			call.finish(ErrClosed)
 		}

@@ -83,6 +83,7 @@ export class Acquisition implements Dependent, Waiter {
     this.#call = this.#attachment.createCall({
       buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
+      cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
       handleUnavailable: (error) => {
         // Unlike UNAVAILABLE, this refusal means that the last transmission has no effect.
         const isRefused = error.code === "RESOURCE_EXHAUSTED";

@@ -89,6 +89,7 @@ export class Attachment {
         return this.#addressRequest(handlers.buildRequest());
       },
       handleUnavailable: (error) => handlers.handleUnavailable(error),
+      cancel: (error) => handlers.cancel?.(error),
       handleResponse: (response, sentAt) => {
         if (this.checkDeadline() === 0) return;
         const isAmbiguousExpiry = response.status === Status.SESSION_EXPIRED && sentIncarnation !== this.incarnation;

@@ -30,6 +30,8 @@ export interface CallHandlers {
   handleResponse(response: Response, sentAt: number): void;
   /** Takes UNAVAILABLE or RESOURCE_EXHAUSTED. A retry follows unless it finishes or parks the call. */
   handleUnavailable(error: MeridianError): void;
+  /** Takes an error that waiting cannot remove. Without this handler, the call continues. */
+  cancel?(error: MeridianError): void;
   /** Takes the ID of a transmission on the current connection whose responses are now ignored. */
   handleSuperseded?(id: bigint): void;
 }
@@ -64,6 +66,10 @@ export class Call {
   handleDisconnect(): void {
     if (this.#timeoutAt === undefined) return;
     if (this.#timeoutAt - readClock() > UNAVAILABLE_TIMEOUT_MS) this.#startTimeout(UNAVAILABLE_TIMEOUT_MS);
+  }
+
+  cancel(error: MeridianError): void {
+    this.handlers.cancel?.(error);
   }
 
   /** Stops retries and ignores responses until the next transmit or connection. */

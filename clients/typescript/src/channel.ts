@@ -1,9 +1,10 @@
 import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { CallOptions } from "./call.js";
 import { addJitter, readClock } from "./clock.js";
 import type { Config } from "./config.js";
 import { type Connection, PING_ID } from "./connection.js";
-import { dialAnyEndpoint } from "./dial.js";
+import { CertificateRejectedError, Dialer } from "./dial.js";
 import { MeridianError } from "./errors.js";
 import type { RequestFields, Response } from "./wire.js";
 
@@ -17,26 +18,31 @@ type ResponseHandler = (response: Response, sentAt: number) => void;
 /** Numbers requests and matches responses, over a connection that it replaces when that fails. */
 export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   /** The unfinished calls, which are sent again on each new connection. */
-  readonly calls = new Set<{ transmit(): void; handleDisconnect(): void }>();
+  readonly calls = new Set<{ transmit(): void; handleDisconnect(): void; cancel(error: MeridianError): void }>();
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
+  readonly #dialer: Dialer;
   #connection: Connection | undefined;
   #lastId = PING_ID;
+  #hasConnected = false;
   #isDialing = false;
   #disconnectCause = "";
 
-  constructor(private readonly config: Config) {
+  constructor(config: Config) {
     super();
+    this.#dialer = new Dialer(config);
   }
 
   get isConnected(): boolean {
     return this.#connection !== undefined;
   }
 
-  /** Tries each endpoint once. */
-  async connect(): Promise<void> {
-    await this.#dialCandidates();
-    if (!this.isConnected) throw this.createDisconnectedError();
+  /** Makes one pass over the addresses, or as many as it takes with waitForAvailability. */
+  async connect({ signal = this.#lifetime.signal, waitForAvailability }: CallOptions): Promise<void> {
+    await (waitForAvailability ? this.#dialUntilConnected(signal) : this.#dialWhileNeeded(signal));
+    if (this.isConnected) return;
+    signal.throwIfAborted();
+    throw this.createDisconnectedError();
   }
 
   close(): void {
@@ -86,47 +92,55 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   #adoptConnection(connection: Connection): void {
     this.#dropConnection();
     this.#connection = connection;
+    this.#hasConnected = true;
     connection.on("response", (response) => {
       const transmission = this.#transmissions.get(response.id);
       transmission?.handler(response, transmission.sentAt);
       if (response.id === 0n) this.emit("event", response);
     });
-    connection.on("suspect", () => void this.#dialUntilConnected());
+    connection.on("suspect", () => void this.#dialUntilConnected(this.#lifetime.signal));
     connection.on("close", (cause) => {
       this.#disconnectCause = cause.message;
       this.#dropConnection();
       for (const call of this.calls) call.handleDisconnect();
-      void this.#dialUntilConnected();
+      void this.#dialUntilConnected(this.#lifetime.signal);
     });
     for (const call of this.calls) call.transmit();
     this.emit("connect");
   }
 
-  /** Returns no endpoints if no new connection is needed. */
-  #listCandidates(): string[] {
-    if (this.#lifetime.signal.aborted || this.#connection?.isSuspect === false) return [];
-    return this.config.endpoints.filter((endpoint) => endpoint !== this.#connection?.endpoint);
+  #needsConnection(signal: AbortSignal): boolean {
+    return !signal.aborted && (this.#connection?.isSuspect ?? true);
   }
 
-  /** Replaces a suspect connection only if another gateway answers before it does. */
-  async #dialCandidates(): Promise<void> {
-    let connection;
+  /** Makes one pass over the addresses. It replaces a suspect connection only if a new one answers before it does. */
+  async #dialWhileNeeded(signal: AbortSignal): Promise<void> {
+    const pass = new AbortController();
+    const cancelPass = () => pass.abort();
+    const suspect = this.#connection?.on("recover", cancelPass);
+    signal.addEventListener("abort", cancelPass);
     try {
-      connection = await dialAnyEndpoint({ ...this.config, endpoints: this.#listCandidates() }, this.#lifetime.signal);
+      const connection = await this.#dialer.dialAnyAddress(pass.signal);
+      if (this.#needsConnection(signal)) this.#adoptConnection(connection);
+      else connection.close();
     } catch (error) {
       this.#disconnectCause = (error as Error).message;
-      return;
+      if (error instanceof CertificateRejectedError && !this.isConnected) {
+        if (!this.#hasConnected) throw this.createDisconnectedError();
+        for (const call of [...this.calls]) call.cancel(this.createDisconnectedError());
+      }
+    } finally {
+      suspect?.off("recover", cancelPass);
+      signal.removeEventListener("abort", cancelPass);
     }
-    if (this.#listCandidates().length > 0) this.#adoptConnection(connection);
-    else connection.close();
   }
 
-  async #dialUntilConnected(): Promise<void> {
+  async #dialUntilConnected(signal: AbortSignal): Promise<void> {
     if (this.#isDialing) return;
     this.#isDialing = true;
     let delayMs = MIN_REDIAL_DELAY_MS;
-    while (this.#listCandidates().length > 0) {
-      await this.#dialCandidates();
+    while (this.#needsConnection(signal)) {
+      await this.#dialWhileNeeded(signal);
       await sleep(addJitter(delayMs));
       delayMs = Math.min(2 * delayMs, MAX_REDIAL_DELAY_MS);
     }

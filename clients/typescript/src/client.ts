@@ -25,11 +25,11 @@ export class Client {
   }
 
   /** Resolves once one endpoint has answered. If none does, it rejects with UNAVAILABLE and the cause for each. */
-  static async connect(config = readConfigFromEnvironment()): Promise<Client> {
+  static async connect(config = readConfigFromEnvironment(), options: CallOptions = {}): Promise<Client> {
     if (config.endpoints.length === 0) throw new MeridianError("INVALID_ARGUMENT", "endpoints must not be empty");
     config.endpoints.forEach(parseEndpoint);
-    const channel = new Channel(structuredClone(config));
-    await channel.connect();
+    const channel = new Channel({ ...config, endpoints: [...config.endpoints], tls: structuredClone(config.tls) });
+    await channel.connect(options);
     return new Client(channel);
   }
 

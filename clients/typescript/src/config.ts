@@ -10,10 +10,12 @@ export interface TlsFiles {
 
 /** How to reach a cluster. */
 export interface Config {
-  /** Gateways as host:port, normally those of the local region. */
+  /** Gateways as host:port, normally those of the local region. A host name stands for all of its addresses. */
   endpoints: readonly string[];
   /** Omitting it selects plaintext. */
   tls?: TlsFiles;
+  /** Returns the IP addresses of a host name. Omitting it selects the system's resolver. */
+  lookupHost?: (host: string) => Promise<string[]>;
 }
 
 /** Reads MERIDIAN_ENDPOINTS and, for TLS, all of MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE. */

@@ -10,8 +10,11 @@ export const PING_ID = 1n;
 // Timeouts count ticks instead of elapsed time, so a pause of this process is not attributed to the gateway.
 const TICK_MS = 150;
 const IDLE_PING_TICKS = 13;
-const SUSPECT_TICKS = 3;
-const DISCONNECT_TICKS = 33;
+/** How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for BUSY_TICKS. */
+const MIN_PROBE_TICKS = 2;
+const MAX_PROBE_TICKS = 13;
+const BUSY_TICKS = 33;
+const DISCONNECT_TICKS = 35;
 
 interface ConnectionEvents {
   /** A PING was answered. */
@@ -19,6 +22,8 @@ interface ConnectionEvents {
   response: [Response];
   /** A PING is overdue. */
   suspect: [];
+  /** A suspect connection has input. */
+  recover: [];
   close: [cause: Error];
 }
 
@@ -31,27 +36,26 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   #hasInput = false;
   #silentTicks = 0;
   #idleTicks = 0;
+  #probeTicks = MIN_PROBE_TICKS;
+  #remainingBusyTicks = 0;
+  #isEstablished = false;
 
-  constructor(
-    readonly endpoint: string,
-    private readonly socket: Socket,
-  ) {
+  constructor(private readonly socket: Socket) {
     super();
     let cause = new Error("the connection was closed");
     const ticker = setInterval(() => this.#checkLiveness(), TICK_MS);
-    socket.setNoDelay();
     socket.on("data", (chunk: Buffer) => this.#handleChunk(chunk));
     socket.on("error", (error) => (cause = error));
     socket.on("close", () => {
       clearInterval(ticker);
-      this.emit("close", new Error(`${endpoint}: ${cause.message}`));
+      this.emit("close", cause);
     });
     socket.write(PREFACE);
     this.#sendPing();
   }
 
   get isSuspect(): boolean {
-    return this.#silentTicks >= SUSPECT_TICKS;
+    return this.#silentTicks > this.#probeTicks;
   }
 
   sendRequest(request: RequestFields): void {
@@ -68,9 +72,18 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.sendRequest({ id: PING_ID, operation: Operation.PING });
   }
 
-  #handleChunk(chunk: Buffer): void {
+  #recordInput(): void {
+    if (this.isSuspect) this.emit("recover");
+    if (this.#isEstablished && 2 * this.#silentTicks > MIN_PROBE_TICKS) {
+      this.#probeTicks = Math.min(2 * this.#silentTicks, MAX_PROBE_TICKS);
+      this.#remainingBusyTicks = BUSY_TICKS;
+    }
     this.#hasInput = true;
     this.#silentTicks = 0;
+  }
+
+  #handleChunk(chunk: Buffer): void {
+    this.#recordInput();
     let responses: Response[] = [];
     try {
       responses = this.#reader.decodeChunk(chunk);
@@ -82,6 +95,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
         this.socket.destroy(createResponseError(response));
       } else if (response.id === PING_ID) {
         this.#unansweredCount = 0;
+        this.#isEstablished = true;
         this.emit("pong");
       } else {
         if (response.id !== 0n && this.#unansweredCount > 0) this.#unansweredCount--;
@@ -93,8 +107,9 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   #checkLiveness(): void {
     if (!this.#hasInput && this.#unansweredCount > 0) this.#silentTicks++;
     this.#hasInput = false;
+    if (--this.#remainingBusyTicks <= 0 && this.#silentTicks === 0) this.#probeTicks = MIN_PROBE_TICKS;
     if (++this.#idleTicks >= IDLE_PING_TICKS || this.#silentTicks === 1) this.#sendPing();
-    if (this.#silentTicks === SUSPECT_TICKS) this.emit("suspect");
+    if (this.#silentTicks === this.#probeTicks + 1) this.emit("suspect");
     if (this.#silentTicks === DISCONNECT_TICKS) {
       this.socket.destroy(new Error(`no response for ${DISCONNECT_TICKS * TICK_MS} ms`));
     }

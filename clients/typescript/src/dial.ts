@@ -1,51 +1,104 @@
-import { randomInt } from "node:crypto";
+import net from "node:net";
+import { AddressResolver, type GatewayAddress } from "./addresses.js";
+import { readClock } from "./clock.js";
 import type { Config } from "./config.js";
 import { Connection } from "./connection.js";
-import { loadSocketFactory } from "./socket.js";
+import { loadSocketWrapper, type SocketWrapper } from "./socket.js";
 
-/** How long one endpoint may delay the attempt at the next. */
-const DIAL_STAGGER_MS = 500;
+/** Bounds one attempt, handshakes included. */
+const DIAL_TIMEOUT_MS = 5000;
+/** How long an address may take to accept a connection, and then to send its first byte, before the next is tried. */
+const INITIAL_SILENCE_TIMEOUT_MS = 500;
 
-/** Tries each of at least one endpoint once, in random order, and returns the first connection that answers a PING. */
-export async function dialAnyEndpoint({ endpoints, tls }: Config, signal: AbortSignal): Promise<Connection> {
-  const openSocket = await loadSocketFactory(tls);
-  signal.throwIfAborted();
-  const untried = [...endpoints];
-  const attempts = new Set<Connection>();
-  const failures: string[] = [];
-  let staggerTimer: NodeJS.Timeout | undefined;
+/** Matches the codes of OpenSSL's verification errors, and of the alerts that it receives. */
+const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT/;
 
+class SilentAddressError extends Error {}
+
+/** Authentication has failed at every address. That needs an operator, so no call waits for it to pass. */
+export class CertificateRejectedError extends Error {}
+
+/**
+ * Opens a client's connections, one attempt at a time. Concurrent attempts would multiply the handshakes of gateways
+ * that are slow because of handshakes.
+ */
+export class Dialer {
+  readonly #resolver: AddressResolver;
+
+  constructor(private readonly config: Config) {
+    this.#resolver = new AddressResolver(config);
+  }
+
+  /**
+   * Returns the first connection that answers a PING. It tries every address once. Until DIAL_TIMEOUT_MS has passed it
+   * then repeats the silent ones, with twice the timeout in each round, in case the network is slow.
+   */
+  async dialAnyAddress(signal: AbortSignal): Promise<Connection> {
+    const wrapSocket = await loadSocketWrapper(this.config.tls);
+    const { addresses, lookupFailures } = await this.#resolver.listAddresses();
+    const attempts = addresses.map((address) => ({ address, timeoutMs: INITIAL_SILENCE_TIMEOUT_MS }));
+    const failures = new Map<GatewayAddress, string>();
+    let rejectedCount = 0;
+    const repeatUntil = readClock() + DIAL_TIMEOUT_MS;
+    for (const { address, timeoutMs } of attempts) {
+      signal.throwIfAborted();
+      if (failures.has(address) && readClock() >= repeatUntil) break;
+      try {
+        const connection = await dialAddress(address, wrapSocket, timeoutMs, signal);
+        this.#resolver.lastConnected = address;
+        return connection;
+      } catch (error) {
+        failures.set(address, `${address.description}: ${(error as Error).message}`);
+        if (AUTHENTICATION_FAILURE_CODE.test((error as NodeJS.ErrnoException).code ?? "")) rejectedCount++;
+        if (error instanceof SilentAddressError) attempts.push({ address, timeoutMs: 2 * timeoutMs });
+      }
+    }
+    const hint = this.config.tls ? "" : " (this client has no TLS configuration)";
+    const causes = [...failures.values(), ...lookupFailures].join("; ");
+    if (lookupFailures.length > 0 || rejectedCount < addresses.length) throw new Error(causes + hint);
+    throw new CertificateRejectedError(`TLS authentication failed at every address: ${causes}`);
+  }
+}
+
+/**
+ * Rejects with SilentAddressError if the gateway may be dead. One that has sent a byte is running, and has all of
+ * DIAL_TIMEOUT_MS to reach this client's handshake.
+ */
+function dialAddress(
+  { host, port }: GatewayAddress,
+  wrapSocket: SocketWrapper,
+  silenceTimeoutMs: number,
+  signal: AbortSignal,
+): Promise<Connection> {
+  const socket = net.connect({ host, port, noDelay: true });
+  const connection = new Connection(wrapSocket(socket, host));
   return new Promise((resolve, reject) => {
-    function stopAttempts(): void {
-      clearTimeout(staggerTimer);
-      signal.removeEventListener("abort", reportFailure);
-      for (const attempt of attempts) attempt.removeAllListeners().close();
+    function finishAttempt(error?: Error): void {
+      clearTimeout(silenceTimer);
+      clearTimeout(dialTimer);
+      signal.removeEventListener("abort", handleAbort);
+      connection.removeAllListeners();
+      if (error) {
+        connection.close();
+        reject(error);
+      } else {
+        resolve(connection);
+      }
     }
 
-    function reportFailure(): void {
-      stopAttempts();
-      reject(new Error(failures.join("; ") + (tls ? "" : " (this client has no TLS configuration)")));
+    function checkSilence(): void {
+      if (socket.bytesRead === 0) finishAttempt(new SilentAddressError(`no response for ${silenceTimeoutMs} ms`));
     }
 
-    function startAttempt(): void {
-      clearTimeout(staggerTimer);
-      if (untried.length === 0) return;
-      const [endpoint] = untried.splice(randomInt(untried.length), 1) as [string];
-      const connection = new Connection(endpoint, openSocket(endpoint));
-      attempts.add(connection);
-      staggerTimer = setTimeout(startAttempt, DIAL_STAGGER_MS);
-      connection.on("pong", () => {
-        attempts.delete(connection);
-        stopAttempts();
-        resolve(connection.removeAllListeners());
-      });
-      connection.on("close", (cause) => {
-        if (failures.push(cause.message) === endpoints.length) reportFailure();
-        else startAttempt();
-      });
-    }
-
-    signal.addEventListener("abort", reportFailure);
-    startAttempt();
+    const handleAbort = () => finishAttempt(new Error("the attempt was canceled"));
+    // setImmediate first reads the input that arrived during a pause of this process.
+    const silenceTimer = setTimeout(() => setImmediate(checkSilence), silenceTimeoutMs);
+    const dialTimer = setTimeout(
+      () => finishAttempt(new Error(`the handshake took over ${DIAL_TIMEOUT_MS} ms`)),
+      DIAL_TIMEOUT_MS,
+    );
+    socket.on("connect", () => silenceTimer.refresh());
+    signal.addEventListener("abort", handleAbort);
+    connection.on("pong", finishAttempt).on("close", finishAttempt);
   });
 }

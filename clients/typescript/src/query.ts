@@ -36,6 +36,7 @@ export class Query {
       handleUnavailable: (error) => {
         if (!options.waitForAvailability && !this.#isEstablished) this.fail(error);
       },
+      cancel: (error) => this.fail(error),
       handleSuperseded: (watchId) => {
         if (request.operation === Operation.WATCH) channel.sendRequest({ operation: Operation.UNWATCH, watchId });
       },

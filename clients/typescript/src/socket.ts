@@ -1,22 +1,24 @@
 import { readFile } from "node:fs/promises";
-import net from "node:net";
+import type { Socket } from "node:net";
 import tls from "node:tls";
-import { parseEndpoint, type TlsFiles } from "./config.js";
+import type { TlsFiles } from "./config.js";
 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
 const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
 
-/** Reads files, and returns a function that starts to connect to an endpoint. */
-export async function loadSocketFactory(files: TlsFiles | undefined): Promise<(endpoint: string) => net.Socket> {
-  if (!files) return (endpoint) => net.connect(parseEndpoint(endpoint));
+/** Returns the stream to use on a TCP socket to host. */
+export type SocketWrapper = (socket: Socket, host: string) => Socket;
+
+/** Reads files, and returns a function that adds TLS to a socket. */
+export async function loadSocketWrapper(files: TlsFiles | undefined): Promise<SocketWrapper> {
+  if (!files) return (socket) => socket;
   const [ca, cert, key] = await Promise.all([
     readFile(files.caFile),
     readFile(files.certFile),
     readFile(files.keyFile),
   ]);
   const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3" });
-  return (endpoint) =>
-    tls.connect({ ...parseEndpoint(endpoint), secureContext, checkServerIdentity: checkNodeCertificate });
+  return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity: checkNodeCertificate });
 }
 
 /** Replaces the host name check. Node has already verified the chain. */

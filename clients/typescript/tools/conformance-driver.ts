@@ -2,7 +2,14 @@
 
 import { once } from "node:events";
 import { createInterface } from "node:readline";
-import { Client, type Grant, type LockState, MeridianError, type Session } from "../src/index.js";
+import {
+  Client,
+  type Grant,
+  type LockState,
+  MeridianError,
+  readConfigFromEnvironment,
+  type Session,
+} from "../src/index.js";
 
 interface Command {
   id: number;
@@ -14,7 +21,8 @@ interface Command {
   durationMs: number;
 }
 
-const client = await Client.connect();
+const lookupHost = () => Promise.resolve(process.env.CONFORMANCE_HOST_ADDRESSES?.split(",") ?? []);
+const client = await Client.connect({ ...readConfigFromEnvironment(), lookupHost }, { waitForAvailability: true });
 const controllers = new Map<number, AbortController>();
 /** What each command created, by command ID. */
 const objects = new Map<number, unknown>();

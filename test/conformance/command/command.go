@@ -1,10 +1,15 @@
 // Package command defines the messages between the conformance scenarios and a
 // driver, a process that wraps one language's client.
 //
-// A driver connects with the MERIDIAN_ environment variables, reads one JSON
-// Command per line, executes the commands concurrently, and prints one Result
-// per line. At the end of its input it closes the client and exits with 0.
+// A driver connects with the MERIDIAN_ environment variables, and waits for
+// availability. It reads one JSON Command per line, executes the commands
+// concurrently, and prints one Result per line. At the end of its input it closes
+// the client and exits with 0.
 package command
+
+// HostAddressesVariable names the environment variable with the comma-separated IP
+// addresses to which a driver resolves every host name.
+const HostAddressesVariable = "CONFORMANCE_HOST_ADDRESSES"
 
 // Operation selects a call of the client.
 type Operation string

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"log"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,8 +49,11 @@ func serveCommands() error {
 	if err != nil {
 		return err
 	}
+	config.LookupHost = func(context.Context, string) ([]string, error) {
+		return strings.Split(os.Getenv(command.HostAddressesVariable), ","), nil
+	}
 	var d driver
-	if d.client, err = client.Connect(context.Background(), config); err != nil {
+	if d.client, err = client.Connect(context.Background(), config, client.WithWaitForAvailability()); err != nil {
 		return err
 	}
 	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestResolverKeepsAddressesThroughOutageOfDNS(t *testing.T) {
+	isAvailable := true
+	resolver := newAddressResolver(Config{
+		Endpoints: []string{"gateways.test:7401", "127.0.0.3:7401"}, DialTimeout: testTimeout,
+		LookupHost: func(ctx context.Context, _ string) ([]string, error) {
+			if isAvailable {
+				return []string{"127.0.0.1", "::1"}, nil
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	})
+	expected := []gatewayAddress{{"gateways.test:7401", "127.0.0.1:7401"}, {"gateways.test:7401", "[::1]:7401"}, {"127.0.0.3:7401", "127.0.0.3:7401"}}
+	addresses, err := resolver.listAddresses(t.Context())
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected, addresses)
+
+	isAvailable, resolver.lastConnected = false, expected[0]
+	addresses, err = resolver.listAddresses(t.Context())
+	require.ErrorContains(t, err, "gateways.test:7401")
+	require.ElementsMatch(t, expected, addresses)
+	require.Equal(t, resolver.lastConnected, addresses[2])
+}

@@ -1,0 +1,64 @@
+import { lookup } from "node:dns/promises";
+import { isIP } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Config, parseEndpoint } from "./config.js";
+
+const LOOKUP_TIMEOUT_MS = 5000;
+/** Bounds the lookup of a name whose previous addresses can be used instead. */
+const REFRESH_TIMEOUT_MS = 200;
+
+/** One IP address of a configured endpoint. */
+export interface GatewayAddress {
+  description: string;
+  host: string;
+  port: number;
+}
+
+/** Expands endpoints to addresses. Node alone would stop at a frozen gateway, whose kernel accepts connections. */
+export class AddressResolver {
+  lastConnected: GatewayAddress | undefined;
+  /** The last successful lookups, so that an outage of DNS does not prevent a failover. */
+  readonly #addressesByEndpoint = new Map<string, GatewayAddress[]>();
+
+  constructor(private readonly config: Config) {}
+
+  /**
+   * Returns all addresses in random order, and the causes of failed lookups. lastConnected comes last, because its
+   * connection has just failed. It is still listed, because a load balancer may choose another gateway this time.
+   */
+  async listAddresses(): Promise<{ addresses: GatewayAddress[]; lookupFailures: string[] }> {
+    const { endpoints } = this.config;
+    const lookupFailures: string[] = [];
+    await Promise.all(
+      endpoints.map((endpoint) =>
+        this.#lookUpEndpoint(endpoint).catch((error: unknown) =>
+          lookupFailures.push(`${endpoint}: ${(error as Error).message}`),
+        ),
+      ),
+    );
+    const addresses = endpoints
+      .flatMap((endpoint) => this.#addressesByEndpoint.get(endpoint) ?? [])
+      .map((address) => ({ address, key: address.description === this.lastConnected?.description ? 1 : Math.random() }))
+      .sort((a, b) => a.key - b.key)
+      .map(({ address }) => address);
+    return { addresses, lookupFailures };
+  }
+
+  async #lookUpEndpoint(endpoint: string): Promise<void> {
+    const { host, port } = parseEndpoint(endpoint);
+    const timeoutMs = this.#addressesByEndpoint.has(endpoint) ? REFRESH_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
+    const { lookupHost = lookUpSystemHost } = this.config;
+    const ips = isIP(host) ? [host] : await Promise.race([lookupHost(host), sleep(timeoutMs, [], { ref: false })]);
+    if (ips.length === 0) throw new Error(`no address was found within ${timeoutMs} ms`);
+    const addresses = ips.map((ip) => ({
+      description: ip === host ? endpoint : `${endpoint} (${ip})`,
+      host: ip,
+      port,
+    }));
+    this.#addressesByEndpoint.set(endpoint, addresses);
+  }
+}
+
+async function lookUpSystemHost(host: string): Promise<string[]> {
+  return (await lookup(host, { all: true })).map(({ address }) => address);
+}

@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestElectWaitsForGatewayOnRequest(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	arguments := []string{"elect", "--wait-for-availability", "--endpoints", listener.Addr().String(), "ns/a", "value"}
+	require.Contains(t, startCommand(t, nil, append(arguments, "--timeout", "100ms")...).requireExit(exitTimeout), "no gateway is reachable")
+
+	process := startCommand(t, nil, append(arguments, "--", "echo", "executed")...)
+	for range 3 {
+		refused, err := listener.Accept()
+		require.NoError(t, err)
+		require.NoError(t, refused.Close())
+	}
+	serveMockListener(t, listener, nil)
+	output := process.requireExit(0)
+	require.Contains(t, output, "executed")
+	require.Contains(t, output, "waiting for a gateway")
+}

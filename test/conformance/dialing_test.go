@@ -1,0 +1,131 @@
+package conformance_test
+
+import (
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+// The client has one endpoint, as behind a load balancer. Closing the stalled
+// connection only after a timeout of several seconds would lose short sessions.
+func checkStalledSocketIsReplaced(f *fixture) {
+	b := f.startBalancer(1)
+	stalled := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
+	stalled.isStalled.Store(true)
+	read := f.sendQuery(command.Get, f.path)
+	replacement := b.waitForConnection()
+	time.Sleep(5 * pollInterval)
+	require.False(f.t, stalled.hasEnded.Load(), "the client must dial while its connection is only suspect")
+	replacement.relayResponses()
+	b.relayUntilDone(read, nil)
+	stalled.waitForEnd()
+}
+
+// Each address of one host name in turn is the only one that answers. All accept connections.
+func checkEveryAddressIsDialed(f *fixture) {
+	b, port, ips := f.newBalancer(), "0", []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
+	for _, ip := range ips {
+		address, err := b.addListener(net.JoinHostPort(ip, port))
+		if err != nil {
+			f.t.Skipf("the scenario needs the loopback address %s: %v", ip, err)
+		}
+		_, port, _ = net.SplitHostPort(address)
+	}
+	b.startDriver([]string{"gateways.test:" + port}, command.HostAddressesVariable+"="+strings.Join(ips, ","))
+	for _, ip := range ips {
+		b.relayUntilDone(f.sendQuery(command.Get, f.path), func(c *balancedConnection) bool {
+			return c.client.LocalAddr().String() == net.JoinHostPort(ip, port)
+		}).isStalled.Store(true)
+	}
+}
+
+func checkBusyGatewayIsAwaited(f *fixture) {
+	b := f.startBalancer(3)
+	read := f.sendQuery(command.Get, f.path)
+	busy := b.waitForBusyConnection()
+	time.Sleep(1500 * time.Millisecond)
+	require.Empty(f.t, b.accepted, "the client must not dial again once it has received a byte")
+	_, err := io.CopyN(io.Discard, busy.gateway, 1)
+	require.NoError(f.t, err)
+	busy.relayResponses()
+	b.relayUntilDone(read, nil)
+}
+
+// waitForBusyConnection sends the first byte of a TLS ServerHello on the next
+// connection, as a gateway does when it has other handshakes to finish.
+func (b *balancer) waitForBusyConnection() *balancedConnection {
+	const handshakeRecordType = 22
+	busy := b.waitForConnection()
+	_, err := busy.Write([]byte{handshakeRecordType})
+	require.NoError(b.fixture.t, err)
+	return busy
+}
+
+func checkSilentAttemptIsAbandoned(f *fixture) {
+	b := f.startBalancer(3)
+	read := f.sendQuery(command.Get, f.path)
+	silent, next := b.waitForConnection(), b.waitForBusyConnection()
+	time.Sleep(time.Second)
+	require.True(f.t, silent.hasEnded.Load(), "the client must have one attempt at a time")
+	next.client.Close()
+	b.relayUntilDone(read, nil)
+}
+
+// The gateways answer each request after twice the time that makes them suspect.
+// Only the first of those requests may cause a dial.
+func checkSlowGatewayIsKept(f *fixture) {
+	const requestCount = 5
+	b := f.startBalancer(3)
+	slow := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
+	for range requestCount {
+		slow.writeMutex.Lock()
+		read := f.sendQuery(command.Get, f.path)
+		time.Sleep(900 * time.Millisecond)
+		slow.writeMutex.Unlock()
+		read.requireSuccess()
+	}
+	require.Less(f.t, len(b.accepted), requestCount-1)
+	for len(b.accepted) > 0 {
+		b.waitForConnection().waitForEnd()
+	}
+}
+
+func checkConnectWaitsWithBackoff(f *fixture) {
+	b := f.startBalancer(1)
+	read := f.sendQuery(command.Get, f.path)
+	b.waitForConnection().client.Close()
+	start := time.Now()
+	for range 7 {
+		b.waitForConnection().client.Close()
+	}
+	require.Greater(f.t, time.Since(start), 750*time.Millisecond)
+	b.relayUntilDone(read, nil)
+}
+
+// The cluster is rebuilt with a new certificate authority, so no wait could succeed.
+func checkOtherAuthorityEndsCalls(f *fixture) {
+	b := f.startBalancer(1)
+	connection := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
+	_, acquisition := f.queueBehindCompetitor(f.createSession(shortTTL, ""))
+	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
+	watch.callMethod(command.ReadWatch).requireSuccess()
+
+	directory := f.t.TempDir()
+	require.NoError(f.t, pki.CreateAuthority(directory))
+	require.NoError(f.t, pki.IssueNodeCertificate(directory, "node", nil, time.Hour))
+	credentials, err := pki.LoadNodeCredentials(directory, "node")
+	require.NoError(f.t, err)
+	b.otherCluster.Store(credentials.ServerConfig())
+	connection.client.Close()
+	acquisition.requireError("UNAVAILABLE")
+	watch.callMethod(command.ReadWatch).requireError("UNAVAILABLE")
+	b.relaysAll.Store(true)
+	b.otherCluster.Store(nil)
+	b.fixture.completeRoundTrip()
+}
