@@ -17,6 +17,7 @@ func addCohortFlags(flags *pflag.FlagSet, options *cohort.Options) {
 	flags.BoolVar(&options.DiesSilently, "die-silently", false, "leave the connections of dead sessions open")
 	flags.Float64Var(&options.MaxClockDrift, "max-clock-drift", float64(config.DefaultTiming().MaxClockDrift), "the cluster's max_clock_drift, for the expected time of each expiry")
 	flags.BoolVar(&options.SynchronizesRenewals, "synchronize-renewals", false, "cohort: delay all writes of the population until the next multiple of the renewal interval")
+	flags.BoolVar(&options.DropsConnections, "drop-connections", false, "cohort: close all connections of the population at once")
 	flags.Float64Var(&options.OverloadRate, "overload-rate", 0, "cohort: acquires plus releases per second offered by pipelined clients, some of which retry")
 	flags.IntVar(&options.PollerCount, "pollers", 0, "cohort: sessions that poll a held lock without a delay")
 	flags.IntVar(&options.StalledWatcherCount, "stalled-watchers", 0, "cohort: connections that watch busy locks and do not read")

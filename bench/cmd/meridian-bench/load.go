@@ -64,11 +64,13 @@ func (f *loadFlags) configureDriver() (err error) {
 	if len(f.endpoints) == 0 {
 		return errors.New("--endpoints REGION=HOST:PORT is required")
 	}
-	// Thousands of concurrent handshakes can exceed the default timeout.
-	config := client.Config{DialTimeout: 30 * time.Second}
+	var config client.Config
 	if f.cohorts.SynchronizesRenewals { // A wrapped socket disables the client's raw system calls.
 		f.cohorts.PopulationSockets = new(cohort.Sockets)
 		config.DialContext = f.cohorts.PopulationSockets.DialContext
+	} else {
+		f.cohorts.PopulationDials = new(cohort.DialRecorder)
+		config.DialContext = f.cohorts.PopulationDials.DialContext
 	}
 	if f.caFile+f.certFile+f.keyFile != "" {
 		if config.TLS, err = client.LoadTLS(f.caFile, f.certFile, f.keyFile); err != nil {

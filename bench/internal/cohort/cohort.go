@@ -36,6 +36,11 @@ type Options struct {
 	SynchronizesRenewals bool
 	PopulationSockets    *Sockets
 
+	// DropsConnections closes all connections of PopulationDials at once.
+	DropsConnections bool
+	// PopulationDials, if set, also gives the measurement NewConnections.
+	PopulationDials *DialRecorder
+
 	// OverloadRate is the offered acquires plus releases per second.
 	OverloadRate float64
 	// PollerCount clients read and try a held lock without a delay.
@@ -60,6 +65,9 @@ func (o Options) listCohorts() (cohorts []cohort) {
 	if o.SynchronizesRenewals {
 		cohorts = append(cohorts, synchronizedRenewals{o})
 	}
+	if o.DropsConnections {
+		cohorts = append(cohorts, massReconnect{o})
+	}
 	if o.OverloadRate > 0 {
 		cohorts = append(cohorts, &overload{Options: o})
 	}
@@ -81,6 +89,9 @@ func (o Options) Validate() error {
 		load.CheckRange("overload rate", o.OverloadRate, 0, 1e9),
 		load.CheckRange("poller count", o.PollerCount, 0, 1<<20),
 		load.CheckRange("stalled watcher count", o.StalledWatcherCount, 0, 1<<20),
+	}
+	if o.DropsConnections && o.SynchronizesRenewals {
+		errs = append(errs, errors.New("dropped connections cannot be combined with synchronized renewals, which prevent reconnects"))
 	}
 	if len(o.listCohorts()) > 0 {
 		errs = append(errs,
@@ -126,6 +137,9 @@ func (s *Set) openPool(ctx context.Context, connectionCount, sessionCount int) (
 // Start schedules the cohorts for a run that starts at startTime.
 func (s *Set) Start(ctx context.Context, startTime time.Time) {
 	ctx, s.stop = context.WithCancel(ctx)
+	if dials := s.options.PopulationDials; dials != nil {
+		dials.openedCount.Store(0)
+	}
 	start := startTime.Add(s.options.Start)
 	for _, cohort := range s.cohorts {
 		s.tasks.Go(func() {
@@ -142,6 +156,9 @@ func (s *Set) Finish(outcome *result.Result) {
 	s.tasks.Wait()
 	for _, cohort := range s.cohorts {
 		cohort.addMeasurements(outcome)
+	}
+	if dials := s.options.PopulationDials; dials != nil {
+		outcome.Cohorts.AddCount(NewConnections, dials.openedCount.Load())
 	}
 }
 

@@ -27,7 +27,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 		// A new leader gives every session a full TTL. That lengthens the run, but
 		// not the target.
 		killOffset := (firstExpiry + lastExpiry) / 2
-		lastExpiry = killOffset + maxFailoverGap + expiryWait
+		lastExpiry = killOffset + failoverTargets.maxGap + expiryWait
 		script = func() error {
 			t.sleepUntil(ctx, killOffset)
 			leader, err := t.cluster.FindLeader(ctx, hotRegion)
@@ -57,7 +57,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	otherP99 := getLocalP99(measured, firstExpiry, lastExpiry+maxRegrantDelay, hotRegion)
 	if v.killsLeader {
 		o.RecordValue("other traffic's p99, ms", otherP99)
-		o.ExpectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(maxFailoverGap))
+		o.ExpectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(failoverTargets.maxGap))
 		return nil
 	}
 	o.expectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(lockCount))

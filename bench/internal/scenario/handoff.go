@@ -64,7 +64,7 @@ func (t *trial) measureResignations(ctx context.Context) error {
 			return err
 		}
 		t.outcome.RecordValue(step.name+": p50, ms", delays.P50)
-		t.outcome.ExpectAtMost(step.name+": p99, ms", delays.P99, toMilliseconds(maxHandoverGap))
+		t.outcome.ExpectAtMost(step.name+": p99, ms", delays.P99, toMilliseconds(handoverTargets.maxGap))
 		t.outcome.expectZero(step.name+": wrong successors", misorderedCount)
 	}
 	return nil

@@ -3,7 +3,6 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -70,13 +69,11 @@ func (t *trial) awaitStableLeaders(ctx context.Context, initial clusterSample) e
 // killGateway kills a follower of the hot region, with its embedded gateway, and
 // waits until the other gateways have its clients.
 func (t *trial) killGateway(ctx context.Context) error {
-	leader, err := t.cluster.FindLeader(ctx, hotRegion)
+	follower, err := t.findBusiestFollower(ctx)
 	if err != nil {
 		return err
 	}
-	replicas := t.listRunningReplicas(hotRegion)
-	follower := replicas[slices.IndexFunc(replicas, func(node devcluster.NodeInfo) bool { return node.Name != leader })]
-	expectedCount, err := t.countConnections(ctx, replicas...)
+	expectedCount, err := t.countConnections(ctx, t.listRunningReplicas(hotRegion)...)
 	if err != nil {
 		return err
 	}

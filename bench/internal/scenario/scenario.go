@@ -51,7 +51,9 @@ type Scenario struct {
 	loadsAllRegions  bool
 	timing           config.Timing
 	separateGateways int
-	run              func(context.Context, *trial) error
+	// hasOneCore overrides Options.ServerCores, and lowers the rate accordingly.
+	hasOneCore bool
+	run        func(context.Context, *trial) error
 }
 
 // ListScenarios returns every scenario.
@@ -67,6 +69,11 @@ func ListScenarios() []Scenario {
 		{Name: "slow-link", Description: "T8: 2 s spikes and 3% loss on one link, then on all of a region's", loadsAllRegions: true, run: runSlowLink},
 		{Name: "leader-kill", Description: "T9: SIGKILL of the regional leader", run: runLeaderKill},
 		{Name: "leader-freeze", Description: "T9: SIGSTOP of the regional leader", run: runLeaderFreeze},
+		{Name: "follower-kill", Description: "T9: SIGKILL of a follower, whose clients must reconnect", run: runFollowerKill},
+		{Name: "follower-freeze", Description: "T9: SIGSTOP of a follower", run: runFollowerFreeze},
+		{Name: "follower-kill-one-core", Description: "T9: with one core per server and a tenth of the rate", hasOneCore: true, run: runFollowerKill},
+		{Name: "mass-reconnect", Description: "all clients of a region lose their connections at once", run: runMassReconnect},
+		{Name: "mass-reconnect-one-core", Description: "with one core per server and a tenth of the rate", hasOneCore: true, run: runMassReconnect},
 		{Name: "slow-disk", Description: "T9: each fdatasync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
 		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
 		{Name: "region-loss", Description: "T10: the hot region is cut off", loadsAllRegions: true, run: runRegionLoss},
@@ -112,6 +119,9 @@ func (o Options) Validate() error {
 // one of the outcome's failures.
 func (s Scenario) Run(ctx context.Context, options Options) *Outcome {
 	options.LoadsAllRegions = options.LoadsAllRegions || s.loadsAllRegions
+	if s.hasOneCore {
+		options.ServerCores, options.LoadFlags = 1, slices.Concat(oneCoreLoadFlags, options.LoadFlags)
+	}
 	t := &trial{Options: options, outcome: &Outcome{Scenario: s.Name, Scale: options.Scale}}
 	if err := t.runOnCluster(ctx, s); err != nil {
 		t.outcome.Failures = append(t.outcome.Failures, err.Error())
