@@ -1,54 +1,78 @@
 #!/usr/bin/env bash
-# Checks delegation.pml with spin: no violation with every guard, and a
+# Checks the models with spin: no violation with every guard, and a
 # counterexample without each. See README.md.
 set -euo pipefail
 
-# Columns: omitted guard (0 for none), R, DURATION, MAX_INDEX, MOVES, TERMS.
+# A case is a model, the omitted guard (0 for none), and the values of the model's parameters.
+export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS'
+export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 quick_cases='
-0                    2 2 4 0 0
-0                    1 1 4 0 0
-0                    2 1 4 1 0
-0                    1 1 3 1 0
-0                    1 1 4 0 1
-ACK_UNREVOKED        2 1 2 0 0
-ACK_EPOCH            2 1 2 0 0
-CONFIRM_APPLIED      2 1 2 0 0
-CONFIRM_LAPSED       2 1 2 0 0
-CONFIRM_QUORUM       2 1 2 0 0
-CONFIRM_EPOCH        2 1 4 0 0
-RESTART_CATCH_UP     2 1 2 0 0
-RESTART_PROMISE      2 1 2 0 0
-SNAPSHOT_PROMISE     2 1 3 1 0
-PROMISE_SPANS_EPOCHS 1 1 3 0 1
-BOTH_TERMS           1 1 3 0 1
-RETIRE_LAPSED        1 1 4 0 1
-TRANSFER_MOVE_ID     2 1 3 1 0
-TRANSFER_UNREVOKED   2 1 3 1 0
-TRANSFER_PROMISE     2 1 3 1 0
-TABLE_ID             2 1 4 1 0
-REPLY_DEADLINE       2 1 2 0 0
-CLIENT_DEADLINE_CAP  2 2 2 0 0
-ATOMIC_VIEW          2 1 2 0 0
-SURRENDER_FROZEN     2 1 1 1 0
-IMPORT_FULL_TTL      2 1 1 1 0
-0                    2 2 1 1 0
-RENEWAL_SCOPE        2 2 1 1 0'
+delegation 0                    2 2 4 0 0
+delegation 0                    1 1 4 0 0
+delegation 0                    2 1 4 1 0
+delegation 0                    1 1 3 1 0
+delegation 0                    1 1 4 0 1
+delegation ACK_UNREVOKED        2 1 2 0 0
+delegation ACK_EPOCH            2 1 2 0 0
+delegation CONFIRM_APPLIED      2 1 2 0 0
+delegation CONFIRM_LAPSED       2 1 2 0 0
+delegation CONFIRM_QUORUM       2 1 2 0 0
+delegation CONFIRM_EPOCH        2 1 4 0 0
+delegation RESTART_CATCH_UP     2 1 2 0 0
+delegation RESTART_PROMISE      2 1 2 0 0
+delegation SNAPSHOT_PROMISE     2 1 3 1 0
+delegation PROMISE_SPANS_EPOCHS 1 1 3 0 1
+delegation BOTH_TERMS           1 1 3 0 1
+delegation RETIRE_LAPSED        1 1 4 0 1
+delegation TRANSFER_MOVE_ID     2 1 3 1 0
+delegation TRANSFER_UNREVOKED   2 1 3 1 0
+delegation TRANSFER_PROMISE     2 1 3 1 0
+delegation TABLE_ID             2 1 4 1 0
+delegation REPLY_DEADLINE       2 1 2 0 0
+delegation CLIENT_DEADLINE_CAP  2 2 2 0 0
+delegation ATOMIC_VIEW          2 1 2 0 0
+delegation SURRENDER_FROZEN     2 1 1 1 0
+delegation IMPORT_FULL_TTL      2 1 1 1 0
+delegation 0                    2 2 1 1 0
+delegation RENEWAL_SCOPE        2 2 1 1 0
+delegation CONFIRM_BY_VOTER     2 1 3 1 0
+delegation SURRENDER_APPLIED    2 1 1 1 0
+delegation SURRENDER_FINAL      2 1 1 1 0
+delegation FREEZE_ONCE          2 1 1 1 0
+acceptors 0                       1 1 0
+acceptors 0                       3 0 0
+acceptors ACK_REGION_MAJORITY     1 0 0
+acceptors CONFIRM_REGION_MAJORITY 1 0 0
+acceptors CONFIRM_STORED          1 1 0
+acceptors REPLICA_CATCH_UP        1 1 0
+acceptors RESTART_PROMISE         1 1 0
+acceptors ACK_CURRENT_LOG         1 1 0
+acceptors 0                       1 0 1
+acceptors ACCEPTORS_IN_TERMS      1 0 1'
 
 large_cases='
-0 1 2 6 0 0
-0 2 2 6 0 0
-0 2 2 4 1 0
-0 1 1 5 1 0
-0 2 1 5 1 0
-0 1 1 5 0 1
-0 2 1 5 0 1
-0 1 1 4 1 1'
+delegation 0 1 2 6 0 0
+delegation 0 2 2 6 0 0
+delegation 0 2 2 4 1 0
+delegation 0 1 1 5 1 0
+delegation 0 2 1 5 1 0
+delegation 0 1 1 5 0 1
+delegation 0 2 1 5 0 1
+delegation 0 1 1 4 1 1
+acceptors 0 3 1 0'
 
 check_case() {
-  local description="OMIT=$1 R=$2 DURATION=$3 MAX_INDEX=$4 MOVES=$5 TERMS=$6" outcome=incomplete expected=counterexample
-  [[ $1 != 0 ]] || expected=safe
+  local model=$1 options=("OMIT=$2") outcome=incomplete expected=counterexample
+  [[ $2 != 0 ]] || expected=safe
+  shift 2
+  local parameters=${model}_parameters
+  for parameter in ${!parameters}; do
+    options+=("$parameter=$1")
+    shift
+  done
+  local description="$model ${options[*]}"
   cd "$(mktemp -d "$build_directory/case.XXXXXX")"
-  spin "-DOMIT=$1" "-DR=$2" "-DDURATION=$3" "-DMAX_INDEX=$4" "-DMOVES=$5" "-DTERMS=$6" -a "$model"
+  spin "${options[@]/#/-D}" -a "$model_directory/$model.pml"
   cc -O1 -w -DSAFETY -DNOREDUCE "-DMEMLIM=$memory_limit_mib" -o pan pan.c
   ./pan -m1000000 -w24 -n >output || true
   if grep -q 'assertion violated' output; then
@@ -73,10 +97,10 @@ for program in spin cc; do
   command -v "$program" >/dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
 
-model="$(cd "$(dirname "$0")" && pwd)/delegation.pml"
+model_directory=$(cd "$(dirname "$0")" && pwd)
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
-export model build_directory memory_limit_mib
+export model_directory build_directory memory_limit_mib
 export -f check_case
-xargs -n 6 -P "${JOBS:-2}" bash -euc 'check_case "$@"' check_case <<<"$cases"
+xargs -L 1 -P "${JOBS:-2}" bash -euc 'check_case "$@"' check_case <<<"$cases"
 echo "Every case had the expected outcome."

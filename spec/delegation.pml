@@ -1,6 +1,7 @@
 /*
- * Safety model of delegation: 3 voters, 2 groups, 1 namespace, 1 lock. Group 0
- * has a renewed lease and group 1 a pinned one. README.md lists the properties,
+ * Safety model of delegation: 3 regions, 2 groups, 1 namespace, 1 lock. Group 0
+ * has a renewed lease and group 1 a pinned one. A region stands for a majority of
+ * its acceptors, which acceptors.pml justifies. README.md lists the properties,
  * guards and abstractions; check.sh runs the model.
  */
 
@@ -19,7 +20,7 @@
 #ifndef TERMS
 #define TERMS 0                 /* 1: changes of the renewal quorum */
 #endif
-#define N 3                     /* voters; the macros below assume 3 */
+#define N 3                     /* regions; the macros below assume 3 */
 
 /* Guards. -DOMIT=<name> removes one. */
 #define ACK_UNREVOKED        1
@@ -44,11 +45,22 @@
 #define SURRENDER_FROZEN     20
 #define IMPORT_FULL_TTL      21
 #define RENEWAL_SCOPE        22
+#define SURRENDER_APPLIED    23
+#define SURRENDER_FINAL      24
+#define FREEZE_ONCE          25
+#define CONFIRM_BY_VOTER     26
 #ifndef OMIT
 #define OMIT 0
 #endif
 #define HAS(guard) (OMIT != guard)
 #define REQUIRE(guard, condition) (OMIT == guard || (condition))
+
+/* The phases of a move at its source. */
+#define UNFROZEN    0
+#define FROZEN      1
+#define SURRENDERED 2
+#define ABANDONED   3
+#define IS_FROZEN(g) (groups[g].phase == FROZEN || groups[g].phase == SURRENDERED)
 
 /* The directory after a log prefix. */
 typedef Directory {
@@ -62,9 +74,9 @@ typedef Directory {
   byte move_id                  /* 0: no move; the destination is the other group */
 }
 
-typedef Voter {
+typedef Region {
   byte applied_index;
-  byte promise;                 /* ticks remaining, at the voter */
+  byte promise;                 /* ticks remaining, at the region */
   byte previous_promise;        /* the part made before the applied lease epoch */
   byte acked;                   /* ticks remaining, as counted by the group */
   byte confirmed                /* confirmation sent; survives a restart */
@@ -72,16 +84,19 @@ typedef Voter {
 
 typedef Group {
   byte view_index;              /* global log prefix that the group adopted */
-  byte frozen;
+  byte phase;                   /* of the move in the adopted directory */
   byte takeover_epoch;          /* identifies the table that the group has */
   byte session_timer            /* 0: the lock is free in that table */
 }
 
 Directory history[MAX_INDEX + 1];
 byte commit_index;
-Voter voters[N];
+Region regions[N];
 Group groups[2];
 byte carried_timer;             /* group 0's deadline from earlier lease epochs */
+byte transfer_promise;          /* ticks until a voter's promise for a transfer expires */
+byte copied_move_id;            /* move for which the destination has a frozen table */
+byte is_copy_stale;             /* the source has served since it sent that table */
 byte surrendered_move_id;       /* report in flight */
 byte client_timer;              /* ticks until the latest holder's deadline */
 byte client_group;              /* tracked only without RENEWAL_SCOPE */
@@ -90,26 +105,26 @@ byte max_served_takeover_epoch;
 hidden byte scratch;
 
 #define HEAD        history[commit_index]
-#define APPLIED(v)  history[voters[v].applied_index]
-#define PREVIOUS(v) history[voters[v].applied_index - 1]
+#define APPLIED(r)  history[regions[r].applied_index]
+#define PREVIOUS(r) history[regions[r].applied_index - 1]
 #define VIEW(g)     history[groups[g].view_index]
 #define CAN_APPEND  (commit_index < MAX_INDEX)
 
 #define ACK_COUNT(ticks) \
-  ((voters[0].acked > ticks) + (voters[1].acked > ticks) + (voters[2].acked > ticks))
+  ((regions[0].acked > ticks) + (regions[1].acked > ticks) + (regions[2].acked > ticks))
 #define LEASE_EXCEEDS(g, ticks) \
   (g == 1 || carried_timer > ticks || ACK_COUNT(ticks) >= VIEW(0).quorum)
-#define CONFIRM_COUNT (voters[0].confirmed + voters[1].confirmed + voters[2].confirmed)
+#define CONFIRM_COUNT (regions[0].confirmed + regions[1].confirmed + regions[2].confirmed)
 #define INTERSECTS(count, size) (size == 0 || count >= N - size + HAS(CONFIRM_QUORUM))
-#define PREVIOUS_LAPSED(v) (APPLIED(v).lease_epoch == HEAD.lease_epoch && \
-  REQUIRE(RETIRE_LAPSED, voters[v].previous_promise == 0))
+#define PREVIOUS_LAPSED(r) (APPLIED(r).lease_epoch == HEAD.lease_epoch && \
+  REQUIRE(RETIRE_LAPSED, regions[r].previous_promise == 0))
 #define RENEWAL_EPOCH (HAS(ATOMIC_VIEW) -> VIEW(0).lease_epoch : HEAD.lease_epoch)
 
-/* Symmetry reduction: voters are interchangeable, so they are kept sorted. */
-#define SORT_KEY(v) ((((voters[v].applied_index * 4 + voters[v].promise) * 4 + \
-  voters[v].previous_promise) * 4 + voters[v].acked) * 2 + voters[v].confirmed)
+/* Symmetry reduction: regions are interchangeable, so they are kept sorted. */
+#define SORT_KEY(r) ((((regions[r].applied_index * 4 + regions[r].promise) * 4 + \
+  regions[r].previous_promise) * 4 + regions[r].acked) * 2 + regions[r].confirmed)
 #define SWAP(a, b, field) \
-  scratch = voters[a].field; voters[a].field = voters[b].field; voters[b].field = scratch
+  scratch = regions[a].field; regions[a].field = regions[b].field; regions[b].field = scratch
 #define DECREMENT(timer) timer = (timer > 0 -> timer - 1 : 0)
 
 inline order_pair(a, b) {
@@ -121,7 +136,7 @@ inline order_pair(a, b) {
   fi
 }
 
-inline sort_voters() {
+inline sort_regions() {
 #ifndef NO_SYMMETRY
   order_pair(0, 1); order_pair(1, 2); order_pair(0, 1);
 #endif
@@ -132,83 +147,68 @@ inline advance_time() {
   d_step {
     printf("tick\n");
     for (scratch : 0 .. N - 1) {
-      DECREMENT(voters[scratch].promise);
-      DECREMENT(voters[scratch].previous_promise);
-      DECREMENT(voters[scratch].acked)
+      DECREMENT(regions[scratch].promise);
+      DECREMENT(regions[scratch].previous_promise);
+      DECREMENT(regions[scratch].acked)
     }
     DECREMENT(groups[0].session_timer); DECREMENT(groups[1].session_timer);
-    DECREMENT(carried_timer); DECREMENT(client_timer);
-    sort_voters()
+    DECREMENT(carried_timer); DECREMENT(client_timer); DECREMENT(transfer_promise);
+    sort_regions()
   }
 }
 
-/* ---- Voters ---- */
+/* ---- Regions ---- */
 
-inline renew_lease(v) {
+inline renew_lease(r) {
   d_step {
-    REQUIRE(ACK_EPOCH, APPLIED(v).lease_epoch == RENEWAL_EPOCH) &&
-    REQUIRE(ACK_UNREVOKED, !APPLIED(v).revoked);
-    printf("voter %d acknowledges a renewal\n", v);
-    voters[v].promise = DURATION;
-    voters[v].acked = DURATION;
-    sort_voters()
+    REQUIRE(ACK_EPOCH, APPLIED(r).lease_epoch == RENEWAL_EPOCH) &&
+    REQUIRE(ACK_UNREVOKED, !APPLIED(r).revoked);
+    printf("region %d acknowledges a renewal\n", r);
+    regions[r].promise = DURATION;
+    regions[r].acked = DURATION;
+    sort_regions()
   }
 }
 
-inline confirm_revocation(v) {
+inline confirm_revocation(r) {
   d_step {
-    !voters[v].confirmed && HEAD.revoked &&
-    REQUIRE(CONFIRM_APPLIED, APPLIED(v).revoked && APPLIED(v).lease_epoch == HEAD.lease_epoch) &&
-    REQUIRE(CONFIRM_LAPSED, voters[v].promise == 0);
-    printf("voter %d confirms the revocation\n", v);
-    voters[v].confirmed = 1;
-    sort_voters()
+    !regions[r].confirmed && HEAD.revoked &&
+    REQUIRE(CONFIRM_APPLIED, APPLIED(r).revoked && APPLIED(r).lease_epoch == HEAD.lease_epoch) &&
+    REQUIRE(CONFIRM_LAPSED, regions[r].promise == 0);
+    printf("region %d confirms the revocation\n", r);
+    regions[r].confirmed = 1;
+    sort_regions()
   }
 }
 
-inline apply_entry(v) {
+inline apply_entry(r) {
   d_step {
-    voters[v].applied_index < commit_index;
-    voters[v].applied_index++;
-    printf("voter %d applies entry %d\n", v, voters[v].applied_index);
+    regions[r].applied_index < commit_index;
+    regions[r].applied_index++;
+    printf("region %d applies entry %d\n", r, regions[r].applied_index);
     if
-    :: HAS(TRANSFER_PROMISE) && APPLIED(v).owner == 0 && PREVIOUS(v).owner == 1 ->
-       voters[v].promise = DURATION
-    :: TERMS && APPLIED(v).lease_epoch != PREVIOUS(v).lease_epoch ->
-       voters[v].promise = (HAS(PROMISE_SPANS_EPOCHS) -> voters[v].promise : 0);
-       voters[v].previous_promise = voters[v].promise
+    :: TERMS && APPLIED(r).lease_epoch != PREVIOUS(r).lease_epoch ->
+       regions[r].promise = (HAS(PROMISE_SPANS_EPOCHS) -> regions[r].promise : 0);
+       regions[r].previous_promise = regions[r].promise
     :: else
     fi;
-    sort_voters()
+    sort_regions()
   }
 }
 
-inline promise_every_epoch(v, ticks) {
-  voters[v].promise = ticks;
-  voters[v].previous_promise = (TERMS -> ticks : 0)
+inline promise_every_epoch(r, ticks) {
+  regions[r].promise = ticks;
+  regions[r].previous_promise = (TERMS -> ticks : 0)
 }
 
-inline install_snapshot(v) {
-  d_step {
-    voters[v].applied_index < commit_index;
-    printf("voter %d installs a snapshot at entry %d\n", v, commit_index);
-    voters[v].applied_index = commit_index;
-    if
-    :: HAS(SNAPSHOT_PROMISE) -> promise_every_epoch(v, DURATION)
-    :: else
-    fi;
-    sort_voters()
-  }
-}
-
-/* The disk reverts to entry 0. A voter that is silent until it has caught up is
+/* The disk reverts to entry 0. A region that is silent until it has caught up is
  * equivalent to one that catches up at once and is then not scheduled. */
-inline restart_voter(v) {
+inline restart_region(r) {
   d_step {
-    printf("voter %d restarts from an old disk\n", v);
-    voters[v].applied_index = (HAS(RESTART_CATCH_UP) -> commit_index : 0);
-    promise_every_epoch(v, (HAS(RESTART_PROMISE) -> DURATION : 0));
-    sort_voters()
+    printf("region %d restarts from an old disk\n", r);
+    regions[r].applied_index = (HAS(RESTART_CATCH_UP) -> commit_index : 0);
+    promise_every_epoch(r, (HAS(RESTART_PROMISE) -> DURATION : 0));
+    sort_regions()
   }
 }
 
@@ -224,6 +224,8 @@ inline append_entry() {
 
 inline clear_move() {
   HEAD.move_id = 0;
+  copied_move_id = 0;
+  is_copy_stale = 0;
   /* With the guard, the report can no longer apply. Clearing it merges states. */
   surrendered_move_id = (HAS(TRANSFER_MOVE_ID) -> 0 : surrendered_move_id)
 }
@@ -242,6 +244,7 @@ inline commit_revoke() {
 inline commit_expire(successor) {
   d_step {
     CAN_APPEND && HEAD.revoked && INTERSECTS(CONFIRM_COUNT, HEAD.quorum) &&
+    REQUIRE(CONFIRM_BY_VOTER, transfer_promise == 0) &&
     REQUIRE(BOTH_TERMS, INTERSECTS(CONFIRM_COUNT, HEAD.previous_quorum));
     append_entry();
     printf("entry %d: expire, with successor %d\n", commit_index, successor);
@@ -257,9 +260,9 @@ inline commit_expire(successor) {
     :: else
     fi;
 #if OMIT != CONFIRM_EPOCH
-    voters[0].confirmed = 0; voters[1].confirmed = 0; voters[2].confirmed = 0;
+    regions[0].confirmed = 0; regions[1].confirmed = 0; regions[2].confirmed = 0;
 #endif
-    sort_voters()
+    sort_regions()
   }
 }
 
@@ -302,7 +305,9 @@ inline commit_move_abort() {
   }
 }
 
-inline commit_transfer() {
+/* A voter learns of the transfer from the entry or from a snapshot, and guard names
+ * the promise that it makes then. Any lag would only make the promise end later. */
+inline commit_transfer(guard) {
   d_step {
     CAN_APPEND && HEAD.move_id > 0 && surrendered_move_id > 0 &&
     REQUIRE(TRANSFER_MOVE_ID, surrendered_move_id == HEAD.move_id) &&
@@ -311,19 +316,43 @@ inline commit_transfer() {
     HEAD.owner = 1 - HEAD.owner;
     HEAD.namespace_epoch++;
     printf("entry %d: transfer to group %d\n", commit_index, HEAD.owner);
+    assert(copied_move_id > 0 && !is_copy_stale);
+    transfer_promise = (HAS(guard) && HEAD.owner == 0 -> DURATION : transfer_promise);
     clear_move()
   }
 }
 
 /* ---- Regional groups ---- */
 
-/* A report for a move that has ended is not sent; one that is delayed past the
- * end of its move stands for it. */
-inline surrender_namespace(g) {
+/* A source acts only on the pending move. A step that is delayed past the end of
+ * its move stands for one that is taken after it. */
+#define IS_SOURCE(g) (VIEW(g).owner == g && VIEW(g).move_id > 0 && VIEW(g).move_id == HEAD.move_id)
+
+/* The destination keeps the first frozen table that it receives for a move. */
+inline apply_freeze(g) {
   d_step {
-    VIEW(g).owner == g && VIEW(g).move_id > 0 && VIEW(g).move_id == HEAD.move_id;
-    printf("group %d freezes and surrenders for move %d\n", g, VIEW(g).move_id);
-    groups[g].frozen = HAS(SURRENDER_FROZEN);
+    IS_SOURCE(g) && (groups[g].phase == UNFROZEN || !HAS(FREEZE_ONCE) && groups[g].phase == ABANDONED);
+    printf("group %d freezes and sends its table for move %d\n", g, VIEW(g).move_id);
+    groups[g].phase = FROZEN;
+    copied_move_id = VIEW(g).move_id
+  }
+}
+
+/* Unfreeze and surrender are entries of the source's log. Either can have been
+ * proposed at any time since the freeze, so each is checked when it is applied. */
+inline apply_unfreeze(g) {
+  d_step {
+    groups[g].phase == FROZEN || !HAS(SURRENDER_FINAL) && groups[g].phase == SURRENDERED;
+    printf("group %d unfreezes\n", g);
+    groups[g].phase = ABANDONED
+  }
+}
+
+inline apply_and_report_surrender(g) {
+  d_step {
+    IS_SOURCE(g) && (groups[g].phase == FROZEN || !HAS(SURRENDER_FROZEN) && groups[g].phase == ABANDONED);
+    printf("group %d surrenders for move %d\n", g, VIEW(g).move_id);
+    groups[g].phase = (HAS(SURRENDER_APPLIED) -> SURRENDERED : FROZEN);
     surrendered_move_id = VIEW(g).move_id
   }
 }
@@ -334,8 +363,8 @@ inline carry_deadline() {
   :: ACK_COUNT(carried_timer) >= VIEW(0).quorum -> carried_timer++
   :: else -> break
   od;
-  voters[0].acked = 0; voters[1].acked = 0; voters[2].acked = 0;
-  sort_voters()
+  regions[0].acked = 0; regions[1].acked = 0; regions[2].acked = 0;
+  sort_regions()
 }
 
 inline adopt_view(g, index) {
@@ -346,7 +375,7 @@ inline adopt_view(g, index) {
     :: g == 0 && history[index].lease_epoch != VIEW(g).lease_epoch -> carry_deadline()
     :: else
     fi;
-    groups[g].frozen = (groups[g].frozen && history[index].move_id == VIEW(g).move_id);
+    groups[g].phase = (history[index].move_id == VIEW(g).move_id -> groups[g].phase : UNFROZEN);
     if
     :: history[index].namespace_epoch == VIEW(g).namespace_epoch
     :: !HAS(TABLE_ID) && history[index].owner == g && VIEW(g).owner == g  /* keeps its table */
@@ -375,7 +404,7 @@ inline extend_client_deadline(g) {
 /* Grants the lock if it is free in g's table; otherwise renews its session. */
 inline serve_request(g) {
   d_step {
-    VIEW(g).owner == g && !groups[g].frozen && REQUIRE(REPLY_DEADLINE, LEASE_EXCEEDS(g, 0));
+    VIEW(g).owner == g && !IS_FROZEN(g) && REQUIRE(REPLY_DEADLINE, LEASE_EXCEEDS(g, 0));
     printf("group %d serves at namespace_epoch %d (session_timer %d, client_timer %d)\n",
            g, VIEW(g).namespace_epoch, groups[g].session_timer, client_timer);
     assert(groups[g].session_timer > 0 || client_timer == 0);
@@ -384,6 +413,7 @@ inline serve_request(g) {
     max_served_epoch = VIEW(g).namespace_epoch;
     max_served_takeover_epoch = groups[g].takeover_epoch;
     groups[g].session_timer = DURATION;
+    is_copy_stale = (copied_move_id > 0);
     extend_client_deadline(g)
   }
 }
@@ -392,17 +422,17 @@ inline serve_request(g) {
 inline renew_stale_attachment(g) {
   d_step {
     !HAS(RENEWAL_SCOPE) && client_group == g && client_timer > 0 && LEASE_EXCEEDS(g, 0) &&
-    (VIEW(g).owner != g || groups[g].frozen);
+    (VIEW(g).owner != g || IS_FROZEN(g));
     printf("group %d renews the holder's attachment\n", g);
     extend_client_deadline(g)
   }
 }
 
-#define VOTER_ACTIONS(v) :: renew_lease(v) :: confirm_revocation(v) \
-  :: apply_entry(v) :: install_snapshot(v) :: restart_voter(v)
+#define REGION_ACTIONS(r) :: renew_lease(r) :: confirm_revocation(r) \
+  :: apply_entry(r) :: restart_region(r)
 
 #define GROUP_ACTIONS(g) :: serve_request(g) :: renew_stale_attachment(g) \
-  :: surrender_namespace(g) :: commit_expire(g) \
+  :: apply_freeze(g) :: apply_unfreeze(g) :: apply_and_report_surrender(g) :: commit_expire(g) \
   :: adopt_view(g, groups[g].view_index + 1) :: adopt_view(g, commit_index)
 
 active proctype scheduler() {
@@ -417,13 +447,14 @@ active proctype scheduler() {
   :: commit_revoke()
   :: commit_terms_change()
   :: commit_terms_retirement()
-  :: commit_transfer()
+  :: commit_transfer(TRANSFER_PROMISE)
+  :: commit_transfer(SNAPSHOT_PROMISE)
   :: commit_move_start()
   :: commit_move_abort()
   GROUP_ACTIONS(0)
   GROUP_ACTIONS(1)
-  VOTER_ACTIONS(0)
-  VOTER_ACTIONS(1)
-  VOTER_ACTIONS(2)
+  REGION_ACTIONS(0)
+  REGION_ACTIONS(1)
+  REGION_ACTIONS(2)
   od
 }

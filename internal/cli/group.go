@@ -30,7 +30,7 @@ reload every server, and initialize and start those nodes.`,
 
 func newGroupRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove GROUP", Short: "Remove a group that owns no namespace", Args: cobra.ExactArgs(1)}
-	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
 		action := &meridianv1.AdminRequest_RemoveGroup{RemoveGroup: &meridianv1.RemoveGroup{Name: call.args[0]}}
 		return call.applyChange(ctx, &meridianv1.AdminRequest{Action: action}, "group "+call.args[0]+" is removed", nil)
 	})

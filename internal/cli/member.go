@@ -26,7 +26,7 @@ and start it with an empty data directory.`,
 	}
 	return newParentCommand("member", "Change the members or the leader of a consensus group",
 		bindMemberCommand(add, operationTimeout, addMember),
-		bindMemberCommand(remove, requestTimeout, removeMember),
+		bindMemberCommand(remove, operationTimeout, removeMember),
 		bindMemberCommand(transfer, requestTimeout, transferLeadership))
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -51,7 +50,7 @@ func newNamespaceSetPolicyCommand() *cobra.Command {
 }
 
 func moveNamespace(ctx context.Context, call *invocation, request *meridianv1.MoveNamespace) error {
-	response, err := startMove(ctx, call, request)
+	response, err := call.requestChange(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: request}}, moveStartTimeout)
 	if err != nil {
 		return err
 	}
@@ -68,24 +67,6 @@ func moveNamespace(ctx context.Context, call *invocation, request *meridianv1.Mo
 			client.ErrFailedPrecondition, request.Name, owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
 	}
 	return waitUntilServing(ctx, call, current, request.Name)
-}
-
-// startMove repeats request, for up to moveStartTimeout, while its refusal has a retry delay.
-func startMove(ctx context.Context, call *invocation, request *meridianv1.MoveNamespace) (*meridianv1.AdminResponse, error) {
-	start := time.Now()
-	for {
-		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: request}})
-		var refusal *client.StatusError
-		isTemporary := errors.Is(err, client.ErrFailedPrecondition) && errors.As(err, &refusal) && refusal.RetryAfter > 0
-		if !isTemporary || time.Since(start) > moveStartTimeout {
-			return response, err
-		}
-		select {
-		case <-time.After(refusal.RetryAfter):
-		case <-ctx.Done():
-			return nil, err
-		}
-	}
 }
 
 // waitForMove returns a directory in which the move that the namespace has in

@@ -48,9 +48,31 @@ func (i *invocation) printResult(format string, arguments ...any) error {
 	return err
 }
 
+// requestChange repeats request, for up to retryTimeout, while its refusal has a retry delay.
+func (i *invocation) requestChange(ctx context.Context, request *meridianv1.AdminRequest, retryTimeout time.Duration) (*meridianv1.AdminResponse, error) {
+	start := time.Now()
+	for printedAt := start; ; {
+		response, err := i.Admin(ctx, request)
+		var refusal *client.StatusError
+		isTemporary := errors.Is(err, client.ErrFailedPrecondition) && errors.As(err, &refusal) && refusal.RetryAfter > 0
+		if !isTemporary || time.Since(start) > retryTimeout {
+			return response, err
+		}
+		if time.Since(printedAt) >= progressRepeatInterval {
+			printedAt = time.Now()
+			printDiagnostic(i.stderr, "retrying (%.1fs): %s", time.Since(start).Seconds(), refusal.Message)
+		}
+		select {
+		case <-time.After(refusal.RetryAfter):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
 // applyChange sends request, waits with check unless that is nil, and prints result.
 func (i *invocation) applyChange(ctx context.Context, request *meridianv1.AdminRequest, result string, check func() (pending string, err error)) error {
-	if _, err := i.Admin(ctx, request); err != nil {
+	if _, err := i.requestChange(ctx, request, operationTimeout); err != nil {
 		return err
 	}
 	if check != nil {

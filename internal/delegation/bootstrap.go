@@ -63,6 +63,7 @@ func (t *transition) addTopology(cfg *config.Config) *Rejection {
 			rejection = t.addGroup(node.Group, node.Region)
 		}
 	}
+	t.setFoundingMembers(cfg)
 	return rejection
 }
 

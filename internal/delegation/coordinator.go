@@ -7,6 +7,7 @@ import (
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 // Coordinator decides what the global leader proposes. It lasts for one term, so
@@ -15,6 +16,7 @@ type Coordinator struct {
 	reports     *ReportTable
 	leaderSince clock.Instant
 
+	duration        durationChange
 	destroyedVoters conditionTimer[string]
 	destroyedGroups conditionTimer[string]
 	renewingLeases  conditionTimer[LeaseID]
@@ -39,10 +41,10 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 	}
 }
 
-// HasCollectedReports reports whether the voters have had time to report to this
-// leader. Until then, a lease that does not seem to be renewing may be.
+// HasCollectedReports reports whether the acceptors have had time to learn of this
+// leader and report. Until then, a lease that does not seem to be renewing may be.
 func (c *Coordinator) HasCollectedReports(now clock.Instant) bool {
-	return now.Sub(c.leaderSince) > 3*ReportInterval
+	return now.Sub(c.leaderSince) > 4*ReportInterval
 }
 
 // planner holds the inputs and the output of one call of Plan.
@@ -64,10 +66,15 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 		c.renewingLeases.observeKey(LeaseID{lease.Group, lease.Policy}, now)
 	}
 	c.renewingLeases.finishRound()
-	c.ObserveAttestations(state, now)
+	c.ObserveState(state, now)
 
 	if voters, changed := state.listVotingMembers(cfg, membership); changed {
 		p.addCommand(&Command_SetVoters{&SetVotersCommand{Voters: voters}})
+	}
+	if state.Version >= acceptorSetVersion {
+		p.planMembers()
+		p.planReinstatements()
+		p.planLongestDuration()
 	}
 	p.planTakeovers()
 	switch {
@@ -79,10 +86,11 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	return p.commands
 }
 
-// ObserveAttestations starts the wait for each new attestation. The leader calls
-// it after every entry, so that a voter that is replaced and attested again
-// cannot inherit the wait of its predecessor.
-func (c *Coordinator) ObserveAttestations(state *State, now clock.Instant) {
+// ObserveState starts the wait for each new attestation and duration. The leader
+// calls it after every entry, so that a voter that is replaced and attested again,
+// or a duration that is raised and lowered again, cannot inherit an earlier wait.
+func (c *Coordinator) ObserveState(state *State, now clock.Instant) {
+	c.duration.observeDirectory(state.Directory)
 	for _, voter := range slices.Concat(state.FormerVoters, state.Directory.Voters) {
 		if voter.Destroyed {
 			c.destroyedVoters.observeKey(voter.Node, now)
@@ -120,6 +128,8 @@ func (c *Coordinator) listRenewingLeases(state *State, now clock.Instant) []*Ren
 }
 
 func (c *Coordinator) hasRenewalQuorum(group *meridianv1.Group, lease *meridianv1.Lease, now clock.Instant) bool {
-	isRenewing := func(node string) bool { return c.reports.isRenewing(node, LeaseID{group.Name, lease.Policy}, now) }
-	return lease.Terms != nil && !lease.Revoked && countVoters(lease.Terms, isRenewing) >= int(lease.Terms.RenewalQuorum)
+	getExpiry := func(sender quorum.AcceptorID) clock.Instant {
+		return c.reports.getRenewingUntil(sender, LeaseID{group.Name, lease.Policy})
+	}
+	return !lease.Revoked && now <= quorum.GetQuorumInstant(lease.Terms, getExpiry)
 }

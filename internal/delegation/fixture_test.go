@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -9,10 +10,12 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 const (
@@ -37,7 +40,7 @@ func newTestConfig(regions ...string) *config.Config {
 	return cfg
 }
 
-// fixture connects voters and a coordinator with no network delay.
+// fixture connects acceptors and a coordinator with no network delay.
 type fixture struct {
 	t           testing.TB
 	config      *config.Config
@@ -46,10 +49,11 @@ type fixture struct {
 	state       *State
 	members     []string
 	voters      map[string]*PromiseTable
+	replicas    map[string]*acceptor.Promises
 	reports     *ReportTable
 	coordinator *Coordinator
-	// stoppedGroups do not renew. silentVoters neither acknowledge nor report.
-	stoppedGroups, silentVoters []string
+	// stoppedGroups do not renew. silentNodes neither acknowledge nor report.
+	stoppedGroups, silentNodes []string
 }
 
 // newFixture returns five regions whose startup promises have expired.
@@ -65,19 +69,51 @@ func newStartingFixture(t testing.TB, regions ...string) *fixture {
 	require.NoError(t, err)
 	f := &fixture{
 		t: t, config: cfg, now: clock.Instant(time.Hour), index: initialIndex, state: state,
-		members: cfg.ListVoters(), voters: map[string]*PromiseTable{},
+		members: cfg.ListVoters(), voters: map[string]*PromiseTable{}, replicas: map[string]*acceptor.Promises{},
 	}
 	for _, node := range f.members {
 		f.restartVoter(node)
+	}
+	for _, region := range regions {
+		f.restartReplica(region, state.Directory)
 	}
 	f.changeLeader()
 	return f
 }
 
+// useVoterTerms makes the voters the acceptors, as in regions that have no group.
+func (f *fixture) useVoterTerms() {
+	for _, group := range f.state.Directory.Groups {
+		group.Members = nil
+	}
+	for _, lease := range f.state.iterateLeases() {
+		lease.Terms = computeTerms(f.state.Directory, lease.Policy)
+	}
+}
+
+func getReplicaID(region string) quorum.AcceptorID {
+	return quorum.AcceptorID{Node: region, Group: region}
+}
+
+func (f *fixture) restartReplica(region string, view *meridianv1.Directory) {
+	f.replicas[region] = acceptor.NewPromises(getReplicaID(region), testDrift, f.now)
+	f.replicas[region].SetDirectory(view, f.now)
+	f.replicas[region].MarkCaughtUp()
+}
+
+// iterateAcceptors yields the acceptors of the voter and the replica on node.
+func (f *fixture) iterateAcceptors(node string) iter.Seq2[quorum.AcceptorID, *acceptor.Promises] {
+	return func(yield func(quorum.AcceptorID, *acceptor.Promises) bool) {
+		if yield(quorum.AcceptorID{Node: node}, f.voters[node].Promises) && f.replicas[node] != nil {
+			yield(getReplicaID(node), f.replicas[node])
+		}
+	}
+}
+
 func (f *fixture) restartVoter(node string) {
-	f.voters[node] = NewPromiseTable()
-	f.voters[node].InstallSnapshot(f.state, f.now, testDrift)
-	f.voters[node].MarkCaughtUp(f.now, testDrift)
+	f.voters[node] = NewPromiseTable(node, testDrift, f.now)
+	f.voters[node].InstallSnapshot(f.state, f.now)
+	f.voters[node].MarkCaughtUp()
 }
 
 func (f *fixture) changeLeader() {
@@ -105,21 +141,27 @@ func (f *fixture) runFor(duration time.Duration) {
 	for range duration / ReportInterval {
 		f.now = f.now.Add(ReportInterval)
 		for _, node := range f.members {
-			if slices.Contains(f.silentVoters, node) {
+			if slices.Contains(f.silentNodes, node) {
 				continue
 			}
-			for _, group := range f.state.Directory.Groups {
-				if !slices.Contains(f.stoppedGroups, group.Name) {
-					f.voters[node].Acknowledge(node, newLeaseRequest(group), f.now, testDrift)
-				}
+			for id, promises := range f.iterateAcceptors(node) {
+				f.runAcceptor(id, promises)
 			}
-			report, _ := f.voters[node].BuildReport(f.now)
-			f.reports.Record(node, report, f.now)
 		}
 		for _, command := range f.planCommands() {
 			f.commitAction(command.Action)
 		}
 	}
+}
+
+func (f *fixture) runAcceptor(id quorum.AcceptorID, promises *acceptor.Promises) {
+	promises.SetDirectory(f.state.Directory, f.now)
+	for _, group := range f.state.Directory.Groups {
+		if !slices.Contains(f.stoppedGroups, group.Name) {
+			promises.Acknowledge(newLeaseRequest(group), f.now)
+		}
+	}
+	f.reports.Record(id, promises.BuildReport(f.now), f.now)
 }
 
 func (f *fixture) commitAction(action isCommand_Action) *Rejection {
@@ -129,7 +171,7 @@ func (f *fixture) commitAction(action isCommand_Action) *Rejection {
 	require.NoError(f.t, err)
 	f.index++
 	for _, voter := range f.voters {
-		voter.Apply(f.index, command, f.now, testDrift)
+		voter.Apply(f.index, command, f.now)
 	}
 	result := f.state.Apply(f.index, command)
 	f.state = result.State

@@ -1,12 +1,14 @@
 package delegation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 func (s *State) listGroups(region string) []*meridianv1.Group {
@@ -58,6 +60,9 @@ func (t *transition) removeGroup(name string) *Rejection {
 		if namespace.HomeGroup == name {
 			namespace.HomeGroup = namespace.Group
 		}
+	}
+	if rejection := t.checkAcceptorRemoval(fmt.Sprintf("group %q", name), func(id quorum.AcceptorID) bool { return id.Group == name }); rejection != nil {
+		return rejection
 	}
 	for _, lease := range group.Leases {
 		t.LeaseEpochFloor = max(t.LeaseEpochFloor, lease.Epoch)

@@ -3,8 +3,10 @@ package delegation
 import (
 	"iter"
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -18,26 +20,21 @@ const (
 var policies = []meridianv1.Policy{policyAnyPeer, policyMajority, policyPinned}
 
 // LeaseID identifies a lease across its epochs.
-type LeaseID struct {
-	Group  string
-	Policy meridianv1.Policy
-}
+type LeaseID directory.LeaseID
 
 func (s *State) findLease(id LeaseID) *meridianv1.Lease {
-	return directory.FindLease(directory.FindGroup(s.Directory, id.Group), id.Policy)
+	return directory.LeaseID(id).FindIn(s.Directory)
 }
 
 // iterateLeases yields every lease in directory order. A nil state has none.
 func (s *State) iterateLeases() iter.Seq2[LeaseID, *meridianv1.Lease] {
 	return func(yield func(LeaseID, *meridianv1.Lease) bool) {
-		for _, group := range s.GetDirectory().GetGroups() {
-			for _, lease := range group.Leases {
-				if !yield(LeaseID{group.Name, lease.Policy}, lease) {
-					return
-				}
-			}
-		}
+		directory.IterateLeases(s.GetDirectory())(func(id directory.LeaseID, lease *meridianv1.Lease) bool { return yield(LeaseID(id), lease) })
 	}
+}
+
+func (s *State) getLongestWait(drift clock.Drift) time.Duration {
+	return directory.GetLongestWait(s.Directory, drift)
 }
 
 // isLeaseUsed reports whether the lease has a namespace or an incoming move.

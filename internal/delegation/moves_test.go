@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/stretchr/testify/require"
 )
 
@@ -95,7 +96,7 @@ func TestLeaderAbortsMoves(t *testing.T) {
 
 	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
 	f.stoppedGroups = []string{"b"}
-	f.requireTransitionAfter(renewingIntervalCount*time.Second, isAborted)
+	f.requireTransitionAfter(acceptor.RenewingIntervalCount*time.Second, isAborted)
 	require.EqualValues(t, 1, f.findNamespace("a").Epoch)
 	require.Equal(t, "a", f.findNamespace("a").HomeGroup)
 }

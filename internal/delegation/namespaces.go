@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 const (
@@ -113,7 +114,7 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 }
 
 func (s *State) getDefaultPolicy() meridianv1.Policy {
-	if len(computeTerms(s.Directory, policyAnyPeer).Voters) >= minAnyPeerRegionCount {
+	if len(quorum.ListSets(computeTerms(s.Directory, policyAnyPeer))) >= minAnyPeerRegionCount {
 		return policyAnyPeer
 	}
 	return policyMajority

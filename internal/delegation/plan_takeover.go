@@ -6,6 +6,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 // outage makes the expiries of a group's leases count as one lapse.
@@ -41,40 +43,49 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 	}
 }
 
-// hasLapsed decides when to revoke. It needs the same voters as the proof of
+// hasLapsed decides when to revoke. It needs the same acceptors as the proof of
 // expiry, because a revoked lease cannot be renewed until that proof exists.
 func (p *planner) hasLapsed(group *meridianv1.Group, lease *meridianv1.Lease) bool {
 	if lease.Policy == policyPinned {
 		return group.Destroyed
 	}
-	return intersectsBothTerms(lease, func(node string) bool {
-		return p.reports.isLapsed(node, LeaseID{group.Name, lease.Policy}, lease.Epoch, p.now) || p.isAttestationEffective(p.destroyedVoters, node)
+	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
+		return p.reports.isLapsed(sender, LeaseID{group.Name, lease.Policy}, protocol.LeaseEpoch(lease.Epoch), p.now) || p.isAcceptorAttested(sender)
 	})
 }
 
 // hasProofOfExpiry reports whether no grant under the revoked lease is valid or
 // can become valid.
 func (p *planner) hasProofOfExpiry(id LeaseID, lease *meridianv1.Lease) bool {
-	// An attestation covers renewals, but not a transfer that was committed
-	// after it. The confirmation of any running voter covers every transfer.
-	if !slices.ContainsFunc(p.state.Directory.Voters, func(voter *meridianv1.Voter) bool { return p.reports.hasConfirmed(voter.Node, id, lease.Epoch) }) {
+	// Guard CONFIRM_BY_VOTER: replicas and attestations cover renewals, but not
+	// transfers. The confirmation of any one voter covers every transfer.
+	if !slices.ContainsFunc(p.state.Directory.Voters, func(voter *meridianv1.Voter) bool {
+		return p.reports.hasConfirmed(getAcceptorID(voter), id, protocol.LeaseEpoch(lease.Epoch))
+	}) {
 		return false
 	}
 	if lease.Policy == policyPinned {
 		return p.isAttestationEffective(p.destroyedGroups, id.Group)
 	}
-	return intersectsBothTerms(lease, func(node string) bool {
-		return p.reports.hasConfirmed(node, id, lease.Epoch) || p.isAttestationEffective(p.destroyedVoters, node)
+	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
+		return p.reports.hasConfirmed(sender, id, protocol.LeaseEpoch(lease.Epoch)) || p.isAcceptorAttested(sender)
 	})
 }
 
 // havePreviousTermsLapsed reports whether every renewal quorum of the previous
-// terms contains a voter that has left the previous epoch and outlasted its
+// terms contains an acceptor that has left the previous epoch and outlasted its
 // promises to it. Guard RETIRE_LAPSED.
 func (p *planner) havePreviousTermsLapsed(id LeaseID, lease *meridianv1.Lease) bool {
-	return intersectsEveryQuorum(lease.PreviousTerms, func(node string) bool {
-		return p.reports.findPromise(node, id, lease.Epoch).GetPreviousLapsed() || p.isAttestationEffective(p.destroyedVoters, node)
+	return quorum.IntersectsEveryQuorum(lease.PreviousTerms, func(sender quorum.AcceptorID) bool {
+		return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousLapsed() || p.isAcceptorAttested(sender)
 	})
+}
+
+func (p *planner) isAcceptorAttested(id quorum.AcceptorID) bool {
+	if id.Group == "" {
+		return p.isAttestationEffective(p.destroyedVoters, id.Node)
+	}
+	return p.isAttestationEffective(p.destroyedGroups, id.Group)
 }
 
 // isAttestationEffective reports whether everything that the voter or group

@@ -21,6 +21,7 @@ func TestAcknowledgementGuards(t *testing.T) {
 		"earlier epoch":                 {"b", func(f *fixture, _ *request) { f.requireAdminSuccess(`set_duration {duration_ms: 5000}`) }, 0},
 		"later epoch":                   {"b", func(_ *fixture, r *request) { r.Leases[0].Epoch++ }, 1},
 		"revoked":                       {"b", func(f *fixture, _ *request) { f.revokeLease("a") }, 1},
+		"another global log":            {"b", func(_ *fixture, r *request) { r.GlobalLogId++ }, 0},
 		"unknown group":                 {"b", func(_ *fixture, r *request) { r.Group = "z" }, 0},
 		"destroyed group": {"b", func(f *fixture, r *request) {
 			f.requireAdminSuccess(`attest_destroyed {region: "a"}`)
@@ -32,21 +33,22 @@ func TestAcknowledgementGuards(t *testing.T) {
 			r.Leases = newLeaseRequest(f.findGroup("a")).Leases
 		}, 0},
 		"not caught up": {"b", func(f *fixture, _ *request) {
-			f.voters["b"] = NewPromiseTable()
-			f.voters["b"].InstallSnapshot(f.state, f.now, testDrift)
+			f.voters["b"] = NewPromiseTable("b", testDrift, f.now)
+			f.voters["b"].InstallSnapshot(f.state, f.now)
 		}, 0},
 		"state went backwards": {"b", func(f *fixture, _ *request) {
 			earlier := f.state
 			f.revokeLease("a")
-			f.voters["b"].InstallSnapshot(earlier, f.now, testDrift)
+			f.voters["b"].InstallSnapshot(earlier, f.now)
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			f.useVoterTerms()
 			r := newLeaseRequest(f.findGroup("a"))
 			test.prepare(f, r)
 			for _, r.Probe = range []bool{true, false} {
-				grants, _ := f.voters[test.voter].Acknowledge(test.voter, r, f.now, testDrift)
+				grants := f.voters[test.voter].Acknowledge(r, f.now)
 				require.Len(t, grants, test.expectedCount)
 			}
 		})
@@ -57,7 +59,7 @@ func TestPromiseDurations(t *testing.T) {
 	renewLease := func(f *fixture, isProbe bool) {
 		request := newLeaseRequest(f.findGroup("a"))
 		request.Probe = isProbe
-		f.voters["b"].Acknowledge("b", request, f.now, testDrift)
+		f.voters["b"].Acknowledge(request, f.now)
 	}
 	for name, test := range map[string]struct {
 		act      func(*fixture)
@@ -65,8 +67,8 @@ func TestPromiseDurations(t *testing.T) {
 	}{
 		"probe":    {func(f *fixture) { renewLease(f, true) }, 0},
 		"renewal":  {func(f *fixture) { renewLease(f, false) }, promiseDuration / 2},
-		"catch-up": {func(f *fixture) { f.voters["b"].MarkCaughtUp(f.now, testDrift) }, promiseDuration},
-		"snapshot": {func(f *fixture) { f.voters["b"].InstallSnapshot(f.state, f.now, testDrift) }, promiseDuration},
+		"restart":  {func(f *fixture) { f.restartVoter("b") }, promiseDuration},
+		"snapshot": {func(f *fixture) { f.voters["b"].InstallSnapshot(f.state, f.now) }, promiseDuration},
 		"transfer, then a shorter renewal": {func(f *fixture) {
 			f.surrenderNamespace("c")
 			renewLease(f, false)
@@ -74,6 +76,8 @@ func TestPromiseDurations(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			f.useVoterTerms()
+			f.runFor(time.Second)
 			f.requireAdminSuccess(`move_namespace {name: "c" region: "a"}`)
 			f.requireAdminSuccess(`set_duration {duration_ms: 4500}`)
 			f.now = f.now.Add(time.Hour)
@@ -81,12 +85,4 @@ func TestPromiseDurations(t *testing.T) {
 			require.InDelta(t, test.expected.Milliseconds(), f.voters["b"].ListPromises(f.now)[0].RemainingMs, 1)
 		})
 	}
-}
-
-func TestAcceptorReportsNothingBeforeCatchUp(t *testing.T) {
-	f, voter := newFixture(t), NewPromiseTable()
-	require.Empty(t, voter.ListPromises(f.now))
-	voter.InstallSnapshot(f.state, f.now, testDrift)
-	report, _ := voter.BuildReport(f.now.Add(time.Hour))
-	require.Nil(t, report)
 }

@@ -3,7 +3,6 @@ package delegation
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,8 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "the number of random histories")
@@ -30,7 +32,7 @@ type history struct {
 	states         []*State
 	appliedCounts  map[string]int
 	views          map[string]*meridianv1.Directory
-	acks           map[leaseEpochKey]map[string]clock.Instant
+	acks           map[leaseEpochKey]map[quorum.AcceptorID]clock.Instant
 	leaseDeadlines map[LeaseID]clock.Instant
 	// The nodes in isIsolated reach each other, but not the leader.
 	isIsolated, isDestroyed map[string]bool
@@ -53,10 +55,13 @@ func TestRandomHistoriesHaveOneOwner(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			regions := []string{"a", "b", "c", "d", "e"}[:2+seed%4]
 			f := newStartingFixture(t, regions...)
+			if seed/4%2 == 0 {
+				f.useVoterTerms()
+			}
 			h := &history{
 				fixture: f, random: rand.New(rand.NewPCG(seed, 0)), regions: regions, states: []*State{f.state},
 				appliedCounts: map[string]int{}, views: map[string]*meridianv1.Directory{},
-				acks: map[leaseEpochKey]map[string]clock.Instant{}, leaseDeadlines: map[LeaseID]clock.Instant{},
+				acks: map[leaseEpochKey]map[quorum.AcceptorID]clock.Instant{}, leaseDeadlines: map[LeaseID]clock.Instant{},
 				isIsolated: map[string]bool{}, isDestroyed: map[string]bool{},
 				holderDeadlines: map[string]clock.Instant{}, endedEpochs: map[string]uint64{},
 			}
@@ -158,7 +163,7 @@ func (h *history) commitCommand(command *Command) {
 	result := previous.Apply(h.index, command)
 	require.True(h.t, previous.EqualVT(expected), "Apply modified its input")
 	h.state, h.log, h.states = result.State, append(h.log, command), append(h.states, result.State)
-	h.coordinator.ObserveAttestations(h.state, h.now)
+	h.coordinator.ObserveState(h.state, h.now)
 	for _, before := range previous.Directory.Namespaces {
 		after := h.findNamespace(before.Name)
 		if before.Group == "" || after.GetEpoch() == before.Epoch && after.Group == before.Group {
@@ -179,30 +184,51 @@ func (h *history) commitCommand(command *Command) {
 func (h *history) runVoter(node string) {
 	voter := h.voters[node]
 	if h.appliedCounts[node] < len(h.log) && h.isOneIn(200) {
-		voter.InstallSnapshot(h.state, h.now, testDrift)
+		voter.InstallSnapshot(h.state, h.now)
 		h.appliedCounts[node] = len(h.log)
 	}
 	for count := h.appliedCounts[node]; count < len(h.log) && !h.isOneIn(5); count++ {
-		voter.Apply(uint64(initialIndex+count+1), h.log[count], h.now, testDrift)
+		voter.Apply(uint64(initialIndex+count+1), h.log[count], h.now)
 		require.True(h.t, voter.State().EqualVT(h.states[count+1]), "the voters diverged")
 		h.appliedCounts[node]++
 	}
-	report, _ := voter.BuildReport(h.now)
-	h.deliverMessage(func() { h.reports.Record(node, report, h.now) })
+	h.sendReport(quorum.AcceptorID{Node: node}, voter.BuildReport(h.now))
+}
+
+func (h *history) sendReport(sender quorum.AcceptorID, report *peerpb.AcceptorReport) {
+	h.deliverMessage(func() { h.reports.Record(sender, report, h.now) })
+}
+
+func (h *history) runReplicaAcceptor(name string) {
+	if h.isOneIn(200) {
+		h.restartReplica(name, h.views[name])
+	}
+	h.replicas[name].SetDirectory(h.views[name], h.now)
+	report := h.replicas[name].BuildReport(h.now)
+	if h.isOneIn(200) {
+		report.Members = &meridianv1.GroupMembers{Nodes: []string{name}, Index: 1}
+	}
+	if !h.isIsolated["group "+name] {
+		h.sendReport(getReplicaID(name), report)
+	}
 }
 
 func (h *history) runGroup(name string) {
 	isIsolated := h.isIsolated["group "+name]
-	if !isIsolated && h.isOneIn(3) {
+	if h.views[name] == nil || !isIsolated && h.isOneIn(3) {
 		h.views[name] = h.state.Directory
 	}
+	h.runReplicaAcceptor(name)
 	group := directory.FindGroup(h.views[name], name)
 	if group == nil {
 		return
 	}
 	for _, node := range h.config.ListVoters() {
 		if !h.isDestroyed[node] && (isIsolated == h.isIsolated["voter "+node] || !slices.Contains(h.members, node)) {
-			h.renewLeases(group, node)
+			h.renewLeases(group, quorum.AcceptorID{Node: node}, h.voters[node].Promises)
+		}
+		if !h.isDestroyed[node] && h.replicas[node] != nil && isIsolated == h.isIsolated["group "+node] {
+			h.renewLeases(group, getReplicaID(node), h.replicas[node])
 		}
 	}
 	for _, namespace := range h.views[name].Namespaces {
@@ -220,23 +246,21 @@ func (h *history) computeHolderDeadline(milliseconds uint32) clock.Instant {
 	return h.now.Add(testDrift.Stretch(clock.FromMilliseconds(milliseconds)))
 }
 
-func (h *history) renewLeases(group *meridianv1.Group, node string) {
-	grants, _ := h.voters[node].Acknowledge(node, newLeaseRequest(group), h.now, testDrift)
+func (h *history) renewLeases(group *meridianv1.Group, id quorum.AcceptorID, promises *acceptor.Promises) {
+	grants := promises.Acknowledge(newLeaseRequest(group), h.now)
 	for _, grant := range grants {
 		key := leaseEpochKey{LeaseID{group.Name, grant.Policy}, grant.Epoch}
 		if h.acks[key] == nil {
-			h.acks[key] = map[string]clock.Instant{}
+			h.acks[key] = map[quorum.AcceptorID]clock.Instant{}
 		}
-		h.acks[key][node] = h.computeHolderDeadline(grant.DurationMs)
-		deadlines := slices.Sorted(maps.Values(h.acks[key]))
-		if index := len(deadlines) - int(directory.FindLease(group, grant.Policy).Terms.RenewalQuorum); index >= 0 {
-			h.leaseDeadlines[key.LeaseID] = max(h.leaseDeadlines[key.LeaseID], deadlines[index])
-		}
+		h.acks[key][id] = h.computeHolderDeadline(grant.DurationMs)
+		deadline := quorum.GetQuorumInstant(directory.FindLease(group, grant.Policy).Terms, func(id quorum.AcceptorID) clock.Instant { return h.acks[key][id] })
+		h.leaseDeadlines[key.LeaseID] = max(h.leaseDeadlines[key.LeaseID], deadline)
 	}
 }
 
 func (h *history) serveNamespace(namespace *meridianv1.Namespace) {
-	deadline := h.computeHolderDeadline(h.views[namespace.Group].LongestDurationMs)
+	deadline := h.computeHolderDeadline(h.views[namespace.Group].DurationMs)
 	if namespace.Policy != policyPinned {
 		deadline = min(deadline, h.leaseDeadlines[getOwnerLease(namespace)])
 	}

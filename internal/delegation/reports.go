@@ -1,26 +1,34 @@
 package delegation
 
 import (
-	"time"
+	"slices"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 const (
-	// ReportInterval is the longest time between a voter's reports.
-	ReportInterval = 250 * time.Millisecond
+	// ReportInterval is the longest time between an acceptor's reports.
+	ReportInterval = acceptor.ReportInterval
 	// maxLapseReportAge bounds the age of a report that triggers a revocation.
-	// The voter may have acknowledged a renewal since it sent an older one.
+	// The acceptor may have acknowledged a renewal since it sent an older one.
 	maxLapseReportAge = 4 * ReportInterval
 	// maxRenewalReportAge bounds the age of a report that counts a lease as
 	// renewing. It outlasts a latency spike of 2 s.
 	maxRenewalReportAge = 10 * ReportInterval
 )
 
-// ReportTable holds the last report received from each voter.
+// ReportTable holds the last report received from each acceptor.
 type ReportTable struct {
-	reports map[string]receivedReport
+	reports map[quorum.AcceptorID]receivedReport
+	// members has, by group, what its leader reported last.
+	members map[string]*meridianv1.GroupMembers
+	// adoptedIndexes has, by group, the newest directory that it is known to have adopted.
+	adoptedIndexes map[string]protocol.DirectoryIndex
 }
 
 type receivedReport struct {
@@ -30,46 +38,58 @@ type receivedReport struct {
 }
 
 // NewReportTable returns an empty table.
-func NewReportTable() *ReportTable { return &ReportTable{reports: map[string]receivedReport{}} }
+func NewReportTable() *ReportTable {
+	return &ReportTable{
+		reports: map[quorum.AcceptorID]receivedReport{},
+		members: map[string]*meridianv1.GroupMembers{}, adoptedIndexes: map[string]protocol.DirectoryIndex{},
+	}
+}
 
-// Record stores the report of the voter on node.
-func (r *ReportTable) Record(node string, report *peerpb.AcceptorReport, now clock.Instant) (changed bool) {
-	entry := r.reports[node]
+// Record stores the report of sender, and reports whether its promises changed.
+func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorReport, now clock.Instant) (changed bool) {
+	r.adoptedIndexes[sender.Group] = max(r.adoptedIndexes[sender.Group], protocol.DirectoryIndex(report.GetDirectoryIndex()))
+	if report.GetMembers() != nil {
+		r.members[sender.Group] = report.Members
+	}
+	entry := r.reports[sender]
 	entry.receivedAt = now
-	if changed = !report.EqualVT(entry.report); changed {
+	if changed = !slices.EqualFunc(report.GetPromises(), entry.report.GetPromises(), (*peerpb.PromiseReport).EqualVT); changed {
 		entry.report, entry.promises = report, map[LeaseID]*peerpb.PromiseReport{}
 		for _, reported := range report.GetPromises() {
 			entry.promises[LeaseID{reported.GetGroup(), reported.GetPolicy()}] = reported
 		}
 	}
-	r.reports[node] = entry
+	r.reports[sender] = entry
 	return changed
 }
 
-// findPromise returns what node reported about one epoch of a lease, or nil.
-func (r *ReportTable) findPromise(node string, id LeaseID, epoch uint64) *peerpb.PromiseReport {
-	reported := r.reports[node].promises[id]
-	if reported.GetEpoch() != epoch { // Guard CONFIRM_EPOCH.
+// findPromise returns what sender reported about one epoch of a lease, or nil.
+func (r *ReportTable) findPromise(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch) *peerpb.PromiseReport {
+	reported := r.reports[sender].promises[id]
+	if protocol.LeaseEpoch(reported.GetEpoch()) != epoch { // Guard CONFIRM_EPOCH.
 		return nil
 	}
 	return reported
 }
 
-// hasConfirmed reports whether node has confirmed the revocation of epoch. A
+// hasConfirmed reports whether sender has confirmed the revocation of epoch. A
 // confirmation stays true, so its age does not matter.
-func (r *ReportTable) hasConfirmed(node string, id LeaseID, epoch uint64) bool {
-	reported := r.findPromise(node, id, epoch)
+func (r *ReportTable) hasConfirmed(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch) bool {
+	reported := r.findPromise(sender, id, epoch)
 	return reported.GetRevoked() && // Guard CONFIRM_APPLIED.
 		reported.GetLapsed() // Guard CONFIRM_LAPSED.
 }
 
-func (r *ReportTable) isLapsed(node string, id LeaseID, epoch uint64, now clock.Instant) bool {
-	return r.findPromise(node, id, epoch).GetLapsed() && now.Sub(r.reports[node].receivedAt) <= maxLapseReportAge
+func (r *ReportTable) isLapsed(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch, now clock.Instant) bool {
+	return r.findPromise(sender, id, epoch).GetLapsed() && now.Sub(r.reports[sender].receivedAt) <= maxLapseReportAge
 }
 
-// isRenewing accepts any epoch, so that a change of terms interrupts no move
-// and no hold-down.
-func (r *ReportTable) isRenewing(node string, id LeaseID, now clock.Instant) bool {
-	entry := r.reports[node]
-	return entry.promises[id].GetRenewing() && now.Sub(entry.receivedAt) <= maxRenewalReportAge
+// getRenewingUntil returns until when the report of sender counts the lease as
+// renewing, or 0. It accepts any epoch, so that a change of terms interrupts no
+// move and no hold-down.
+func (r *ReportTable) getRenewingUntil(sender quorum.AcceptorID, id LeaseID) clock.Instant {
+	if entry := r.reports[sender]; entry.promises[id].GetRenewing() {
+		return entry.receivedAt.Add(maxRenewalReportAge)
+	}
+	return 0
 }

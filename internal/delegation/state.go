@@ -14,6 +14,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // firstVersion is the oldest format version of encoded states and commands.
@@ -146,6 +147,12 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		t.assignUnownedNamespaces(action.Assign.GetRenewing())
 	case *Command_SetVoters:
 		return t.setVoters(action.SetVoters.GetVoters())
+	case *Command_SetMembers:
+		t.setMembers(action.SetMembers)
+	case *Command_ReinstateVoter:
+		return t.reinstateVoter(action.ReinstateVoter)
+	case *Command_LowerLongestDuration:
+		return t.lowerLongestDuration(protocol.DirectoryIndex(action.LowerLongestDuration))
 	case *Command_FinishRestore:
 		return t.finishRestore()
 	case *Command_RegisterLog:

@@ -12,6 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 func TestInitialState(t *testing.T) {
@@ -20,17 +21,18 @@ func TestInitialState(t *testing.T) {
 		anyPeerQuorum, majorityQuorum uint32
 		defaultPolicy                 meridianv1.Policy
 	}{
-		{[]string{"a"}, 1, 3, policyMajority},
+		{[]string{"a"}, 1, 2, policyMajority},
 		{[]string{"a", "b"}, 2, 3, policyMajority},
-		{[]string{"a", "b", "c"}, 2, 4, policyAnyPeer},
-		{[]string{"a", "b", "c", "d", "e"}, 2, 5, policyAnyPeer},
+		{[]string{"a", "b", "c"}, 2, 3, policyAnyPeer},
+		{[]string{"a", "b", "c", "d", "e"}, 2, 4, policyAnyPeer},
 	} {
 		cfg := newTestConfig(test.regions...)
 		cfg.Generation, cfg.Nodes = 3, append(cfg.Nodes, config.Node{Name: "a2", Region: "a", Group: "a", Voter: true})
 		state, err := NewState(cfg, nil)
 		require.NoError(t, err)
 		leases := state.Directory.Groups[0].Leases
-		require.Equal(t, test.regions, leases[0].Terms.Voters)
+		require.Len(t, leases[0].Terms.Regions, len(test.regions))
+		require.Equal(t, quorum.Set{{Node: "a", Group: "a"}, {Node: "a2", Group: "a"}}, quorum.ListSets(leases[0].Terms)[0])
 		require.Equal(t, test.anyPeerQuorum, leases[0].Terms.RenewalQuorum)
 		require.Equal(t, test.majorityQuorum, leases[1].Terms.RenewalQuorum)
 		require.Nil(t, leases[2].Terms)

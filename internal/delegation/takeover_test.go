@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
@@ -54,7 +55,9 @@ func TestReportsThatTheLeaderActsOn(t *testing.T) {
 			}
 			recordReport := func(node string, promise *report, age time.Duration) {
 				promise.Group, promise.Policy = "a", policyAnyPeer
-				f.reports.Record(node, &peerpb.AcceptorReport{Promises: []*report{promise}}, f.now.Add(-age))
+				for id := range f.iterateAcceptors(node) {
+					f.reports.Record(id, &peerpb.AcceptorReport{Promises: []*report{promise}}, f.now.Add(-age))
+				}
 			}
 			for _, node := range []string{"b", "c", "d", "w1", "w2"} {
 				recordReport(node, &report{Epoch: 1, Revoked: test.isRevoked, Lapsed: true}, 0)
@@ -99,7 +102,7 @@ func TestAttestationCountsOneDurationAfterTheLeaderSawIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.requireAdminSuccess(`create_namespace {name: "pinned" region: "a" policy: POLICY_PINNED}`)
-			f.stoppedGroups, f.silentVoters = []string{"a"}, []string{"a", "b"}
+			f.stoppedGroups, f.silentNodes = []string{"a"}, []string{"a", "b"}
 			f.runFor(time.Minute)
 			require.False(t, f.findAnyPeerLease("a").Revoked, "voters a and b may still be renewing the lease")
 			f.requireAdminSuccess(`attest_destroyed {region: "a"}`)
@@ -110,16 +113,15 @@ func TestAttestationCountsOneDurationAfterTheLeaderSawIt(t *testing.T) {
 	}
 }
 
-func TestAttestationDoesNotCoverALaterTransfer(t *testing.T) {
-	// With two voters and a quorum of two, one attested voter intersects every quorum.
+func TestOnlyAVoterCoversATransfer(t *testing.T) {
+	// With two regions and a quorum of two, either one intersects every quorum.
 	f := newStartingFixture(t, "a", "b")
 	f.requireAdminSuccess(`create_namespace {name: "n" region: "b" policy: POLICY_ANY_PEER}`)
 	f.runFor(2 * promiseDuration)
 	f.revokeLease("b")
-	f.requireAdminSuccess(`attest_destroyed {voter: "a"}`)
 	f.runFor(promiseDuration / 2)
 	for _, node := range f.members {
-		f.voters[node].promiseLease(LeaseID{"b", policyAnyPeer}, f.now, testDrift)
+		f.voters[node].PromiseLease(directory.LeaseID{Group: "b", Policy: policyAnyPeer}, f.now)
 	}
 	f.requireTakeoverAfterPromise("n")
 }
@@ -144,6 +146,7 @@ func TestRemovedVotersBlockTakeoverUntilAttested(t *testing.T) {
 	for name, isRevoked := range map[string]bool{"before revocation": false, "after revocation": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			f.useVoterTerms()
 			f.members, f.stoppedGroups = []string{"a", "b", "c", "w1", "w2"}, []string{"a"}
 			f.runFor(time.Second)
 			if isRevoked {
@@ -161,6 +164,7 @@ func TestRemovedVotersBlockTakeoverUntilAttested(t *testing.T) {
 
 func TestVoterRemovalWaitsForThePreviousOne(t *testing.T) {
 	f := newFixture(t)
+	f.useVoterTerms()
 	require.Nil(t, f.state.CheckVoterRemoval("e"))
 	f.members = slices.DeleteFunc(f.members, func(node string) bool { return node == "e" })
 	f.requireTransitionAfter(promiseDuration, func() bool { return f.state.CheckVoterRemoval("d") == nil })

@@ -4,26 +4,36 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
-// computeTerms returns the terms that follow from the directory's voters and
-// duration, or nil for a pinned lease. Destroyed voters are left out.
+// anyPeerQuorum is the number of regions that renew an any-peer lease.
+const anyPeerQuorum = 2
+
+// computeTerms returns the terms that follow from the directory's groups, voters
+// and duration, or nil for a pinned lease. Each region is one acceptor set. For the
+// majority policy, so is each witness.
 func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meridianv1.LeaseTerms {
 	if policy == policyPinned {
 		return nil
 	}
-	terms := &meridianv1.LeaseTerms{DurationMs: current.DurationMs}
-	hasVoter := map[string]bool{}
+	terms := &meridianv1.LeaseTerms{DurationMs: current.DurationMs, Regions: selectAcceptorSets(current)}
+	hasSet := map[string]bool{}
+	for _, set := range terms.Regions {
+		hasSet[set.Region] = true
+	}
 	for _, voter := range current.Voters {
-		if voter.Destroyed || policy == policyAnyPeer && (voter.Witness || hasVoter[voter.Region]) {
+		if voter.Destroyed || voter.Witness && policy == policyAnyPeer || !voter.Witness && hasSet[voter.Region] {
 			continue
 		}
-		hasVoter[voter.Region] = true
 		terms.Voters = append(terms.Voters, voter.Node)
+		if policy == policyAnyPeer {
+			hasSet[voter.Region] = true
+		}
 	}
-	terms.RenewalQuorum = uint32(len(terms.Voters)/2 + 1)
+	terms.RenewalQuorum = uint32(len(quorum.ListSets(terms))/2 + 1)
 	if policy == policyAnyPeer {
-		terms.RenewalQuorum = min(terms.RenewalQuorum, 2)
+		terms.RenewalQuorum = min(terms.RenewalQuorum, anyPeerQuorum)
 	}
 	return terms
 }
@@ -33,18 +43,17 @@ func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meri
 // retired. A revoked lease waits for its expiry, since a new epoch would
 // reinstate it.
 func (t *transition) updateTerms() {
-	isNamed := map[string]bool{}
+	latest := map[meridianv1.Policy]*meridianv1.LeaseTerms{}
+	for _, policy := range policies {
+		latest[policy] = computeTerms(t.Directory, policy)
+	}
 	for _, lease := range t.iterateLeases() {
-		latest := computeTerms(t.Directory, lease.Policy)
-		if !lease.Revoked && lease.PreviousTerms == nil && !lease.Terms.EqualVT(latest) {
+		if !lease.Revoked && lease.PreviousTerms == nil && !lease.Terms.EqualVT(latest[lease.Policy]) {
 			lease.Epoch++
-			lease.Terms, lease.PreviousTerms = latest, lease.Terms
-		}
-		for _, node := range slices.Concat(lease.Terms.GetVoters(), lease.PreviousTerms.GetVoters()) {
-			isNamed[node] = true
+			lease.Terms, lease.PreviousTerms = latest[lease.Policy], lease.Terms
 		}
 	}
-	t.FormerVoters = slices.DeleteFunc(t.FormerVoters, func(voter *meridianv1.Voter) bool { return !isNamed[voter.Node] })
+	t.FormerVoters = slices.DeleteFunc(t.FormerVoters, func(voter *meridianv1.Voter) bool { return !quorum.IsNamed(t.Directory, getAcceptorID(voter)) })
 }
 
 func (t *transition) retireTerms(target *LeaseEpoch) *Rejection {
@@ -53,27 +62,4 @@ func (t *transition) retireTerms(target *LeaseEpoch) *Rejection {
 		lease.PreviousTerms = nil
 	}
 	return rejection
-}
-
-func countVoters(terms *meridianv1.LeaseTerms, matches func(node string) bool) int {
-	count := 0
-	for _, node := range terms.Voters {
-		if matches(node) {
-			count++
-		}
-	}
-	return count
-}
-
-// intersectsEveryQuorum reports whether N-R+1 voters match, so that every
-// renewal quorum of terms contains one of them. Nil terms have no quorum.
-// Guard CONFIRM_QUORUM.
-func intersectsEveryQuorum(terms *meridianv1.LeaseTerms, matches func(node string) bool) bool {
-	return terms == nil || countVoters(terms, matches) >= len(terms.Voters)-int(terms.RenewalQuorum)+1
-}
-
-// intersectsBothTerms is intersectsEveryQuorum under the current and the
-// previous terms of lease. Guard BOTH_TERMS.
-func intersectsBothTerms(lease *meridianv1.Lease, matches func(node string) bool) bool {
-	return intersectsEveryQuorum(lease.Terms, matches) && intersectsEveryQuorum(lease.PreviousTerms, matches)
 }

@@ -1,6 +1,8 @@
 package delegation
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -8,7 +10,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 func newVoter(node *config.Node) *meridianv1.Voter {
@@ -66,24 +68,39 @@ func (s *State) checkFullVoterRemains(excludedNode string) *Rejection {
 	return nil
 }
 
-// CheckVoterRemoval rejects the removal of node if too few voters would be left
-// to prove the expiry of a lease that is in use. A removed voter receives no
-// more of the log, so it never confirms anything again.
+// CheckVoterRemoval rejects the removal of node if the remaining acceptors could
+// not prove the expiry of a lease, or if no full voter would remain.
 func (s *State) CheckVoterRemoval(node string) *Rejection {
-	canConfirm := func(name string) bool {
-		return directory.FindVoter(s.Directory, name) != nil || s.findVoter(name).GetDestroyed()
+	isRemoved := func(id quorum.AcceptorID) bool {
+		return id == quorum.AcceptorID{Node: node} && !s.findVoter(node).GetDestroyed()
 	}
-	canConfirmAfterRemoval := func(name string) bool {
-		return canConfirm(name) && (name != node || s.findVoter(name).Destroyed)
-	}
-	for id, lease := range s.iterateLeases() {
-		if intersectsBothTerms(lease, canConfirm) && !intersectsBothTerms(lease, canConfirmAfterRemoval) && s.isLeaseUsed(id) {
-			return rejectPrecondition("voter %q is needed to prove the expiry of the %s lease of group %q: "+
-				"retry when the previous voter change has completed (about one delegation duration), or stop the voter and attest that it is destroyed",
-				node, protocol.FormatPolicy(lease.Policy), id.Group)
+	return cmp.Or(s.checkAcceptorRemoval(fmt.Sprintf("voter %q", node), isRemoved), s.checkFullVoterRemains(node))
+}
+
+// mayReinstate reports whether the attestation of voter has no part in any proof.
+// A voter of a destroyed region stays attested for as long as its groups do.
+func (s *State) mayReinstate(voter *meridianv1.Voter) bool {
+	return voter.GetDestroyed() && !quorum.IsNamed(s.Directory, getAcceptorID(voter)) &&
+		!slices.ContainsFunc(s.listGroups(voter.Region), (*meridianv1.Group).GetDestroyed)
+}
+
+// planReinstatements ends the attestation of each voter that has been rebuilt under
+// its old name. Only a new process can have applied the current directory.
+func (p *planner) planReinstatements() {
+	for _, voter := range p.state.Directory.Voters {
+		if p.state.mayReinstate(voter) && p.reports.reports[getAcceptorID(voter)].report.GetDirectoryIndex() == p.state.Directory.Index {
+			p.addCommand(&Command_ReinstateVoter{voter.Node})
 		}
 	}
-	return s.checkFullVoterRemains(node)
+}
+
+func (t *transition) reinstateVoter(node string) *Rejection {
+	voter := directory.FindVoter(t.Directory, node)
+	if !t.mayReinstate(voter) {
+		return rejectPrecondition("voter %q has no attestation, or one that is still in use", node)
+	}
+	voter.Destroyed = false
+	return nil
 }
 
 func (t *transition) attestDestroyed(request *meridianv1.AttestDestroyed) *Rejection {

@@ -6,7 +6,6 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
@@ -23,12 +22,14 @@ const (
 type Follower struct {
 	environment actor.Environment
 	current     *meridianv1.Directory
-	local       voterRotation
-	remote      voterRotation
+	local       sourceRotation
+	remote      sourceRotation
 }
 
-// voterRotation polls, in turn, the voters inside or outside the node's region.
-type voterRotation struct {
+// sourceRotation polls, in turn, the voters outside the node's region, or the voters
+// and replicas inside it. So a node that restarts needs no voter while its
+// neighbors have a directory.
+type sourceRotation struct {
 	isLocal   bool
 	polledAt  clock.Instant
 	nextIndex uint64
@@ -36,7 +37,7 @@ type voterRotation struct {
 
 // NewFollower returns a Follower that has no directory yet.
 func NewFollower(environment actor.Environment) *Follower {
-	return &Follower{environment: environment, local: voterRotation{isLocal: true}}
+	return &Follower{environment: environment, local: sourceRotation{isLocal: true}}
 }
 
 // Current returns the newest accepted directory, or nil before the first.
@@ -57,18 +58,18 @@ func (f *Follower) Tick() {
 		f.Refresh()
 		return
 	}
-	f.pollVoter(&f.local, localPollInterval)
-	f.pollVoter(&f.remote, remotePollInterval)
+	f.pollSource(&f.local, localPollInterval)
+	f.pollSource(&f.remote, remotePollInterval)
 }
 
-// Refresh queries a local and a remote voter now, at most once per
+// Refresh queries a local and a remote source now, at most once per
 // minPollInterval. Call it on evidence that the directory is stale.
 func (f *Follower) Refresh() {
-	f.pollVoter(&f.local, minPollInterval)
-	f.pollVoter(&f.remote, minPollInterval)
+	f.pollSource(&f.local, minPollInterval)
+	f.pollSource(&f.remote, minPollInterval)
 }
 
-func (f *Follower) pollVoter(rotation *voterRotation, interval time.Duration) {
+func (f *Follower) pollSource(rotation *sourceRotation, interval time.Duration) {
 	now := f.environment.Now()
 	if rotation.polledAt == 0 {
 		// A random start spreads the nodes of a region over the voters.
@@ -77,17 +78,38 @@ func (f *Follower) pollVoter(rotation *voterRotation, interval time.Duration) {
 		return
 	}
 	rotation.polledAt = now
-	region := f.environment.Node().Region
-	voters := f.environment.Config().SelectNodes(func(node *config.Node) bool {
-		return node.Voter && (node.Region == region) == rotation.isLocal
-	})
-	if len(voters) == 0 {
-		return
+	type source struct {
+		node string
+		role meridianv1.Role
 	}
-	f.environment.Send(&peerpb.Envelope{
-		To:     voters[rotation.nextIndex%uint64(len(voters))],
-		ToRole: meridianv1.Role_ROLE_VOTER,
-		Body:   &peerpb.Envelope_DirectoryQuery{DirectoryQuery: &peerpb.DirectoryQuery{KnownIndex: f.current.GetIndex()}},
-	})
-	rotation.nextIndex++
+	var sources []source
+	for _, node := range f.environment.Config().Nodes {
+		isLocal := node.Region == f.environment.Node().Region
+		if node.Voter && isLocal == rotation.isLocal {
+			sources = append(sources, source{node.Name, meridianv1.Role_ROLE_VOTER})
+		}
+		if node.Group != "" && isLocal && rotation.isLocal {
+			sources = append(sources, source{node.Name, meridianv1.Role_ROLE_REPLICA})
+		}
+	}
+	if len(sources) > 0 {
+		next := sources[rotation.nextIndex%uint64(len(sources))]
+		f.Query(next.node, next.role)
+		rotation.nextIndex++
+	}
+}
+
+// Query asks one voter or replica for its directory, if that is newer.
+func (f *Follower) Query(node string, role meridianv1.Role) {
+	query := &peerpb.DirectoryQuery{KnownIndex: f.current.GetIndex()}
+	f.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: query}})
+}
+
+// AnswerQuery sends the current directory if the DirectoryQuery in envelope knows an older one.
+func (f *Follower) AnswerQuery(envelope *peerpb.Envelope) {
+	if f.current.GetIndex() > envelope.GetDirectoryQuery().GetKnownIndex() {
+		f.environment.Send(&peerpb.Envelope{
+			To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: f.current},
+		})
+	}
 }

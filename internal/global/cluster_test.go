@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/quorum"
 	"github.com/cinderholt/meridian/internal/replication"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
@@ -23,7 +25,7 @@ import (
 const wanDelay = 120 * time.Millisecond
 
 // testCluster runs real voters on a simulated clock. Each region R has a voter
-// "voter-R" and a node "R", which stands for the gateway and for group R.
+// "voter-R" and a node "R", which stands for the gateway, group R and its acceptor.
 type testCluster struct {
 	t        *testing.T
 	config   *config.Config
@@ -35,16 +37,18 @@ type testCluster struct {
 
 // testNode implements actor.Environment.
 type testNode struct {
-	cluster     *testCluster
-	name        string
-	isIsolated  bool
-	fs          *vfs.Memory
-	voter       *Voter
-	background  []func()
-	follower    *directory.Follower
-	leaseReply  *peerpb.LeaseReply
-	adminReply  *peerpb.AdminReply
-	nextRenewAt clock.Instant
+	cluster      *testCluster
+	name         string
+	isIsolated   bool
+	fs           *vfs.Memory
+	voter        *Voter
+	background   []func()
+	follower     *directory.Follower
+	acceptor     *acceptor.Acceptor
+	globalLeader string
+	leaseReply   *peerpb.LeaseReply
+	adminReply   *peerpb.AdminReply
+	nextRenewAt  clock.Instant
 	// With mayFail, Fail sets failure and stops the node instead of the test.
 	mayFail bool
 	failure error
@@ -86,6 +90,12 @@ func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
 		n.voter.Receive(envelope)
 	case envelope.GetDirectory() != nil:
 		n.follower.Accept(envelope.GetDirectory())
+		n.acceptor.SetDirectory(n.follower.Current(), n.Now())
+		n.acceptor.MarkCaughtUp()
+	case envelope.GetLeaseRequest() != nil:
+		n.acceptor.AnswerLeaseRequest(envelope)
+	case envelope.GetLeaderInfo() != nil:
+		n.globalLeader = envelope.From
 	case envelope.GetLeaseReply().GetBootId() != 0:
 		n.leaseReply = envelope.GetLeaseReply()
 	case envelope.GetAdminReply() != nil:
@@ -108,16 +118,19 @@ func (n *testNode) runTick() {
 		return
 	}
 	n.follower.Tick()
+	if n.acceptor.IsReportDue(n.globalLeader, n.Now()) {
+		n.acceptor.SendReport(n.globalLeader, nil, n.Now())
+	}
 	if n.Now() >= n.nextRenewAt {
 		n.nextRenewAt = n.Now().Add(time.Second)
-		for _, voter := range n.Config().ListVoters() {
-			n.sendLeaseRequest(voter, n.name, 0)
+		for _, node := range n.Config().Nodes {
+			n.sendLeaseRequest(node.Name, n.name, 0)
 		}
 	}
 }
 
 func (n *testNode) sendLeaseRequest(voter, group string, bootID uint64) {
-	request := &peerpb.LeaseRequest{Group: group, BootId: bootID}
+	request := &peerpb.LeaseRequest{Group: group, BootId: bootID, GlobalLogId: n.follower.Current().GetLogId()}
 	for _, lease := range directory.FindGroup(n.follower.Current(), group).GetLeases() {
 		request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
 	}
@@ -152,6 +165,7 @@ func startCluster(t *testing.T) *testCluster {
 		c.nodes[entry.Name] = node
 		if !entry.Voter {
 			node.follower = directory.NewFollower(node)
+			node.acceptor = acceptor.New(node, nil, acceptor.NewPromises(quorum.AcceptorID{Node: entry.Name, Group: entry.Group}, cfg.Timing.MaxClockDrift, c.now))
 			continue
 		}
 		fs := vfs.NewMemory()
@@ -166,7 +180,7 @@ func startCluster(t *testing.T) *testCluster {
 // addVoterNode adds a voter with an empty disk to the configuration.
 func (c *testCluster) addVoterNode(name, region string) {
 	reloaded := *c.config
-	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: name, Region: region, Voter: true, DataDirectory: "/data"})
+	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: name, Region: region, Voter: true, Witness: region == "site", DataDirectory: "/data"})
 	c.config, c.nodes[name] = &reloaded, &testNode{cluster: c, name: name}
 	c.nodes[name].startVoter(vfs.NewMemory())
 }

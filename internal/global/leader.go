@@ -25,9 +25,10 @@ type leader struct {
 	*Voter
 	coordinator *delegation.Coordinator
 	// proposedAt is keyed by the encoded command.
-	proposedAt     map[string]clock.Instant
-	nextPlanAt     clock.Instant
-	nextHandoverAt clock.Instant
+	proposedAt         map[string]clock.Instant
+	nextPlanAt         clock.Instant
+	nextHandoverAt     clock.Instant
+	nextAnnouncementAt clock.Instant
 }
 
 func newLeader(voter *Voter) *leader {
@@ -45,7 +46,8 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	for _, command := range commands {
 		l.proposeCommand(command)
 	}
-	return l.handOverIfWitness(now) || len(commands) > 0
+	isAnnouncing := l.announceLeadership(now)
+	return l.handOverIfWitness(now) || isAnnouncing || len(commands) > 0
 }
 
 // handOverIfWitness transfers leadership to a full voter. Raft drops proposals

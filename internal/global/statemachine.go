@@ -23,15 +23,14 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 		return
 	}
 	previous, now := s.Directory(), s.environment.Now()
-	result := s.promises.Apply(index, command, now, s.getDrift())
+	result := s.promises.Apply(index, command, now)
 	if s.Directory() != previous {
-		s.nextReportAt = 0
 		s.recordChange(command)
 	}
 	if s.leader == nil {
 		return
 	}
-	s.leader.coordinator.ObserveAttestations(result.State, now)
+	s.leader.coordinator.ObserveState(result.State, now)
 	s.leader.nextPlanAt = 0
 	if admin := command.GetAdmin(); admin != nil {
 		s.replyToAdminCall(admin.Call, result.Rejection)
@@ -57,8 +56,7 @@ func (s stateMachine) RestoreSnapshot(data []byte) error {
 	if err != nil {
 		return err
 	}
-	s.promises.InstallSnapshot(state, s.environment.Now(), s.getDrift())
-	s.nextReportAt = 0
+	s.promises.InstallSnapshot(state, s.environment.Now())
 	return nil
 }
 

@@ -11,8 +11,6 @@ import (
 
 // Names of the voter's counters in NodeStatus.
 const (
-	counterLeaseRequests    = "lease_requests"
-	counterLeasePromises    = "lease_promises"
 	counterDirectoryChanges = "directory_changes"
 	counterRevocations      = "lease_revocations"
 	counterTakeovers        = "takeovers"
@@ -22,8 +20,7 @@ const (
 
 func newCounters() map[string]uint64 {
 	return map[string]uint64{
-		counterLeaseRequests: 0, counterLeasePromises: 0, counterDirectoryChanges: 0,
-		counterRevocations: 0, counterTakeovers: 0, counterCompletedMoves: 0, counterAbortedMoves: 0,
+		counterDirectoryChanges: 0, counterRevocations: 0, counterTakeovers: 0, counterCompletedMoves: 0, counterAbortedMoves: 0,
 	}
 }
 
@@ -31,6 +28,7 @@ func newCounters() map[string]uint64 {
 func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 	counters := maps.Clone(v.counters)
 	v.member.AddCounters(counters)
+	v.acceptor.AddCounters(counters)
 	return &meridianv1.NodeStatus{
 		Node:           v.environment.Node().Name,
 		Region:         v.environment.Node().Region,

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/delegation"
 	"github.com/cinderholt/meridian/internal/peerpb"
@@ -40,6 +40,7 @@ type Voter struct {
 	environment actor.Environment
 	member      *replication.Member
 	promises    *delegation.PromiseTable
+	acceptor    *acceptor.Acceptor
 	reports     *delegation.ReportTable
 	// leader is nil unless this voter leads the global group.
 	leader   *leader
@@ -47,18 +48,15 @@ type Voter struct {
 	upgrade  upgradeState
 
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
-	hasFailed        bool
-	isCatchUpPending bool
-	publishedIndex   uint64
-	// reportedTo is the leader that received the last report.
-	reportedTo   string
-	nextReportAt clock.Instant
+	hasFailed      bool
+	publishedIndex uint64
 }
 
 // Open starts the voter from its data directory.
 func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
-	v := &Voter{environment: environment, promises: delegation.NewPromiseTable(), reports: delegation.NewReportTable(), counters: newCounters()}
 	node := environment.Node()
+	v := &Voter{environment: environment, reports: delegation.NewReportTable(), counters: newCounters()}
+	v.promises = delegation.NewPromiseTable(node.Name, environment.Config().Timing.MaxClockDrift, environment.Now())
 	var err error
 	v.member, err = replication.Open(replication.Options{
 		Environment:     environment,
@@ -74,6 +72,7 @@ func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (
 	if err != nil {
 		return nil, fmt.Errorf("open the global log: %w", err)
 	}
+	v.acceptor = acceptor.New(environment, v.member, v.promises.Promises)
 	return v, nil
 }
 
@@ -83,23 +82,19 @@ func (v *Voter) Member() *replication.Member { return v.member }
 // Directory returns the applied directory, or nil if the voter has not joined.
 func (v *Voter) Directory() *meridianv1.Directory { return v.promises.State().GetDirectory() }
 
-func (v *Voter) getDrift() clock.Drift { return v.environment.Config().Timing.MaxClockDrift }
-
 // Receive implements actor.Actor.
 func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *peerpb.Envelope_Replication:
 		v.member.Receive(envelope.From, body.Replication)
 	case *peerpb.Envelope_LeaseRequest:
-		v.answerLeaseRequest(envelope, body.LeaseRequest)
+		v.acceptor.AnswerLeaseRequest(envelope)
 	case *peerpb.Envelope_DirectoryQuery:
 		if v.Directory().GetIndex() > body.DirectoryQuery.GetKnownIndex() {
 			v.sendDirectory(envelope.From, envelope.FromRole)
 		}
 	case *peerpb.Envelope_AcceptorReport:
-		if envelope.FromRole == meridianv1.Role_ROLE_VOTER {
-			v.recordReport(envelope.From, body.AcceptorReport)
-		}
+		v.receiveAcceptorReport(envelope)
 	case *peerpb.Envelope_NamespaceReport:
 		if v.leader != nil && v.isFromReplica(envelope, body.NamespaceReport.GetGroup()) {
 			v.leader.receiveNamespaceReport(body.NamespaceReport)
@@ -118,7 +113,7 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 // Tick implements actor.Actor.
 func (v *Voter) Tick() {
 	v.member.Tick()
-	v.requestCatchUp()
+	v.acceptor.RequestCatchUp()
 	v.tickUpgrade()
 }
 
@@ -126,7 +121,9 @@ func (v *Voter) Tick() {
 func (v *Voter) Flush() {
 	v.member.Flush()
 	v.publishDirectory()
-	v.sendReport()
+	if leader, now := v.member.Leader(), v.environment.Now(); v.acceptor.IsReportDue(leader, now) {
+		v.acceptor.SendReport(leader, nil, now)
+	}
 	// The second flush sends the proposals that follow from what the first applied.
 	if v.leader != nil && v.leader.proposeDueCommands() {
 		v.member.Flush()
@@ -134,6 +131,6 @@ func (v *Voter) Flush() {
 }
 
 func (v *Voter) isFromReplica(envelope *peerpb.Envelope, group string) bool {
-	node := v.environment.Config().FindNode(envelope.From)
-	return envelope.FromRole == meridianv1.Role_ROLE_REPLICA && node != nil && node.Group == group
+	sender, _ := acceptor.IdentifySender(v.environment.Config(), envelope)
+	return sender.Group != "" && sender.Group == group
 }

@@ -41,26 +41,26 @@ func TestTakeoverAndFailback(t *testing.T) {
 	}
 }
 
-func TestRenewalNeedsNoQuorumExceptAfterRestart(t *testing.T) {
+func TestWitnessNeedsNoQuorumExceptAfterRestart(t *testing.T) {
 	c := startCluster(t)
-	c.isolateNodes("a", "voter-a", "voter-b")
+	c.isolateNodes("a", "b", "witness-1")
 	c.runFor(time.Minute)
-	require.Len(t, c.requestLeases("a", "voter-b", "a").Leases, 2)
+	require.Len(t, c.requestLeases("a", "witness-1", "a").Leases, 1)
 	require.Equal(t, "a", c.findNamespace("e", "a").Group)
 
-	c.nodes["voter-b"].startVoter(c.nodes["voter-b"].fs.Clone())
+	c.nodes["witness-1"].startVoter(c.nodes["witness-1"].fs.Clone())
 	c.runFor(5 * time.Second)
-	reply := c.requestLeases("a", "voter-b", "a")
-	require.Empty(t, reply.Leases)
-	require.EqualValues(t, 1, reply.DirectoryIndex)
+	require.Empty(t, c.requestLeases("a", "witness-1", "a").Leases)
 
 	c.isolateNodes()
 	c.runFor(20 * time.Second)
-	require.Len(t, c.requestLeases("a", "voter-b", "a").Leases, 2)
+	require.Len(t, c.requestLeases("a", "witness-1", "a").Leases, 1)
 }
 
 func TestLeaseRequestForAnotherGroupIsNotAcknowledged(t *testing.T) {
-	require.Empty(t, startCluster(t).requestLeases("a", "voter-a", "b").Leases)
+	c := startCluster(t)
+	require.Len(t, c.requestLeases("b", "c", "b").Leases, 2)
+	require.Empty(t, c.requestLeases("a", "c", "b").Leases)
 }
 
 func TestAdminCalls(t *testing.T) {
@@ -75,11 +75,11 @@ func TestAdminCalls(t *testing.T) {
 	require.True(t, created.EqualVT(read.Directory))
 
 	status := c.requireAdminSuccess(&meridianv1.AdminRequest{
-		Node: "voter-c", Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}},
+		Node: "witness-1", Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}},
 	}).NodeStatus
 	require.Equal(t, created.Index, status.DirectoryIndex)
 	require.Len(t, status.Leases, 10)
-	require.Positive(t, status.Leases[0].RemainingMs)
+	require.Positive(t, status.Leases[1].RemainingMs)
 	require.EqualValues(t, 1, status.Counters[counterDirectoryChanges])
 }
 
@@ -103,33 +103,32 @@ func TestWitnessHandsOverLeadership(t *testing.T) {
 	c.runUntil(5*time.Second, func() bool { return c.findLeader() != nil && !c.findLeader().Node().Witness })
 }
 
-func TestVoterReplacementChangesTheTerms(t *testing.T) {
+func TestWitnessReplacementChangesTheTerms(t *testing.T) {
 	c := startCluster(t)
-	c.addVoterNode("voter-a2", "a")
-	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "voter-a2"}}})
-	c.runUntil(time.Minute, func() bool { return directory.FindVoter(c.nodes["e"].follower.Current(), "voter-a2") != nil })
-	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: "voter-a"}}})
+	c.addVoterNode("witness-3", "site")
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "witness-3"}}})
+	c.runUntil(time.Minute, func() bool { return directory.FindVoter(c.nodes["e"].follower.Current(), "witness-3") != nil })
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: "witness-1"}}})
 	c.runFor(time.Minute)
 
 	for _, group := range c.nodes["a"].follower.Current().Groups {
-		for _, lease := range group.Leases[:2] {
-			require.Contains(t, lease.Terms.Voters, "voter-a2")
-			require.NotContains(t, lease.Terms.Voters, "voter-a")
-			require.Nil(t, lease.PreviousTerms)
-		}
+		lease := directory.FindLease(group, meridianv1.Policy_POLICY_MAJORITY)
+		require.Contains(t, lease.Terms.Voters, "witness-3")
+		require.NotContains(t, lease.Terms.Voters, "witness-1")
+		require.Nil(t, lease.PreviousTerms)
 		require.EqualValues(t, 1, c.findNamespace("a", group.Name).Epoch, "no namespace was taken over")
 	}
-	require.Len(t, c.requestLeases("b", "voter-a2", "b").Leases, 2)
+	require.Len(t, c.requestLeases("b", "witness-3", "b").Leases, 1)
 }
 
-func TestVoterWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
+func TestWitnessWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
 	c := startCluster(t)
 	expected := c.requireAdminSuccess(newCreateRequest("orders")).Directory
-	c.nodes["voter-d"].startVoter(vfs.NewMemory())
-	require.Empty(t, c.requestLeases("d", "voter-d", "d").Leases)
+	c.nodes["witness-2"].startVoter(vfs.NewMemory())
+	require.Empty(t, c.requestLeases("d", "witness-2", "d").Leases)
 	c.runFor(30 * time.Second)
-	require.Len(t, c.requestLeases("d", "voter-d", "d").Leases, 2)
-	require.True(t, expected.EqualVT(c.nodes["voter-d"].voter.Directory()))
+	require.Len(t, c.requestLeases("d", "witness-2", "d").Leases, 1)
+	require.True(t, expected.EqualVT(c.nodes["witness-2"].voter.Directory()))
 }
 
 func TestFollowerPollsRemoteVotersWhenItsLocalVoterIsUnreachable(t *testing.T) {

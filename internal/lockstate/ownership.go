@@ -3,6 +3,7 @@ package lockstate
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -23,9 +24,11 @@ type tableImport struct {
 // Lease epochs and namespaces come from one directory, so the group never
 // renews an epoch for namespaces that it lost before that epoch.
 func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directory {
-	view := &meridianv1.Directory{Index: full.Index, DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs}
+	view := &meridianv1.Directory{Version: full.Version, LogId: full.LogId, Index: full.Index, DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs}
 	if group := directory.FindGroup(full, groupName); group != nil {
-		view.Groups = []*meridianv1.Group{group}
+		// The group's own entry comes first. Its replicas are acceptors for the others.
+		others := slices.DeleteFunc(slices.Clone(full.Groups), func(other *meridianv1.Group) bool { return other == group })
+		view.Groups = slices.Insert(others, 0, group)
 	}
 	for _, namespace := range full.Namespaces {
 		if namespace.Group == groupName || namespace.Move.GetDestinationGroup() == groupName {

@@ -1,27 +1,40 @@
 package regional
 
+// This file is the owner's side of delegation. The leader renews each of the
+// group's leases at the acceptors, and counts every acknowledgement from when it
+// sent the request. Followers copy the leader's deadlines, and clients get shares
+// of them, each shrunk by the drift bound. So the deadlines nest:
+//
+//	client <= follower or leader <= promises of a renewal quorum < takeover
+
 import (
-	"maps"
-	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/quorum"
 )
 
-// pinnedRemainder stands for a lease without expiry. It exceeds every TTL.
-const pinnedRemainder = 24 * time.Hour
+// A new leader or lease epoch may find acceptors that have not caught up yet. For
+// leaseRetryPeriod, a request without a quorum is repeated after leaseRetryInterval.
+const (
+	leaseRetryInterval = 200 * time.Millisecond
+	leaseRetryPeriod   = 2 * time.Second
+)
+
+// directoryQueryInterval is the least time between queries to acceptors that have a newer directory.
+const directoryQueryInterval = time.Second
 
 // leaseTracker holds the group's delegation deadlines on this replica's clock.
 type leaseTracker struct {
-	bootID      uint64
-	requestedAt clock.Instant
-	// requestedViewIndex is the view whose epochs were last requested.
-	requestedViewIndex uint64
+	bootID             uint64
+	requestedAt        clock.Instant
+	directoryQueriedAt clock.Instant
 	byPolicy           [lockstate.PolicyCount]leaseState
 }
 
@@ -29,29 +42,33 @@ type leaseState struct {
 	deadline clock.Instant
 	// quorumAt is the latest send time that a renewal quorum has answered.
 	quorumAt clock.Instant
-	// promises and answers are by voter, for epoch only: a quorum must come
-	// from one set of terms.
-	epoch             uint64
-	promises, answers map[string]clock.Instant
+	// retryUntil ends the retry period. A quorum of promises clears it.
+	retryUntil clock.Instant
+	// promises and answers are for one epoch only: a quorum must come from one set of terms.
+	globalLogID       uint64
+	epoch             protocol.LeaseEpoch
+	promises, answers map[quorum.AcceptorID]clock.Instant
 }
 
 func (l *leaseTracker) startLeading(now clock.Instant) {
-	l.requestedViewIndex = 0
+	l.requestedAt = 0
 	for i := range l.byPolicy {
-		l.byPolicy[i].quorumAt = now
+		l.byPolicy[i].quorumAt, l.byPolicy[i].retryUntil = now, now.Add(leaseRetryPeriod)
 	}
 }
 
-// getState returns the state of the adopted epoch of lease. A deadline carries
-// over only a change of terms, whose previous voters are still part of the proof
-// of expiry. A group that was removed and added again may have other voters.
-func (l *leaseTracker) getState(lease *meridianv1.Lease) *leaseState {
-	state := &l.byPolicy[lease.Policy]
-	if state.epoch != lease.Epoch {
-		if state.epoch+1 != lease.Epoch || lease.PreviousTerms == nil {
+// getLeaseState returns the state of the adopted epoch of lease. A deadline carries
+// over only a change of terms, whose previous acceptors are still part of the proof
+// of expiry. A group that was removed and added again may have other acceptors.
+func (r *Replica) getLeaseState(lease *meridianv1.Lease) *leaseState {
+	state, globalLogID, epoch := &r.leases.byPolicy[lease.Policy], r.state.View().LogId, protocol.LeaseEpoch(lease.Epoch)
+	if state.epoch != epoch || state.globalLogID != globalLogID {
+		if state.epoch+1 != epoch || lease.PreviousTerms == nil || state.globalLogID != globalLogID {
 			state.deadline = 0
 		}
-		state.epoch, state.promises, state.answers = lease.Epoch, map[string]clock.Instant{}, map[string]clock.Instant{}
+		state.globalLogID, state.epoch = globalLogID, epoch
+		state.promises, state.answers = map[quorum.AcceptorID]clock.Instant{}, map[quorum.AcceptorID]clock.Instant{}
+		state.retryUntil, r.leases.requestedAt = r.environment.Now().Add(leaseRetryPeriod), 0
 	}
 	return state
 }
@@ -63,23 +80,30 @@ func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant)
 	case lease == nil || !r.isRegistered() || lease.Revoked || r.state.Group().Destroyed:
 		return 0
 	case policy == meridianv1.Policy_POLICY_PINNED:
-		return pinnedRemainder
+		// A pinned lease never expires, but no client deadline may exceed the duration,
+		// also for a session from before it was lowered. The microsecond offsets rounding.
+		return r.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(r.state.View().DurationMs)) + time.Microsecond
 	default:
-		return max(r.leases.getState(lease).deadline.Sub(now), 0)
+		return max(r.getLeaseState(lease).deadline.Sub(now), 0)
 	}
 }
 
 func (r *Replica) tickLeases(now clock.Instant) {
-	view := r.state.View()
-	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(view.DurationMs))
-	if !r.isRegistered() || r.leases.requestedViewIndex == view.Index && now.Sub(r.leases.requestedAt) < interval {
+	if !r.isRegistered() {
 		return
 	}
-	r.leases.requestedAt, r.leases.requestedViewIndex = now, view.Index
-	if r.leadership == nil {
-		if leader := r.member.Leader(); leader != "" {
-			r.sendLeaseRequest([]string{leader}, meridianv1.Role_ROLE_REPLICA, false, r.state.Group().Leases)
+	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(r.state.View().DurationMs))
+	for _, lease := range r.state.Group().Leases {
+		if lease.Terms != nil && now < r.getLeaseState(lease).retryUntil {
+			interval = min(interval, leaseRetryInterval)
 		}
+	}
+	if r.leases.requestedAt != 0 && now.Sub(r.leases.requestedAt) < interval {
+		return
+	}
+	r.leases.requestedAt = now
+	if r.leadership == nil {
+		r.requestLeaderDeadlines()
 		return
 	}
 	// A leader without a quorum must not keep the promises alive.
@@ -103,23 +127,48 @@ func (r *Replica) renewLeases() {
 			renewed = append(renewed, lease)
 		}
 	}
-	voters := r.environment.Config().ListVoters()
-	r.sendLeaseRequest(voters, meridianv1.Role_ROLE_VOTER, false, renewed)
-	r.sendLeaseRequest(voters, meridianv1.Role_ROLE_VOTER, true, probed)
+	r.sendRenewal(renewed, false)
+	r.sendRenewal(probed, true)
 }
 
-func (r *Replica) sendLeaseRequest(nodes []string, role meridianv1.Role, isProbe bool, leases []*meridianv1.Lease) {
-	request := &peerpb.LeaseRequest{Group: r.group, BootId: r.leases.bootID, SentAt: int64(r.environment.Now()), Probe: isProbe}
+// sendRenewal sends one request for all of leases to each of their acceptors.
+func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isProbe bool) {
+	request := r.newLeaseRequest(leases)
+	request.ForAcceptor, request.Probe = true, isProbe
+	isSent := map[quorum.AcceptorID]bool{}
+	for _, lease := range leases {
+		for _, id := range quorum.ListAcceptors(lease.Terms) {
+			if !isSent[id] {
+				isSent[id] = true
+				r.environment.Send(&peerpb.Envelope{To: id.Node, ToRole: id.Role(), Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
+			}
+		}
+	}
+}
+
+func (r *Replica) requestLeaderDeadlines() {
+	if leader := r.member.Leader(); leader != "" {
+		request := r.newLeaseRequest(r.state.Group().Leases)
+		r.environment.Send(&peerpb.Envelope{To: leader, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
+	}
+}
+
+func (r *Replica) newLeaseRequest(leases []*meridianv1.Lease) *peerpb.LeaseRequest {
+	request := &peerpb.LeaseRequest{Group: r.group, GlobalLogId: r.state.View().LogId, BootId: r.leases.bootID, SentAt: int64(r.environment.Now())}
 	for _, lease := range leases {
 		if lease.Terms != nil {
 			request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
 		}
 	}
-	if len(request.Leases) == 0 {
-		return
-	}
-	for _, node := range nodes {
-		r.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
+	return request
+}
+
+func (r *Replica) receiveLeaseRequest(envelope *peerpb.Envelope, request *peerpb.LeaseRequest) {
+	if request.ForAcceptor {
+		r.refreshAcceptor(r.environment.Now())
+		r.acceptor.AnswerLeaseRequest(envelope)
+	} else {
+		r.shareLeases(envelope.From, request)
 	}
 }
 
@@ -138,7 +187,7 @@ func (r *Replica) shareLeases(from string, request *peerpb.LeaseRequest) {
 	if request.Group != r.group {
 		return
 	}
-	reply, context := &peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt}, r.refreshContext()
+	reply, context := &peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt, GlobalLogId: r.state.View().LogId}, r.refreshContext()
 	for _, grant := range request.Leases {
 		if r.findAdoptedLease(grant) != nil {
 			reply.Leases = append(reply.Leases, &peerpb.LeaseGrant{
@@ -150,11 +199,12 @@ func (r *Replica) shareLeases(from string, request *peerpb.LeaseRequest) {
 }
 
 func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.LeaseReply) {
-	if reply.BootId != r.leases.bootID {
+	sender, isKnown := acceptor.IdentifySender(r.environment.Config(), envelope)
+	if !isKnown || reply.BootId != r.leases.bootID || reply.GlobalLogId != r.state.View().LogId {
 		return
 	}
-	if reply.DirectoryIndex > r.directory.Current().GetIndex() {
-		r.directory.Refresh()
+	if reply.DirectoryIndex > max(r.directory.Current().GetIndex(), r.state.View().Index) {
+		r.queryDirectory(sender)
 	}
 	sentAt := clock.Instant(reply.SentAt)
 	for _, grant := range reply.Leases {
@@ -162,28 +212,31 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		if lease == nil {
 			continue
 		}
-		state, expiry := r.leases.getState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
-		switch {
-		case envelope.FromRole == meridianv1.Role_ROLE_REPLICA:
+		state, expiry := r.getLeaseState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
+		if sender.Group == r.group && !reply.FromAcceptor {
 			state.deadline = max(state.deadline, expiry)
-		case slices.Contains(lease.Terms.Voters, envelope.From):
-			state.recordAnswer(lease, envelope.From, sentAt, expiry)
+		} else {
+			state.recordAnswer(lease.Terms, sender, sentAt, expiry)
 		}
 	}
 }
 
-// recordAnswer counts a voter's answer. For a probe, expiry equals sentAt.
-func (s *leaseState) recordAnswer(lease *meridianv1.Lease, voter string, sentAt, expiry clock.Instant) {
-	s.promises[voter], s.answers[voter] = max(s.promises[voter], expiry), max(s.answers[voter], sentAt)
-	quorum := int(lease.Terms.RenewalQuorum)
-	s.deadline = max(s.deadline, getQuorumInstant(s.promises, quorum))
-	s.quorumAt = max(s.quorumAt, getQuorumInstant(s.answers, quorum))
+// queryDirectory asks an acceptor for its newer directory. Without a reachable voter,
+// this is how the regions on one side of a split come to agree on the lease epochs.
+func (r *Replica) queryDirectory(id quorum.AcceptorID) {
+	if now := r.environment.Now(); now.Sub(r.leases.directoryQueriedAt) >= directoryQueryInterval {
+		r.leases.directoryQueriedAt = now
+		r.directory.Query(id.Node, id.Role())
+	}
 }
 
-// getQuorumInstant returns the latest instant that quorum voters have reached.
-func getQuorumInstant(instants map[string]clock.Instant, quorum int) clock.Instant {
-	if len(instants) < quorum {
-		return 0
+// recordAnswer counts an acceptor's answer. For a probe, expiry equals sentAt.
+func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt, expiry clock.Instant) {
+	s.promises[sender], s.answers[sender] = max(s.promises[sender], expiry), max(s.answers[sender], sentAt)
+	promisedUntil := quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.promises[id] })
+	s.deadline = max(s.deadline, promisedUntil)
+	s.quorumAt = max(s.quorumAt, quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.answers[id] }))
+	if expiry > sentAt && promisedUntil >= expiry {
+		s.retryUntil = 0
 	}
-	return slices.Sorted(maps.Values(instants))[len(instants)-quorum]
 }

@@ -39,6 +39,7 @@ type Replica struct {
 	context     lockstate.Context
 	directory   *directory.Follower
 	leases      leaseTracker
+	acceptor    acceptorHost
 	outbox      *outbox
 	// frozenAt has, by move ID, when this replica first saw the table frozen. It
 	// outlives a term, so that repeated elections cannot postpone a deletion forever.
@@ -89,6 +90,7 @@ func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (
 	if err != nil {
 		return nil, err
 	}
+	r.startAcceptor()
 	return r, nil
 }
 
@@ -106,8 +108,12 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 		r.sendLeaderInfo(envelope.From, body.LeaderQuery.SentAt)
 	case *peerpb.Envelope_Directory:
 		r.directory.Accept(body.Directory)
+	case *peerpb.Envelope_DirectoryQuery:
+		r.directory.AnswerQuery(envelope)
+	case *peerpb.Envelope_LeaderInfo:
+		r.receiveAnnouncement(envelope)
 	case *peerpb.Envelope_LeaseRequest:
-		r.shareLeases(envelope.From, body.LeaseRequest)
+		r.receiveLeaseRequest(envelope, body.LeaseRequest)
 	case *peerpb.Envelope_LeaseReply:
 		r.receiveLeaseReply(envelope, body.LeaseReply)
 	case *peerpb.Envelope_ImportChunk:
@@ -127,6 +133,7 @@ func (r *Replica) Tick() {
 	r.directory.Tick()
 	now := r.environment.Now()
 	r.tickLeases(now)
+	r.tickAcceptor(now)
 	r.tickUpgrade(now)
 	if r.leadership != nil {
 		r.tickLeadership(now)

@@ -4,11 +4,20 @@ import (
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
 func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
+	if removal := call.Request.GetRemoveMember(); removal != nil && r.leadership != nil {
+		if err := r.checkMemberRemoval(removal.Node); err != nil {
+			r.member.ReplyToAdminCall(call, &meridianv1.Response{
+				Status: meridianv1.Status_STATUS_FAILED_PRECONDITION, Message: err.Error(), RetryAfterMs: clock.ToMilliseconds(acceptor.ReportInterval),
+			})
+			return
+		}
+	}
 	switch {
 	case r.member.HandleAdminCall(call):
 	case call.Request.GetGetNodeStatus() != nil:
@@ -41,6 +50,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		},
 	}
 	r.member.AddCounters(status.Counters)
+	r.acceptor.AddCounters(status.Counters)
 	for _, lease := range r.state.Group().GetLeases() {
 		status.Leases = append(status.Leases, &meridianv1.LeaseStatus{
 			Group: r.group, Policy: lease.Policy, Epoch: lease.Epoch,

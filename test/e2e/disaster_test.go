@@ -10,25 +10,23 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-func TestDestroyedVoterAttestationCompletesTakeover(t *testing.T) {
-	const path, voter = "sa-east/attested", "ap-northeast-voter"
+func TestRegionAttestationCompletesTakeover(t *testing.T) {
+	const path = "sa-east/attested"
 	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral, saEast, apNortheast}, Timing: shortTiming})
 	cli := c.newCLI(usEast)
 	load := c.startLoad(usEast, usEast)
 	token := cli.acquireAndRelease(path)
-	require.NoError(t, c.Kill(saEast, voter))
+	require.NoError(t, c.Kill(saEast, apNortheast))
 
-	// Under any-peer, the two silent voters could still be renewing sa-east's lease.
+	// Under any-peer, the two silent regions could still be renewing sa-east's lease.
 	waiter := c.startAcquire(c.newSession(usEast), path)
 	c.requireLeasesRenewed(load)
 	c.requireLeasesRenewed(load)
 	require.Empty(t, waiter, "the takeover has no proof of expiry")
 
-	cli.runFailingCommand(exitUsage, "attest", "destroyed", "--voter", voter)
-	cli.runCommand("attest", "destroyed", "--voter", voter, "--confirm", voter)
+	cli.runFailingCommand(exitUsage, "attest", "destroyed", "--region", apNortheast)
+	cli.runCommand("attest", "destroyed", "--region", apNortheast, "--confirm", apNortheast)
 	require.Greater(t, receiveValue(t, waiter).requireGrant(t).Token(), token)
-	c.removeMember(voter)
-	c.addMember(devcluster.NodeSpec{Name: voter + "-2", Region: apNortheast, Voter: true})
 	load.requireNoLockLost()
 }
 

@@ -23,7 +23,8 @@ var layers = [][]string{
 	{"internal/clientcore", "internal/config", "internal/storage"},
 	{"internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},
-	{"internal/directory", "internal/replication"},
+	{"internal/directory", "internal/quorum", "internal/replication"},
+	{"internal/acceptor"},
 	{"internal/clusterstatus", "internal/delegation", "internal/lockstate"},
 	{"internal/global", "internal/regional", "internal/routing"},
 	{"internal/gateway", "internal/metrics"},
@@ -39,8 +40,8 @@ var layers = [][]string{
 // deterministicTrees run in the simulator, so they must not import operatingSystemPackages.
 var (
 	deterministicTrees = []string{
-		"internal/clientcore", "internal/delegation", "internal/directory", "internal/global", "internal/lockstate",
-		"internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
+		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/global", "internal/lockstate",
+		"internal/quorum", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
 	}
 	operatingSystemPackages = []string{
 		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix", modulePrefix + "internal/atomicfile",

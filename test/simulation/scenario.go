@@ -43,8 +43,15 @@ var Directed = []Scenario{
 	{"renewal-races-revocation", (*simulation).runRenewalRacesRevocation},
 	{"renewal-after-takeover", (*simulation).runRenewalAfterTakeover},
 	{"shorter-duration", (*simulation).runShorterDuration},
-	{"added-voter", (*simulation).runAddedVoter},
+	{"added-acceptor", (*simulation).runAddedAcceptor},
 	{"returning-owner", (*simulation).runReturningOwner},
+
+	{"split-without-voters", (*simulation).runSplitWithoutVoters},
+	{"takeover-with-machines-down", (*simulation).runTakeoverWithMachinesDown},
+	{"minority-of-acceptors", (*simulation).runMinorityOfAcceptors},
+	{"forgotten-confirmation", (*simulation).runForgottenConfirmation},
+	{"confirmation-of-lost-log", (*simulation).runConfirmationOfLostLog},
+	{"unstored-revocation", (*simulation).runUnstoredRevocation},
 
 	{"stale-source", (*simulation).runStaleSource},
 	{"delayed-surrender", (*simulation).runDelayedSurrender},

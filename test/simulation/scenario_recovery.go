@@ -196,7 +196,7 @@ func (s *simulation) reinitializeGroup(g *group) {
 // runLostMajority erases three disks of five, and then follows the runbook's "A
 // group has no leader".
 func (s *simulation) runLostMajority() {
-	s.configureScript(5, 1)
+	s.configureScript(5, 1, 1)
 	s.startScript()
 	s.holdLock("a", scriptDuration)
 	g := s.groups[0]
@@ -212,7 +212,7 @@ func (s *simulation) runLostMajority() {
 	for _, n := range g.nodes {
 		n.kill(time.Hour)
 	}
-	s.waitForOwner("b")
+	s.waitForOwner("b", "c")
 	s.holdLock("b", scriptDuration)
 	s.reinitializeGroup(g)
 	for _, n := range g.nodes {

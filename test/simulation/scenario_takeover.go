@@ -59,12 +59,11 @@ func (s *simulation) runRenewalRacesRevocation() {
 	s.configureScript(1, 1, 1)
 	s.startScript()
 	owner := s.selectRegion("a")
-	_, followers := s.splitMembers(s.global)
 	s.dropMessages(^owner, allNodes, kindLeaseRequest) // No other group can take over.
 	lapseLease := func() (renewals, directories, appends, reports *rule) {
 		renewals, directories = s.dropMessages(owner, allNodes, kindLeaseRequest), s.dropMessages(allNodes, owner, kindDirectory)
 		appends = s.waitForRevocationProposal()
-		s.runFor(time.Second) // The slowest voter reports the lapse too.
+		s.runFor(time.Second) // The slowest acceptor reports the lapse too.
 		return renewals, directories, appends, s.holdMessages(allNodes, allNodes, kindVoterReport)
 	}
 
@@ -90,38 +89,47 @@ func (s *simulation) runRenewalRacesRevocation() {
 		s.removeRules(delayed)
 		s.runFor(exchangeTime)
 	}
-	for _, n := range followers {
-		n.kill(s.now)
-		s.runFor(3 * exchangeTime)
+	for _, g := range s.groups[1:3] {
+		g.nodes[0].kill(s.now)
 	}
 	s.runFor(time.Second)
 	s.finishScript()
 }
 
-// runRenewalAfterTakeover offers the old owner one voter that has missed the
-// takeover and one that has forgotten it. Its gateway keeps the old route.
+// runRenewalAfterTakeover offers the old owner, whose own acceptor has missed the
+// takeover, a witness that has forgotten it. Its gateway keeps the old route.
 func (s *simulation) runRenewalAfterTakeover() {
-	s.configureScript(1, 1, 1)
+	s.configureScript(1, 1)
+	s.policies = []string{"majority"}
 	s.startScript()
-	_, followers := s.splitMembers(s.global)
-	lagging, restored, replicas := followers[0], followers[1], newNodeSet(s.groups[0].nodes...)
-	restored.saveDiskImage()
-	s.separateNodes(newNodeSet(lagging), allNodes, raftKinds)
-	s.dropMessages(allNodes, newNodeSet(s.listGateways("a")...), kindDirectory)
-	renewals, directories := s.dropMessages(replicas, allNodes, kindLeaseRequest), s.dropMessages(allNodes, replicas, kindDirectory)
-	s.waitForOwner("b", "c")
-	s.holdLock("b", scriptDuration)
-	s.addReader("a")
-
+	witness := s.listRegionNodes("witness")[0]
+	witness.saveDiskImage()
+	renewals, directories := s.takeOverUnnoticed()
 	if s.random.drawBool(0.5) {
-		s.separateNodes(newNodeSet(restored), allNodes, raftKinds)
-		s.restoreLastImage(restored)
+		s.separateNodes(newNodeSet(witness), allNodes, raftKinds)
+		s.restoreLastImage(witness)
 	} else {
 		s.removeRules(directories)
 	}
+	s.resumeOldOwner(renewals)
+}
+
+// takeOverUnnoticed lets another region take over and grant the lock. It returns
+// the rules that keep the replicas of region a from renewing and from noticing.
+func (s *simulation) takeOverUnnoticed() (renewals, directories *rule) {
+	replicas := newNodeSet(s.groups[0].nodes...)
+	s.dropMessages(allNodes, newNodeSet(s.listGateways("a")...), kindDirectory)
+	renewals, directories = s.dropMessages(replicas, allNodes, kindLeaseRequest), s.dropMessages(allNodes, replicas, kindDirectory)
+	s.waitForOwner("b", "c")
+	s.holdLock("b", scriptDuration)
+	s.addReader("a")
+	return renewals, directories
+}
+
+func (s *simulation) resumeOldOwner(renewals *rule) {
 	s.removeRules(renewals)
 	s.addContender("a")
-	s.runFor(2 * time.Second)
+	s.runFor(3 * time.Second)
 	s.finishScript()
 }
 
@@ -136,24 +144,16 @@ func (s *simulation) runShorterDuration() {
 	s.finishScript()
 }
 
-// runAddedVoter adds a voter that, with one other, is enough to prove an expiry
+// runAddedAcceptor adds a replica that, with region c, is enough to prove an expiry
 // under the new terms, although the owner has just renewed under the old ones.
-func (s *simulation) runAddedVoter() {
+func (s *simulation) runAddedAcceptor() {
 	s.configureScript(1, 1, 1)
-	s.hasSpares, s.policies = true, []string{"majority"}
+	s.hasSpares = true
 	s.startScript()
-	leader, _ := s.splitMembers(s.global)
-	spare := newNodeSet(s.global.getSpare())
 	s.holdLock("a", scriptDuration)
-	s.dropMessages(s.selectRegion("a"), newNodeSet(leader)|spare, kindLeaseRequest)
-	s.addSpare(s.global)
-	var acknowledgements *rule
-	s.waitForMessage(kindSnapshot, func() {
-		acknowledgements = s.holdMessages(spare, allNodes, kindAppendReply)
-		s.dropMessages(allNodes, spare, kindSnapshot)
-	})
+	s.dropMessages(s.selectRegion("a"), s.selectRegion("c")|newNodeSet(s.groups[0].getSpare()), kindLeaseRequest)
 	s.waitForPromiseExpiry()
-	s.removeRules(acknowledgements)
+	s.addSpare(s.groups[0])
 	s.waitForOwner("b", "c")
 	s.finishScript()
 }
@@ -162,7 +162,7 @@ func (s *simulation) runAddedVoter() {
 // another owned it, and still has its old table.
 func (s *simulation) runReturningOwner() {
 	s.configureScript(1, 1)
-	s.policies = []string{"majority"}
+	s.policies, s.witnessCount = []string{"majority"}, 3 // The witnesses alone prove an expiry.
 	s.startScript()
 	first, second := s.groups[0].nodes[0], s.groups[1].nodes[0]
 	s.holdLock("a", scriptDuration)

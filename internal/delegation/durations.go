@@ -1,0 +1,61 @@
+package delegation
+
+// Directory.longest_duration_ms bounds every lease and client deadline that may
+// still be valid. Waits for grants of unknown length use it, so it rises with the
+// duration at once. This file lowers it again when the longer grants have expired.
+
+import (
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// durationChange is the leader's knowledge of the current duration.
+type durationChange struct {
+	milliseconds uint32
+	// Every directory from index on has this duration.
+	index protocol.DirectoryIndex
+	// adoptedAt is when every owner of a pinned namespace was first known to
+	// have adopted such a directory, or clock.Never.
+	adoptedAt clock.Instant
+}
+
+func (d *durationChange) observeDirectory(current *meridianv1.Directory) {
+	if d.milliseconds != current.DurationMs {
+		*d = durationChange{milliseconds: current.DurationMs, index: protocol.DirectoryIndex(current.Index), adoptedAt: clock.Never}
+	}
+}
+
+// planLongestDuration needs two proofs. Grants under a renewed lease have expired
+// once no terms, current or previous, have a longer duration. A pinned lease has no
+// terms, so its owner must adopt the duration, and its last grants must run out.
+func (p *planner) planLongestDuration() {
+	current := p.state.Directory
+	if current.LongestDurationMs == current.DurationMs {
+		return
+	}
+	if !slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool {
+		return p.reports.adoptedIndexes[group.Name] < p.duration.index && p.state.isLeaseUsed(LeaseID{group.Name, policyPinned})
+	}) {
+		p.duration.adoptedAt = min(p.duration.adoptedAt, p.now)
+	}
+	if p.now.Sub(p.duration.adoptedAt) < p.state.getLongestWait(p.timing.MaxClockDrift) {
+		return
+	}
+	for _, lease := range p.state.iterateLeases() {
+		if max(lease.Terms.GetDurationMs(), lease.PreviousTerms.GetDurationMs()) > current.DurationMs {
+			return
+		}
+	}
+	p.addCommand(&Command_LowerLongestDuration{current.Index})
+}
+
+func (t *transition) lowerLongestDuration(index protocol.DirectoryIndex) *Rejection {
+	if protocol.DirectoryIndex(t.Directory.Index) != index {
+		return rejectPrecondition("the directory is at index %d, expected %d", t.Directory.Index, index)
+	}
+	t.Directory.LongestDurationMs = t.Directory.DurationMs
+	return nil
+}

@@ -1,0 +1,80 @@
+package regional
+
+import (
+	"fmt"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/acceptor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/quorum"
+)
+
+// acceptorHost runs the replica's lease acceptor on the group's adopted directory.
+type acceptorHost struct {
+	*acceptor.Acceptor
+	// globalLeader is the sender of the last announcement, which arrived at announcedAt.
+	globalLeader string
+	announcedAt  clock.Instant
+}
+
+func (r *Replica) startAcceptor() {
+	id := quorum.AcceptorID{Node: r.environment.Node().Name, Group: r.group}
+	r.acceptor.Acceptor = acceptor.New(r.environment, r.member, acceptor.NewPromises(id, r.environment.Config().Timing.MaxClockDrift, r.environment.Now()))
+}
+
+// refreshAcceptor precedes each use of the acceptor.
+func (r *Replica) refreshAcceptor(now clock.Instant) {
+	r.acceptor.SetDirectory(r.state.View(), now)
+	// Guard ACK_CURRENT_LOG: a new or rolled-back log may lack a revocation that
+	// this acceptor has confirmed. The directory that registers it does not.
+	if r.isRegistered() && r.member.IsHistoryProven() {
+		r.acceptor.RequestCatchUp()
+	} else {
+		r.acceptor.RequireCatchUp()
+	}
+}
+
+func (r *Replica) tickAcceptor(now clock.Instant) {
+	r.refreshAcceptor(now)
+	host := &r.acceptor
+	switch {
+	case !host.IsReportDue(host.globalLeader, now):
+	case r.leadership != nil:
+		members := &meridianv1.GroupMembers{Nodes: r.listVotingMembers(), LogId: r.state.LogID(), Index: r.member.Membership().Index}
+		host.SendReport(host.globalLeader, members, now)
+	case host.IsNamed():
+		host.SendReport(host.globalLeader, nil, now)
+	}
+}
+
+func (r *Replica) listVotingMembers() []string {
+	return slices.Sorted(slices.Values(r.member.GetStatus().Voters))
+}
+
+func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
+	if envelope.FromRole == meridianv1.Role_ROLE_VOTER {
+		r.acceptor.globalLeader, r.acceptor.announcedAt = envelope.From, r.environment.Now()
+	}
+}
+
+// checkMemberRemoval rejects a removal that would leave an acceptor set unable to
+// confirm an expiry, because a removed replica adopts no more directories.
+func (r *Replica) checkMemberRemoval(removedNode string) error {
+	members := r.member.Membership().GetNodes()
+	canConfirm := func(id quorum.AcceptorID) bool { return id.Group != r.group || slices.Contains(members, id.Node) }
+	canConfirmAfterRemoval := func(id quorum.AcceptorID) bool {
+		return canConfirm(id) && id != quorum.AcceptorID{Node: removedNode, Group: r.group}
+	}
+	for id, lease := range directory.IterateLeases(r.state.View()) {
+		for _, set := range slices.Concat(quorum.ListSets(lease.Terms), quorum.ListSets(lease.PreviousTerms)) {
+			if set.IntersectsEveryMajority(canConfirm) && !set.IntersectsEveryMajority(canConfirmAfterRemoval) {
+				return fmt.Errorf("replica %q is still needed as an acceptor for the leases of group %q: "+
+					"retry when the previous change of members has completed, which takes the global group about one delegation duration", removedNode, id.Group)
+			}
+		}
+	}
+	return nil
+}
