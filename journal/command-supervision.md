@@ -57,3 +57,27 @@ background child that both survive SIGTERM.
 A daemon in its own session and a process of another user are not killed. If supervisor and watchdog are killed
 together, only the command's first process ends, and only on Linux. A paused machine or a blocked `execve` pauses the
 watchdog too. Only the fencing token covers these. The Darwin code compiles but has not been run.
+
+## Descendants that outlive both processes
+
+With SIGKILL to the supervisor and the watchdog together, the parent-death signal ended only the command, and its children ran
+beside the next holder. A foreground job that calls `setsid`, as `runuser` does, was spared on purpose as a daemon.
+
+| Option | Result |
+|---|---|
+| PID namespace | Exact, but without privilege it needs a user namespace, which breaks `sudo` and changes file owners and process IDs. Not built |
+| `ptrace` with `PTRACE_O_EXITKILL` | Exact, but disables setuid programs and debuggers. Not built |
+| `cgroup.kill` | Needs a delegated cgroup, and a surviving process to write it. Not built |
+| A pipe with `O_ASYNC`, `F_SETOWN` and `F_SETSIG` = SIGKILL | Chosen. The kernel kills one process group when the watchdog's descriptors close. The command sees nothing |
+
+The pipe covers one group, so the watchdog scans `/proc` for new ones. I guessed 0.5 ms per scan, and measured 1.9 ms with 582
+processes on a busy 32-core virtual machine. The interval therefore grows with the cost, to hold the scan near 2% of a core. A group
+that is younger than one interval at a double kill survives. A POSIX timer with SIGCONT covers a double SIGSTOP.
+
+## Ctrl-C
+
+The command's group owns the terminal, so the calling script never got SIGINT. bash also stops only if its child dies of the signal.
+Relaying on the command's exit status alone misses a command that handles SIGINT, so an observer process in the group reports it.
+
+The first observer was `/bin/sh` with `SysProcAttr.Pgid`. Within eight runs of the terminal tests, SIGTTIN stopped it between `vfork`
+and `exec`, and the watchdog hung with it. The observer now joins the group after its `exec`; 150 runs then passed.

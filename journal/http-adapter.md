@@ -142,3 +142,15 @@ above 2^63, and failed at every other gateway. `TestRequestIDAtLimitAffectsOnlyI
 
 `TestSessionWorksAfterHigherRequestID` lost its case for 2^64-1, which gateways now refuse. The new test replaces it with
 2^63-1 and two gateways, and `TestRaisedSessionDoesNotAffectAnother` covers a stored 2^64-1.
+
+## Requests that the HTTP library resends
+
+A resent `Acquire` without `acquire_id` was told that the lock was taken, by its own session. With an ID, a delayed copy could take the
+lock after another copy had returned `ABORTED`.
+
+| Option | Result |
+|---|---|
+| The gateway sends `CANCEL` after `LOCKED` | Unsafe: another copy may have been granted and delivered in between |
+| The owner records the ID with `LOCKED` | Chosen, from format version 3 |
+| A call without an ID gets its session's existing grant | Unsafe: two threads that share a session would both hold the lock |
+| Reject calls without an ID | The only complete fix, but it stops existing callers during an upgrade. They are deprecated instead, and get `ALREADY_EXISTS` with the token, at the cost of a read for each failed call |

@@ -24,3 +24,17 @@ blocks its successor until the database times it out.
 
 The tests force both interleavings (a successor behind an open write, and a stale holder behind a first insert) at three
 isolation levels on PostgreSQL 15, by polling `pg_blocking_pids`. They passed on the first run.
+
+## One table per database
+
+`CREATE TABLE IF NOT EXISTS` looks only at the first schema of `search_path`. A role with its own schema got an empty second table,
+which accepted a stale token.
+
+| Option | Result |
+|---|---|
+| Always use `public.meridian_fence` | One round trip, but every correct deployment with another schema would need a migration, and since PostgreSQL 15 few roles can create tables there |
+| Fix only `CreateTable` | Leaves existing second tables, and temporary ones, in effect |
+| Find the table in the catalog on every `Check`, and fail if there are several | Chosen. It adds a round trip, before the row lock is taken. A role that can create a table of that name can stop fenced writes, but cannot let a stale one through |
+
+A canceled replication wait is a successful `COMMIT` with a warning. pgx delivers warnings only to a handler that is fixed at connection
+time, so `Advance` reads the protocol messages of its commit itself. `client_min_messages = error` would hide the warning, so it sets that too.

@@ -81,6 +81,10 @@ func reportError(output io.Writer, err error) int {
 	if err == nil {
 		return 0
 	}
+	if exit, ok := errors.AsType[*commandExit](err); ok {
+		exit.PropagateInterrupt()
+		return exit.ExitCode
+	}
 	code, action := classifyError(err)
 	if message := err.Error(); message != "" {
 		printDiagnostic(output, "%s\n%s", message, action)

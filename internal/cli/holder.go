@@ -33,6 +33,11 @@ type lockHolder struct {
 	signals     <-chan os.Signal
 }
 
+// commandExit makes this process end as its command did, without a message.
+type commandExit struct{ supervisor.ExitStatus }
+
+func (e *commandExit) Error() string { return fmt.Sprintf("exit code %d", e.ExitCode) }
+
 func (h *lockHolder) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&h.ttl, "ttl", client.DefaultTTL, "how long the lock outlives its last renewal")
@@ -89,7 +94,7 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 	select {
 	case received := <-h.signals:
 		// Closing the client cancels the acquisition, or releases its grant.
-		return nil, &exitError{code: supervisor.GetSignalExitCode(received.(syscall.Signal))}
+		return nil, &commandExit{supervisor.GetSignalStatus(received.(syscall.Signal))}
 	case <-done:
 		if err != nil {
 			return nil, fmt.Errorf("acquire %s: %w", h.formatPaths(), err)
@@ -100,9 +105,9 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 
 func (h *lockHolder) formatPaths() string { return strings.Join(h.paths, ", ") }
 
-// runCommand returns once the command and its process group are gone.
+// runCommand returns once the command and its descendants are gone.
 func (h *lockHolder) runCommand(grant *client.Grant) error {
-	exitCode, err := supervisor.Run(supervisor.Options{
+	status, err := supervisor.Run(supervisor.Options{
 		Arguments: h.commandLine,
 		Environment: []string{
 			"MERIDIAN_TOKEN=" + strconv.FormatInt(grant.Token(), 10),
@@ -122,8 +127,8 @@ func (h *lockHolder) runCommand(grant *client.Grant) error {
 		}
 		return fmt.Errorf("%s: %w; the command was terminated", h.formatPaths(), cause)
 	}
-	if exitCode != 0 {
-		return &exitError{code: exitCode}
+	if status.ExitCode != 0 {
+		return &commandExit{status}
 	}
 	return err
 }

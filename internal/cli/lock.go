@@ -21,7 +21,8 @@ token in MERIDIAN_TOKEN and the names, one per line, in MERIDIAN_LOCK.
 
 If renewals fail, COMMAND's process group gets SIGTERM a quarter of the TTL before
 the lock's deadline and SIGKILL a tenth before it, and the exit code is 76.
-Processes that COMMAND leaves in the background are killed before the release.`,
+Processes that COMMAND leaves in the background, daemons included, are killed
+before the release.`,
 		Example: `  meridian lock us-east/settlement -- ./settle.sh
   meridian lock --try us-east/account/1 us-east/account/2 -- ./transfer.sh`,
 		Args: func(command *cobra.Command, args []string) (err error) {

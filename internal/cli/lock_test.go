@@ -65,7 +65,8 @@ func TestSignalEndsWaitForLock(t *testing.T) {
 	}, "lock", "ns/a", "--", "echo", "executed")
 	<-acquires
 	require.NoError(t, process.Process.Signal(syscall.SIGINT))
-	require.Empty(t, process.requireExit(130))
+	require.Empty(t, process.requireExit(-1))
+	require.Equal(t, syscall.SIGINT, process.ProcessState.Sys().(syscall.WaitStatus).Signal())
 }
 
 func TestExpiredSessionEndsHolder(t *testing.T) {

@@ -19,31 +19,36 @@ func signalGroup(group int, sent syscall.Signal) (exists bool) {
 	return group > 1 && !errors.Is(unix.Kill(-group, sent), unix.ESRCH)
 }
 
-// isGroupEmpty first reaps every child that has ended, because a zombie counts
-// as a member of its group.
-func isGroupEmpty(group int) bool {
+// reapChildren reaps every child that has ended, and reports whether one is left.
+func reapChildren() (hasChildren bool) {
 	for {
-		if processID, _ := unix.Wait4(-1, nil, unix.WNOHANG, nil); processID <= 0 {
-			return !signalGroup(group, 0)
+		if processID, err := unix.Wait4(-1, nil, unix.WNOHANG, nil); processID <= 0 {
+			return !errors.Is(err, unix.ECHILD)
 		}
 	}
 }
 
-// killAndWait kills group and the adopted orphans, and returns once they are
+// isGroupEmpty first reaps children, because a zombie counts as a member of its group.
+func isGroupEmpty(group int) bool {
+	reapChildren()
+	return !signalGroup(group, 0)
+}
+
+// killAndWait kills group and every other descendant, and returns once they are
 // gone. It has no timeout: the lock must not be released while one of them runs.
 func killAndWait(group int) {
 	warning := time.AfterFunc(killWarningDelay, func() {
-		fmt.Fprintf(os.Stderr, "meridian: process group %d has survived SIGKILL; waiting for it. "+
+		fmt.Fprintf(os.Stderr, "meridian: a descendant of process %d has survived SIGKILL; waiting for it. "+
 			"It may run as another user or be blocked in the kernel.\n", group)
 	})
 	defer warning.Stop()
 	for delay := time.Millisecond; ; delay = min(2*delay, pollInterval) {
 		signalGroup(group, unix.SIGKILL)
-		// In this order: a member's children are adopted before it can be reaped.
-		isEmpty := isGroupEmpty(group)
-		if orphanCount := killOrphans(); isEmpty && orphanCount == 0 {
+		// Orphans are adopted, so a process without children has no descendants.
+		if !reapChildren() && !signalGroup(group, 0) {
 			return
 		}
+		killDescendants()
 		time.Sleep(delay)
 	}
 }

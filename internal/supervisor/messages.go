@@ -21,6 +21,8 @@ type instruction struct {
 	// Deadline is absolute, so time spent in the pipe cannot extend it.
 	Deadline clock.Instant
 	TTL      time.Duration
+	// HasTerminal says that the processes have a controlling terminal.
+	HasTerminal bool
 	// Foreground starts the command in the foreground of the terminal on stdin.
 	Foreground bool
 }
@@ -39,12 +41,14 @@ type event struct {
 	Group int
 	// StopSignal is the job control signal that has stopped the command.
 	StopSignal syscall.Signal
+	// Interrupt is a SIGINT or SIGQUIT that Group got, and that the watchdog did not send.
+	Interrupt syscall.Signal
 	// Outcome is set in the last event, once Group is empty.
 	Outcome *outcome
 }
 
 type outcome struct {
-	ExitCode   int
+	ExitStatus
 	LeaseLost  bool
 	StartError *StartError
 }

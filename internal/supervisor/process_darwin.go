@@ -3,6 +3,8 @@ package supervisor
 import (
 	"os"
 	"syscall"
+
+	"github.com/cinderholt/meridian/internal/clock"
 )
 
 func getExecutable() (string, error) { return os.Executable() }
@@ -13,4 +15,14 @@ func setParentDeathSignal(*syscall.SysProcAttr) {}
 
 func adoptOrphans() error { return nil }
 
-func killOrphans() (orphanCount int) { return 0 }
+func killDescendants() {}
+
+// Darwin has neither F_SETSIG nor timer_create.
+
+func killDescendantsOnExit(int) error { return nil }
+
+type resumeTimer struct{}
+
+func createResumeTimer() (resumeTimer, error) { return resumeTimer{}, nil }
+
+func (resumeTimer) setExpiry(clock.Instant) {}

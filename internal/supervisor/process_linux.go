@@ -2,10 +2,12 @@ package supervisor
 
 import (
 	"os"
-	"strconv"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cinderholt/meridian/internal/clock"
 )
 
 // getExecutable returns a path that stays valid if an upgrade replaces the file.
@@ -23,28 +25,25 @@ func adoptOrphans() error {
 	return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
 }
 
-// killOrphans kills this process's children and returns their count. This
-// reaches descendants in other process groups, which timeout(1) and shells with
-// job control create. It spares a daemon, which has started its own session.
-func killOrphans() (orphanCount int) {
-	ownSession, _ := unix.Getsid(0)
-	// /proc/self/task/*/children is shorter, but needs CONFIG_PROC_CHILDREN.
-	entries, _ := os.ReadDir("/proc")
-	for _, entry := range entries {
-		processID, err := strconv.Atoi(entry.Name())
-		if err != nil {
-			continue
-		}
-		if session, err := unix.Getsid(processID); err != nil || session != ownSession {
-			continue
-		}
-		// wait4 succeeds only for a child, and returns 0 if it is still running.
-		if reaped, err := unix.Wait4(processID, nil, unix.WNOHANG, nil); err == nil {
-			orphanCount++
-			if reaped == 0 {
-				_ = unix.Kill(processID, unix.SIGKILL)
-			}
-		}
+// resumeTimer is a kernel timer that sends this process SIGCONT. It lets a watchdog
+// enforce its deadline after it was stopped together with its supervisor.
+type resumeTimer int32
+
+func createResumeTimer() (timer resumeTimer, err error) {
+	// This is a struct sigevent, whose zero sigev_notify is SIGEV_SIGNAL.
+	notification := struct {
+		_      uintptr
+		signal int32
+		_      [14]int32
+	}{signal: int32(unix.SIGCONT)}
+	if _, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&notification)), uintptr(unsafe.Pointer(&timer))); errno != 0 {
+		return 0, os.NewSyscallError("timer_create", errno)
 	}
-	return orphanCount
+	return timer, nil
+}
+
+func (t resumeTimer) setExpiry(expiry clock.Instant) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(expiry))}
+	// It fails only for an invalid timer or time.
+	_, _, _ = unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(t), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }

@@ -9,7 +9,8 @@
 // so a killed or stopped supervisor looks like a lease that is not renewed. The
 // watchdog is the command's parent: at no instant does the command run without
 // it. In turn, the supervisor resumes a stopped watchdog, and kills the command
-// if the watchdog dies.
+// if the watchdog dies. On Linux, the kernel does both if the two processes are
+// stopped or killed together: see resumeTimer and killPipe.
 package supervisor
 
 import (
@@ -71,25 +72,21 @@ func NotifySignals() <-chan os.Signal {
 	return signals
 }
 
-// GetSignalExitCode returns the exit code that shells report for a process that
-// was terminated by received.
-func GetSignalExitCode(received syscall.Signal) int { return 128 + int(received) }
-
 // Run executes a command with this process's open files and terminal, and
-// returns its exit code. When Run returns, with or without an error, the
-// command's process group is empty.
+// returns how it ended. When Run returns, with or without an error, the command's
+// process group is empty and, on Linux, its other descendants have ended too.
 //
 // Run changes process-wide state, so the process must not run other children.
 // The executable must call RunWatchdogIfRequested when it starts.
-func Run(options Options) (exitCode int, err error) {
+func Run(options Options) (ExitStatus, error) {
 	if err := adoptOrphans(); err != nil {
-		return 0, err
+		return ExitStatus{}, err
 	}
 	terminal := openTerminal()
 	defer terminal.close()
 	watchdog, instructions, events, err := startWatchdog(options)
 	if err != nil {
-		return 0, fmt.Errorf("start the watchdog process: %w", err)
+		return ExitStatus{}, fmt.Errorf("start the watchdog process: %w", err)
 	}
 	defer instructions.Close()
 	defer events.Close()
@@ -99,13 +96,13 @@ func Run(options Options) (exitCode int, err error) {
 	switch {
 	case last.Outcome == nil:
 		killAndWait(last.Group)
-		return 0, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
+		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
 	case last.Outcome.LeaseLost:
-		return 0, ErrLeaseLost
+		return ExitStatus{}, ErrLeaseLost
 	case last.Outcome.StartError != nil:
-		return 0, last.Outcome.StartError
+		return ExitStatus{}, last.Outcome.StartError
 	}
-	return last.Outcome.ExitCode, nil
+	return last.Outcome.ExitStatus, nil
 }
 
 // startWatchdog returns the watchdog and the supervisor's ends of its pipes.
@@ -151,7 +148,7 @@ func startWatchdog(options Options) (watchdog *exec.Cmd, instructions, events *o
 // or the watchdog has ended and events is about to close.
 func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
 	encoder := json.NewEncoder(instructions)
-	current := instruction{TTL: options.TTL, Foreground: terminal.isInteractive()}
+	current := instruction{TTL: options.TTL, HasTerminal: terminal.descriptor >= 0, Foreground: terminal.isInteractive()}
 	extendDeadline := func() {
 		now := clock.Now() // Read first, so that a pause can only make the deadline earlier.
 		if deadline := now.Add(options.Lease.Remaining()); deadline > current.Deadline {
@@ -165,6 +162,8 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 	defer ticker.Stop()
 	lost := options.Lease.Context().Done()
 	var last event
+	// relayed has the signals that this process sent to its own group, and has yet to receive.
+	relayed := map[os.Signal]bool{}
 	for {
 		select {
 		case <-ticker.C:
@@ -174,13 +173,19 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 			lost = nil
 			instructions.Close()
 		case received := <-options.Signals:
-			_ = encoder.Encode(instruction{Signal: received.(syscall.Signal)})
+			if !relayed[received] {
+				_ = encoder.Encode(instruction{Signal: received.(syscall.Signal)})
+			}
+			delete(relayed, received)
 		case received, isOpen := <-events:
 			if !isOpen {
 				return last
 			}
 			if last = received; last.Outcome != nil {
 				return last
+			}
+			if received.Interrupt != 0 {
+				relayed[received.Interrupt] = terminal.relayInterrupt(received.Group, received.Interrupt)
 			}
 			if received.StopSignal != 0 && lost != nil {
 				terminal.handleStop(received.Group, received.StopSignal)

@@ -45,6 +45,9 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == superviseArgument {
 		os.Exit(runSupervisorProcess(os.Args[2:]))
 	}
+	if signal.Ignored(unix.SIGINT) {
+		signal.Notify(make(chan os.Signal, 1), unix.SIGINT) // Shells would inherit the ignored signal, as in a background job.
+	}
 	m.Run()
 }
 
@@ -71,7 +74,7 @@ func runSupervisorProcess(arguments []string) int {
 	lease := &fakeLease{ctx: lost}
 	context.AfterFunc(unrenewed, func() { lease.deadline.Store(int64(clock.Now().Add(testTTL))) })
 
-	exitCode, err := Run(Options{Arguments: arguments, Environment: []string{"ADDED=value"}, Lease: lease, TTL: testTTL, Signals: NotifySignals()})
+	status, err := Run(Options{Arguments: arguments, Environment: []string{"ADDED=value"}, Lease: lease, TTL: testTTL, Signals: NotifySignals()})
 	switch {
 	case errors.Is(err, ErrLeaseLost):
 		return exitLeaseLost
@@ -79,7 +82,8 @@ func runSupervisorProcess(arguments []string) int {
 		fmt.Println(err)
 		return exitOtherError
 	}
-	return exitCode
+	status.PropagateInterrupt()
+	return status.ExitCode
 }
 
 func newTestCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
@@ -244,7 +248,7 @@ func TestInteractiveCommandSuspendsResumesAndIsInterrupted(t *testing.T) {
 		{`$SUPERVISE sh -c 'echo $ADDED; while read line; do echo "[$line]"; done'` + "\n", "value"},
 		{"first\n", "[first]"},
 		{"\x1a", "Stopped"},
-		{"fg; echo code=$?\n", "SUPERVISE"},
+		{"PS1='code=$? '; fg\n", "SUPERVISE"},
 		{"second\n", "[second]"},
 		{"\x03", "code=130"},
 	})
@@ -255,4 +259,29 @@ func TestCommandInPipelineGetsTerminalAndReturnsIt(t *testing.T) {
 		{`sh -c '$SUPERVISE head -n 1 | tr a-z A-Z; read line; echo "[$line]"'` + "\nfirst\n", "FIRST"},
 		{"second\n", "[second]"},
 	})
+}
+
+// bash stops a script only if its command dies of the interrupt. The trap stands for
+// callers that always stop, such as dash, make and Python.
+func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
+	t.Parallel()
+	const (
+		dyingCommand    = `sh -c "echo \$((6*7))started; exec sleep 60"`
+		handlingCommand = `sh -c "trap \"exit 0\" INT; sleep 1; echo \$((6*7))started; while :; do sleep 0.1; done"`
+	)
+	for name, test := range map[string]struct{ script, expected string }{
+		"command dies":              {`$WRAPPER ` + dyingCommand, "code=130"},
+		"command dies in pipeline":  {`true | $WRAPPER ` + dyingCommand, "code=130"},
+		"command handles it":        {`$WRAPPER ` + handlingCommand, "code=7"},
+		"command and script handle": {`trap "exit 9" INT; $WRAPPER ` + handlingCommand, "code=9"},
+	} {
+		for _, wrapper := range []string{"", "$SUPERVISE"} {
+			t.Run(name+"/"+wrapper, func(t *testing.T) {
+				runInTerminal(t, [][2]string{
+					{`PS1='code=$? '; WRAPPER=` + wrapper + ` bash -c '` + test.script + `; exit 7'` + "\n", "42started"},
+					{"\x03", test.expected},
+				})
+			})
+		}
+	}
 }

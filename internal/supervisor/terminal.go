@@ -59,6 +59,13 @@ func (t *terminal) handleStop(group int, stopSignal syscall.Signal) {
 	}
 }
 
+// relayInterrupt sends a signal that group got to the supervisor's own group, which
+// includes a calling script, if the terminal can have been its source.
+func (t *terminal) relayInterrupt(group int, interrupt syscall.Signal) (isSent bool) {
+	foreground, err := getForegroundGroup(t.descriptor)
+	return err == nil && foreground == group && unix.Kill(0, interrupt) == nil
+}
+
 func (t *terminal) setForegroundGroup(group int) {
 	signal.Ignore(unix.SIGTTOU) // Sent to a background process that makes this call.
 	_ = unix.IoctlSetPointerInt(t.descriptor, unix.TIOCSPGRP, group)

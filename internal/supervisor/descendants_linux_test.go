@@ -1,0 +1,73 @@
+package supervisor
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// descendantScripts each start a grandchild of the watchdog or a later descendant,
+// which prints its own ID and that of the watchdog.
+var descendantScripts = map[string]string{
+	"same group":      `sh -c "echo \$\$ $PPID; exec sleep 60"; true`,
+	"other group":     `set -m; sh -c "echo \$\$ $PPID; exec sleep 60" & wait`,
+	"other session":   `setsid --fork --wait sh -c "echo \$\$ $PPID; exec sleep 60"; true`,
+	"orphaned daemon": `setsid --fork sh -c "sleep 60 & echo \$! $PPID"; sleep 60`,
+}
+
+// runDescendantScripts checks that endCommand ends the descendant of each script within the TTL.
+func runDescendantScripts(t *testing.T, endCommand func(*supervisedScript)) {
+	t.Parallel()
+	for name, text := range descendantScripts {
+		t.Run(name, func(t *testing.T) {
+			script := startScript(t, text)
+			descendant, err := os.FindProcess(script.group)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = descendant.Kill() })
+			endCommand(script)
+			// An init process need not reap an orphan, so a zombie counts as ended.
+			require.Eventually(t, func() bool {
+				status, err := os.ReadFile("/proc/" + strconv.Itoa(descendant.Pid) + "/stat")
+				return err != nil || strings.Contains(string(status), ") Z ")
+			}, testTTL, time.Millisecond)
+		})
+	}
+}
+
+// stopSupervisorAndWatchdog keeps each from reacting to what happens to the other.
+func (s *supervisedScript) stopSupervisorAndWatchdog() {
+	s.signalSupervisor(unix.SIGSTOP)
+	_, err := unix.Wait4(s.supervisor.Process.Pid, nil, unix.WUNTRACED, nil)
+	require.NoError(s.t, err)
+	require.NoError(s.t, unix.Kill(s.watchdog, unix.SIGSTOP))
+}
+
+func TestLostLeaseEndsEveryDescendant(t *testing.T) {
+	runDescendantScripts(t, func(script *supervisedScript) { script.signalSupervisor(loseLeaseSignal) })
+}
+
+func TestKilledSupervisorAndWatchdogEndEveryDescendant(t *testing.T) {
+	runDescendantScripts(t, func(script *supervisedScript) {
+		time.Sleep(time.Second) // The watchdog finds new process groups by polling.
+		script.stopSupervisorAndWatchdog()
+		require.NoError(script.t, unix.Kill(script.watchdog, unix.SIGKILL))
+		script.signalSupervisor(unix.SIGKILL)
+	})
+}
+
+func TestStoppedSupervisorAndWatchdogEndGroupBeforeDeadline(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	script.stopSupervisorAndWatchdog()
+	script.requireGroupEndsWithinTTL()
+	script.signalSupervisor(unix.SIGCONT)
+	script.requireExit(exitLeaseLost)
+}
+
+func TestDaemonEndsBeforeRunReturns(t *testing.T) {
+	startScript(t, `echo $(setsid --fork sh -c 'echo $$; exec sleep 60 >&-') $PPID`).requireExit(0)
+}

@@ -1,0 +1,89 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A new process group is registered by the next scan. The cost of a scan grows with
+// the host's process count, so the interval grows to scanCostFactor times that cost.
+const (
+	minScanInterval = 50 * time.Millisecond
+	maxScanInterval = 500 * time.Millisecond
+	scanCostFactor  = 50
+)
+
+// killPipe is a pipe whose closing makes the kernel send SIGKILL to a target.
+//
+// Both ends have O_ASYNC, with the target as owner and SIGKILL in place of SIGIO, so
+// closing either end raises the signal of the other. Only this process has them
+// open, so that also happens when it is killed. The target needs no privilege and
+// sees nothing of it. See journal/command-supervision.md for the alternatives.
+type killPipe [2]int
+
+// openKillPipe takes a process ID or a negated process group ID, as kill(2) does.
+// The kernel keeps a reference to the target, so a reused ID is never signaled.
+func openKillPipe(target int) (pipe killPipe, err error) {
+	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
+		return pipe, err
+	}
+	for _, setting := range [][2]int{{unix.F_SETOWN, target}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		for _, descriptor := range pipe {
+			if _, err := unix.FcntlInt(uintptr(descriptor), setting[0], setting[1]); err != nil {
+				pipe.close()
+				return pipe, err
+			}
+		}
+	}
+	return pipe, nil
+}
+
+func (p killPipe) close() {
+	_ = unix.Close(p[0])
+	_ = unix.Close(p[1])
+}
+
+// killDescendantsOnExit makes the kernel kill group when this process ends in any
+// way. In the background, it does the same for the groups that descendants create.
+func killDescendantsOnExit(group int) error {
+	pipe, err := openKillPipe(-group)
+	if err != nil {
+		return fmt.Errorf("bind process group %d to the watchdog's lifetime: %w", group, err)
+	}
+	go registerDescendants(map[int]killPipe{-group: pipe})
+	return nil
+}
+
+func registerDescendants(pipesByTarget map[int]killPipe) {
+	var scanner descendantScanner
+	ownSession, _ := unix.Getsid(0)
+	// Most groups are created as the command starts, so the first intervals are shorter.
+	for interval := 2 * time.Millisecond; ; {
+		time.Sleep(interval)
+		for target, pipe := range pipesByTarget {
+			if errors.Is(unix.Kill(target, 0), unix.ESRCH) {
+				pipe.close()
+				delete(pipesByTarget, target)
+			}
+		}
+		startedAt := time.Now()
+		descendants := scanner.listDescendants()
+		interval = min(2*interval, max(scanCostFactor*time.Since(startedAt), minScanInterval), maxScanInterval)
+		for target, descendant := range descendants {
+			// Within this session, a descendant can join a group of unrelated processes.
+			if _, hasOwnLeader := descendants[descendant.group]; hasOwnLeader || descendant.session != ownSession {
+				target = -descendant.group
+			}
+			if _, isRegistered := pipesByTarget[target]; isRegistered {
+				continue
+			}
+			// After an error the target has ended, or the next scan tries again.
+			if pipe, err := openKillPipe(target); err == nil {
+				pipesByTarget[target] = pipe
+			}
+		}
+	}
+}
