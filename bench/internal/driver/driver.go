@@ -33,6 +33,12 @@ type Observer interface {
 	Observe(ctx context.Context, path string, onLeader func(term int64)) error
 }
 
+// Reader is a Connection that can read a lock.
+type Reader interface {
+	// GetToken returns the token of the holder of path, or 0. The read is linearizable.
+	GetToken(ctx context.Context, path string) (int64, error)
+}
+
 // Session is renewed in the background, and is safe for concurrent use.
 type Session interface {
 	// TryAcquire does not block. It calls done exactly once, possibly before it

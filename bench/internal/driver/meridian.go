@@ -75,6 +75,11 @@ func (c meridianConnection) Observe(ctx context.Context, path string, onLeader f
 	return nil
 }
 
+func (c meridianConnection) GetToken(ctx context.Context, path string) (int64, error) {
+	state, err := c.client.Get(ctx, path)
+	return state.GetToken(), err
+}
+
 func (c meridianConnection) Close() error { return c.client.Close() }
 
 type meridianSession struct{ session *client.Session }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/driver"
@@ -40,11 +41,16 @@ func (r *run) newCycle(session *session, pacer *pacer) *cycle {
 
 func (r *run) startClosedLoops(region *region, count int) {
 	for index := range count {
-		r.newCycle(region.sessions[index%len(region.sessions)], nil).sendAcquire(r.readClock())
+		r.newCycle(region.sessions[index%len(region.sessions)].drawNamespace(), nil).sendAcquire(r.readClock())
 	}
 }
 
 func (c *cycle) sendAcquire(scheduled time.Duration) {
+	if rand.Float64() < c.run.traffic.WaitShare && c.run.keys.historyBudget.Add(-1) >= 0 {
+		c.key, c.scheduled = c.run.keys.queued[c.session.namespaceIndex].drawKey(c.run.keys.skew), scheduled
+		go c.waitForLock()
+		return
+	}
 	c.key, c.isFallback, c.scheduled = c.run.keys.drawKey(c.session.namespaceIndex), false, scheduled
 	c.session.TryAcquire(c.key.path, c.onAcquire)
 }
@@ -55,6 +61,10 @@ func (c *cycle) handleAcquire(grant driver.Grant, err error) {
 	case err == nil:
 		c.recordSample(result.LocalAcquire, result.RemoteAcquire, now)
 		c.holder, c.scheduled = newHolder(grant, now), now
+		if rand.Float64() < c.run.traffic.ReadShare {
+			go c.readAndRelease()
+			return
+		}
 		if c.pacer == nil || c.run.traffic.HoldTime == 0 {
 			c.sendRelease()
 			return

@@ -39,16 +39,18 @@ func (r *run) startElections(ctx context.Context, tasks *sync.WaitGroup, region 
 				participate = r.observeElection
 			}
 			startedCount++
-			tasks.Go(func() {
-				// Participants join over the first half of the warm-up.
-				SleepUntil(ctx, r.origin.Add(-r.traffic.Warmup+rand.N(r.traffic.Warmup/2+1)))
-				for ctx.Err() == nil {
-					if err := participate(ctx, session, key); err != nil && ctx.Err() == nil {
-						r.recordError(session, err)
-						SleepUntil(ctx, time.Now().Add(electionBackoff))
-					}
-				}
-			})
+			tasks.Go(func() { r.repeatParticipation(ctx, participate, session, key) })
+		}
+	}
+}
+
+// repeatParticipation calls participate until ctx ends, starting in the first half of the warm-up.
+func (r *run) repeatParticipation(ctx context.Context, participate func(context.Context, *session, key) error, session *session, key key) {
+	SleepUntil(ctx, r.origin.Add(-r.traffic.Warmup+rand.N(r.traffic.Warmup/2+1)))
+	for ctx.Err() == nil {
+		if err := participate(ctx, session, key); err != nil && ctx.Err() == nil {
+			r.recordError(session, err)
+			SleepUntil(ctx, time.Now().Add(electionBackoff))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 // fakeService is an in-memory lock service with optional defects.
 type fakeService struct {
 	ignoresHolders bool
+	hasStaleReads  bool
 	// tokenStep is added to the token of each grant. A correct service has 1.
 	tokenStep int64
 	// failure, if set, is the outcome of every try.
@@ -59,6 +60,14 @@ func (c *fakeConnection) Observe(ctx context.Context, _ string, onLeader func(in
 	return ctx.Err()
 }
 
+func (c *fakeConnection) GetToken(_ context.Context, path string) (int64, error) {
+	token, isHeld := c.service.holders.Load(path)
+	if !isHeld || c.service.hasStaleReads {
+		return 0, nil
+	}
+	return token.(*atomic.Int64).Load(), nil
+}
+
 func (c *fakeConnection) Close() error {
 	close(c.callbacks)
 	return nil
@@ -68,10 +77,12 @@ func (s fakeSession) grantLock(path string) (driver.Grant, error) {
 	if err := s.service.failure.Load(); err != nil {
 		return nil, *err
 	}
-	if _, isHeld := s.service.holders.LoadOrStore(path, nil); isHeld && !s.service.ignoresHolders {
+	token := new(atomic.Int64)
+	if _, isHeld := s.service.holders.LoadOrStore(path, token); isHeld && !s.service.ignoresHolders {
 		return nil, driver.ErrLocked
 	}
-	return &fakeGrant{s.fakeConnection, path, 1<<40 + s.service.grantCount.Add(1)*s.service.tokenStep}, nil
+	token.Store(1<<40 + s.service.grantCount.Add(1)*s.service.tokenStep)
+	return &fakeGrant{s.fakeConnection, path, token.Load()}, nil
 }
 
 func (s fakeSession) TryAcquire(path string, done func(driver.Grant, error)) {

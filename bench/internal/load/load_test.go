@@ -16,10 +16,11 @@ import (
 
 func newTestWorkload() Workload {
 	workload := NewPeakWorkload([]string{"east", "west"}).Scale(0.0002)
-	workload.Population.RemoteShare = 0.3
+	workload.Population.RemoteShare, workload.Population.OtherNamespacesPerSession = 0.3, 2
 	traffic := &workload.Traffic
 	traffic.Warmup, traffic.Duration, traffic.Rate, traffic.LeaderTenure = 0, 2*time.Second, 2000, 20*time.Millisecond
 	traffic.SharedKeyShare, traffic.KeySkew, traffic.HoldTime = 0.5, 10, 20*time.Millisecond
+	traffic.MaxNamePadding, traffic.ReadShare, traffic.WaitShare, traffic.WatchCount = 100, 0.1, 0.02, 4
 	return workload
 }
 
@@ -52,7 +53,7 @@ func TestFleetPassesOnCorrectService(t *testing.T) {
 	report := runFleet(t, workload.Traffic, prepareWorker(t, service, 0, 2), prepareWorker(t, service, 1, 2))
 	require.NoError(t, report.Err())
 	require.Empty(t, report.Total.Errors)
-	for class := range result.Campaign + 1 {
+	for class := range result.RemoteRead + 1 {
 		require.Positive(t, report.Total.GetLatency(class).Count, class)
 	}
 	require.Positive(t, report.SharedGrantCount)
@@ -71,12 +72,16 @@ func TestWorkerDetectsDefects(t *testing.T) {
 		"two holders":      {tokenStep: 1, ignoresHolders: true},
 		"duplicate token":  {tokenStep: 0},
 		"decreasing token": {tokenStep: -1},
+		"a read returned":  {tokenStep: 1, hasStaleReads: true},
 		"observed term":    {tokenStep: -1},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
 			traffic := newTestWorkload().Traffic
 			traffic.SharedKeyShare, traffic.CandidatesPerElection = 0, 0
+			if !service.hasStaleReads {
+				traffic.ReadShare = 0
+			}
 			if expected == "observed term" {
 				traffic.Rate = 0
 			}

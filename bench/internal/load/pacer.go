@@ -115,7 +115,7 @@ func (p *pacer) recordLag(scheduled, now time.Duration) {
 func (p *pacer) sendArrival(scheduled time.Duration) {
 	regionIndex, _ := slices.BinarySearch(p.cumulativeShares, rand.Float64()*p.cumulativeShares[len(p.cumulativeShares)-1])
 	sessions := p.run.worker.regions[regionIndex].sessions
-	session := sessions[rand.IntN(len(sessions))]
+	session := sessions[rand.IntN(len(sessions))].drawNamespace()
 	if p.run.outstandingCount.Load() >= maxOutstandingCycles {
 		p.run.recordError(session, errDropped)
 		return

@@ -28,8 +28,6 @@ const (
 	maxConcurrentRequests = 2048
 	maxSetupAttempts      = 40
 	setupRetryDelay       = 250 * time.Millisecond
-	// namespaceSkew gives the first of four namespaces half of the sessions.
-	namespaceSkew = 2
 )
 
 // Options configures a Worker.
@@ -62,12 +60,15 @@ type region struct {
 	sessions    []*session
 }
 
+// session is a driver.Session in one namespace.
 type session struct {
 	driver.Session
 	connection               driver.Connection
 	clientRegion, homeRegion uint16
 	namespaceIndex           int
 	heldLocks                []driver.Grant
+	// otherNamespaces share the driver.Session, and have no standing locks.
+	otherNamespaces []*session
 }
 
 func getNamespaceName(region string, index int) string {
@@ -155,6 +156,7 @@ func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
 	err = RunConcurrently(ctx, sessionCount, maxConcurrentDials, func(ctx context.Context, index int) (err error) {
 		session := region.sessions[index]
 		session.Session, err = session.connection.OpenSession(ctx, population.SessionTTL)
+		w.planOtherNamespaces(session, w.getFleetIndex(index))
 		return err
 	})
 	if err != nil {
@@ -189,16 +191,21 @@ func (w *Worker) acquireStandingLock(ctx context.Context, session *session, lock
 // planSession assigns a namespace to a session. Low-discrepancy sequences keep the
 // shares accurate for few sessions, which random draws would not.
 func (w *Worker) planSession(regionIndex, fleetIndex int) *session {
-	population := w.options.Population
 	drawUniform := func(irrational float64) float64 { return math.Mod(float64(fleetIndex)*irrational, 1) }
+	return w.placeSession(regionIndex, drawUniform(math.Phi), drawUniform(math.E), drawUniform(math.Sqrt2))
+}
+
+// placeSession selects a namespace with three draws from [0, 1).
+func (w *Worker) placeSession(regionIndex int, remoteDraw, regionDraw, namespaceDraw float64) *session {
+	population := w.options.Population
 	homeRegion, regionCount := regionIndex, len(population.Regions)
-	if regionCount > 1 && 1-drawUniform(math.Phi) <= population.RemoteShare {
-		homeRegion = (regionIndex + 1 + selectSkewedIndex(drawUniform(math.E), 1, regionCount-1)) % regionCount
+	if regionCount > 1 && 1-remoteDraw <= population.RemoteShare {
+		homeRegion = (regionIndex + 1 + selectSkewedIndex(regionDraw, 1, regionCount-1)) % regionCount
 	}
 	return &session{
 		clientRegion: uint16(regionIndex), homeRegion: uint16(homeRegion),
 		namespaceIndex: homeRegion*population.NamespacesPerRegion +
-			selectSkewedIndex(drawUniform(math.Sqrt2), namespaceSkew, population.NamespacesPerRegion),
+			selectSkewedIndex(namespaceDraw, max(population.NamespaceSkew, 1), population.NamespacesPerRegion),
 	}
 }
 

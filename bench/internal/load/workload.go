@@ -16,9 +16,11 @@ type Population struct {
 	// NamespacesPerRegion counts the namespaces REGION, REGION-1, REGION-2, ...,
 	// which get decreasing shares of the sessions, and so of the traffic.
 	NamespacesPerRegion int
+	// NamespaceSkew is like Traffic.KeySkew, for a region's namespaces. 0 stands for 1.
+	NamespaceSkew float64
 	// ConnectionCount is raised to one per worker and region.
 	ConnectionCount int
-	// SessionCount is raised to one per connection. A session uses one namespace.
+	// SessionCount is raised to one per connection.
 	SessionCount int
 	SessionTTL   time.Duration
 	// HeldLockCount counts the locks held throughout. It is raised to one per
@@ -26,6 +28,10 @@ type Population struct {
 	HeldLockCount int
 	// RemoteShare is the fraction of sessions whose namespace is in another region.
 	RemoteShare float64
+	// A session has its standing locks in one namespace, and divides its traffic
+	// evenly between that and OtherNamespacesPerSession more, which Seed selects.
+	OtherNamespacesPerSession int
+	Seed                      uint64
 }
 
 // Traffic is what a whole fleet of workers sends in one run.
@@ -54,6 +60,14 @@ type Traffic struct {
 	// SharedKeyShare is the fraction of tries that go to keys which all workers use.
 	// It is reduced if their history would exceed maxFleetHistoryLength.
 	SharedKeyShare float64
+	// Each key's name has from 0 to MaxNamePadding further bytes, which Population.Seed selects.
+	MaxNamePadding int
+	// WaitShare is the fraction of acquires that queue for a shared key instead of trying.
+	WaitShare float64
+	// ReadShare is the fraction of grants that are held for one read of their lock, instead of HoldTime.
+	ReadShare float64
+	// WatchCount counts the watches of shared keys.
+	WatchCount int
 
 	ElectionCount                               int
 	CandidatesPerElection, ObserversPerElection int
@@ -82,7 +96,7 @@ type Workload struct {
 func NewPeakWorkload(regions []string) Workload {
 	return Workload{
 		Population{
-			Regions: regions, NamespacesPerRegion: 4, RemoteShare: 0.05,
+			Regions: regions, NamespacesPerRegion: 4, NamespaceSkew: 2, RemoteShare: 0.05,
 			ConnectionCount: 40_000, SessionCount: 200_000, HeldLockCount: 2_000_000,
 			// The client renews a session with this TTL every 2 s.
 			SessionTTL: 10 * time.Second,
@@ -99,9 +113,9 @@ func NewPeakWorkload(regions []string) Workload {
 }
 
 // Scale returns the workload with its rate and its numbers of connections,
-// sessions, held locks and elections multiplied by factor.
+// sessions, held locks, elections and watches multiplied by factor.
 func (w Workload) Scale(factor float64) Workload {
-	for _, count := range []*int{&w.Population.ConnectionCount, &w.Population.SessionCount, &w.Population.HeldLockCount, &w.Traffic.ElectionCount} {
+	for _, count := range []*int{&w.Population.ConnectionCount, &w.Population.SessionCount, &w.Population.HeldLockCount, &w.Traffic.ElectionCount, &w.Traffic.WatchCount} {
 		*count = int(math.Round(float64(*count) * factor))
 	}
 	w.Traffic.Rate *= factor
@@ -121,6 +135,8 @@ func (p Population) Validate() error {
 	return errors.Join(
 		CheckRange("region count", len(p.Regions), 1, 100),
 		CheckRange("namespaces per region", p.NamespacesPerRegion, 1, 1000),
+		CheckRange("namespace skew", cmp.Or(p.NamespaceSkew, 1), 1, 100),
+		CheckRange("other namespaces per session", p.OtherNamespacesPerSession, 0, 1000),
 		CheckRange("connection count", p.ConnectionCount, 0, math.MaxInt32),
 		CheckRange("session count", p.SessionCount, 0, math.MaxInt32),
 		CheckRange("held lock count", p.HeldLockCount, 0, math.MaxInt32),
@@ -141,6 +157,10 @@ func (t Traffic) Validate() error {
 		CheckRange("key count", t.KeyCount, 1, 1<<26),
 		CheckRange("key skew", t.KeySkew, 1, 100),
 		CheckRange("shared key share", t.SharedKeyShare, 0, 1),
+		CheckRange("maximum name padding", t.MaxNamePadding, 0, maxNamePadding),
+		CheckRange("wait share", t.WaitShare, 0, 1),
+		CheckRange("read share", t.ReadShare, 0, 1),
+		CheckRange("watch count", t.WatchCount, 0, 1<<24),
 		CheckRange("election count", t.ElectionCount, 0, 1<<24),
 		CheckRange("candidates per election", t.CandidatesPerElection, 0, 1<<20),
 		CheckRange("observers per election", t.ObserversPerElection, 0, 1<<20),

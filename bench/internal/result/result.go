@@ -22,11 +22,13 @@ const (
 	RemoteRelease
 	ContendedTry
 	Campaign
+	LocalRead
+	RemoteRead
 	classCount
 )
 
 func (c Class) String() string {
-	return [...]string{"local_acquire", "remote_acquire", "local_release", "remote_release", "contended_try", "campaign"}[c]
+	return [...]string{"local_acquire", "remote_acquire", "local_release", "remote_release", "contended_try", "campaign", "local_read", "remote_read"}[c]
 }
 
 // Counters counts the events that have no latency.

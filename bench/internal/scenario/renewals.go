@@ -11,6 +11,14 @@ import (
 )
 
 func runRenewals(ctx context.Context, t *trial) error {
+	return t.measureRenewals(ctx, "--namespaces=4")
+}
+
+func runRenewalsInManyNamespaces(ctx context.Context, t *trial) error {
+	return t.measureRenewals(ctx, manyNamespacesFlag)
+}
+
+func (t *trial) measureRenewals(ctx context.Context, namespacesFlag string) error {
 	const (
 		phaseDuration = 8 * time.Second
 		// settleDuration lets the last synchronized renewals complete.
@@ -31,7 +39,8 @@ func runRenewals(ctx context.Context, t *trial) error {
 		t.outcome.expectZero(name+": log entries", usage.sumCounter("log_entries"))
 		t.outcome.expectZero(name+": log bytes", usage.sumCounter("log_bytes"))
 		if regions := t.cluster.ListRegions(); action == nil {
-			t.outcome.ExpectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.5)
+			t.outcome.ExpectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.25)
+			t.outcome.RecordValue(name+": with the global voters", usage.allServerCores/float64(len(regions)))
 		} else {
 			t.outcome.RecordValue(name+": server cores of its region", usage.sumCores(hotRegion))
 		}
@@ -39,7 +48,8 @@ func runRenewals(ctx context.Context, t *trial) error {
 	}
 	// The last sample must precede the end of the run, when workers close their sessions.
 	_, err = t.runLoad(ctx, duration+2*time.Second, []string{
-		"--rate=0", "--elections=0", "--synchronize-renewals", fmt.Sprint("--cohort-start=", phaseDuration), fmt.Sprint("--cohort-duration=", phaseDuration),
+		namespacesFlag, "--rate=0", "--elections=0",
+		"--synchronize-renewals", fmt.Sprint("--cohort-start=", phaseDuration), fmt.Sprint("--cohort-duration=", phaseDuration),
 	}, func() error {
 		if err := measurePhase("steady", phaseDuration, nil); err != nil {
 			return err
@@ -56,7 +66,7 @@ func runRenewals(ctx context.Context, t *trial) error {
 // the longest session wait. An election since the initial sample restarts the wait.
 func (t *trial) awaitStableLeaders(ctx context.Context, initial clusterSample) error {
 	current, err := t.sampleReplicas(ctx)
-	if (serverUsage{initial, current}).countElections() > 0 {
+	if (serverUsage{before: initial, after: current}).countElections() > 0 {
 		initial = current
 	}
 	timing := t.cluster.Config().Timing

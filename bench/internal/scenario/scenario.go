@@ -62,6 +62,8 @@ func ListScenarios() []Scenario {
 		{Name: "peak", Description: "T1: the whole peak load", loadsAllRegions: true, run: runPeak},
 		{Name: "hot-peak", Description: "T1: the hot region's share of the peak load", run: runPeak},
 		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
+		{Name: "renewals-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runRenewalsInManyNamespaces},
+		{Name: "mixed", Description: "T16: a tenth of the peak in 1,000 namespaces, with long names, reads, watches and waits", loadsAllRegions: true, run: runMixed},
 		{Name: "mass-expiry", Description: "T7: 30,000 sessions die, and their connections close", run: expiryVariant{}.run},
 		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isSilent: true}.run},
 		{Name: "mass-expiry-leader-kill", Description: "T7: the leader is killed while they expire", run: expiryVariant{killsLeader: true}.run},

@@ -27,7 +27,11 @@ type replicaSample struct {
 type clusterSample map[string]replicaSample
 
 // serverUsage describes the replicas that ran from one sample to another.
-type serverUsage struct{ before, after clusterSample }
+type serverUsage struct {
+	before, after clusterSample
+	// allServerCores includes the processes without a replica, such as voters.
+	allServerCores float64
+}
 
 func (t *trial) listRunningReplicas(regions ...string) []devcluster.NodeInfo {
 	return slices.DeleteFunc(t.cluster.ListNodes(), func(node devcluster.NodeInfo) bool {
@@ -53,14 +57,31 @@ func (t *trial) sampleReplicas(ctx context.Context) (clusterSample, error) {
 	return samples, nil
 }
 
+// readCPUSeconds returns the CPU time of each running server, by process ID.
+func (t *trial) readCPUSeconds() map[int]float64 {
+	seconds := map[int]float64{}
+	for _, node := range t.cluster.ListNodes() {
+		if process, err := procfs.NewProc(node.PID); err == nil {
+			if times, err := process.Stat(); err == nil {
+				seconds[node.PID] = times.CPUTime()
+			}
+		}
+	}
+	return seconds
+}
+
 // measureServers calls action, if it is not nil, and describes the replicas from
 // before that call until the offset end of the current load run.
 func (t *trial) measureServers(ctx context.Context, end time.Duration, action func() error) (usage serverUsage, err error) {
+	startedAt, initialSeconds := time.Now(), t.readCPUSeconds()
 	if usage.before, err = t.sampleReplicas(ctx); err == nil && action != nil {
 		err = action()
 	}
 	if err == nil {
 		t.sleepUntil(ctx, end)
+		for processID, seconds := range t.readCPUSeconds() {
+			usage.allServerCores += (seconds - initialSeconds[processID]) / time.Since(startedAt).Seconds()
+		}
 		usage.after, err = t.sampleReplicas(ctx)
 	}
 	return usage, err
