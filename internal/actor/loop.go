@@ -187,6 +187,9 @@ func (l *Loop) Random() *rand.Rand { return l.random }
 // Now implements Environment.
 func (l *Loop) Now() clock.Instant { return clock.Now() }
 
+// WallTime reads the wall clock.
+func (l *Loop) WallTime() time.Time { return time.Now() }
+
 // Send implements Environment.
 func (l *Loop) Send(envelope *peerpb.Envelope) {
 	if l.failed {

@@ -18,8 +18,11 @@ import (
 )
 
 const (
-	formatName    = "meridian-backup"
-	formatVersion = 1
+	formatName = "meridian-backup"
+	// latestVersion bounds the version of a file, which is that of its directory.
+	latestVersion = 2
+	// maxClockLag is how far a reader's wall clock may be behind the writer's.
+	maxClockLag = time.Minute
 )
 
 type document struct {
@@ -35,7 +38,7 @@ func Write(path string, directory *meridianv1.Directory) error {
 	if err != nil {
 		return fmt.Errorf("encode directory: %w", err)
 	}
-	data, err := json.MarshalIndent(document{formatName, formatVersion, time.Now().UTC(), encodedDirectory}, "", "  ")
+	data, err := json.MarshalIndent(document{formatName, max(int(directory.GetVersion()), 1), time.Now().UTC(), encodedDirectory}, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode backup: %w", err)
 	}
@@ -66,8 +69,12 @@ func decodeDocument(data []byte) (*meridianv1.Directory, error) {
 	if decoded.Format != formatName {
 		return nil, fmt.Errorf("format (%q) must be %q", decoded.Format, formatName)
 	}
-	if decoded.Version != formatVersion {
-		return nil, fmt.Errorf("version (%d) must be %d; use the release that wrote the file", decoded.Version, formatVersion)
+	if decoded.Version < 1 || decoded.Version > latestVersion {
+		return nil, fmt.Errorf("version (%d) must be from 1 to %d; use the release that wrote the file", decoded.Version, latestVersion)
+	}
+	if now := time.Now().UTC(); decoded.CreatedAt.Sub(now) > maxClockLag {
+		return nil, fmt.Errorf("created_at (%s) is after this machine's wall clock (%s); a restored cluster takes its tokens from that clock, so correct whichever is wrong",
+			decoded.CreatedAt.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	directory := new(meridianv1.Directory)
 	if err := protojson.Unmarshal(decoded.Directory, directory); err != nil {

@@ -11,7 +11,8 @@ import (
 
 const (
 	destroyedRisk = `One delegation duration after this attestation, takeovers proceed without the
-confirmation of the attested nodes. If any of them is only partitioned, or ever
+confirmation of the attested nodes, and the locks of their namespaces are lost.
+It is rejected while one of them answers. If one is only partitioned, or ever
 runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
 
 	diskCurrentRisk = `The node will vote without hearing from every member. If its disk was restored
@@ -40,18 +41,19 @@ func addConfirmFlag(command *cobra.Command, risk string) (checkConfirmation func
 func newAttestDestroyedCommand() *cobra.Command {
 	var attestation meridianv1.AttestDestroyed
 	command := &cobra.Command{
-		Use:   "destroyed (--voter NODE | --region REGION) --confirm NAME",
-		Short: "State that a voter or a whole region will never run again",
+		Use:   "destroyed (--voter NODE | --group GROUP | --region REGION) --confirm NAME",
+		Short: "State that a voter, a group or a whole region will never run again",
 		Args:  cobra.NoArgs,
 	}
 	command.Flags().StringVar(&attestation.Voter, "voter", "", "the destroyed voter or witness")
+	command.Flags().StringVar(&attestation.Group, "group", "", "the destroyed regional group")
 	command.Flags().StringVar(&attestation.Region, "region", "", "the destroyed region")
 	checkConfirmation := addConfirmFlag(command, destroyedRisk)
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
-		if (attestation.Voter == "") == (attestation.Region == "") {
-			return newUsageError("exactly one of --voter NODE and --region REGION is required")
+		subject := cmp.Or(attestation.Voter, attestation.Group, attestation.Region)
+		if subject == "" || subject != attestation.Voter+attestation.Group+attestation.Region {
+			return newUsageError("exactly one of --voter NODE, --group GROUP and --region REGION is required")
 		}
-		subject := cmp.Or(attestation.Voter, attestation.Region)
 		if err := checkConfirmation(subject); err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
-		Short: "Save the namespaces, their owners and their epochs",
+		Short: "Save the namespaces, their owners and their token ranges",
 		Long: `Replace FILE atomically with a linearizable copy of the directory, for
 "meridian init --from-backup". Locks and sessions are not saved. The identity
 needs the read right on "*".`,

@@ -15,7 +15,7 @@ func newDelegationCommand() *cobra.Command {
 		Use:   "set-duration DURATION",
 		Short: "Set the duration of delegation leases",
 		Long: `Set how long a partitioned region keeps serving, and so how long a takeover
-waits. The duration is also the longest session TTL.`,
+waits. The duration is also the longest session TTL. It ranges from 1s to 1m.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return newParentCommand("delegation", "Configure delegation leases", bindClient(command, requestTimeout, setDelegationDuration))

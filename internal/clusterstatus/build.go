@@ -96,9 +96,10 @@ func (b *builder) describeMember(node *meridianv1.NodeDescription, status *merid
 		voter = directory.FindVoter(b.directory, node.Node)
 	}
 	member := Member{Node: node.Node, Region: node.Region, Witness: voter.GetWitness(), State: MemberUnreachable, Counters: status.GetCounters()}
+	member.Attested = voter.GetDestroyed() || group.GetDestroyed()
 	if consensus := status.GetConsensus(); consensus != nil {
 		member.State, member.AppliedIndex, member.AwaitedNodes = consensus.State, consensus.AppliedIndex, consensus.AwaitedNodes
-	} else if voter.GetDestroyed() || group.GetDestroyed() {
+	} else if member.Attested {
 		member.State = MemberDestroyed
 	}
 	return member

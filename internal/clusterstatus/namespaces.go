@@ -45,6 +45,8 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		described.LeaseRemainingMs, hasLease = &remainingMs, hasLease && remainingMs > 0
 	}
 	switch {
+	case owner == nil && b.directory.Recovery != nil:
+		described.State = StateRecovering
 	case owner == nil:
 		described.State = StateNoOwner
 	case !b.isReachable[owner.Region]:
@@ -88,6 +90,8 @@ func (n Namespace) DescribeState() string {
 		predicate = "is being deleted"
 	case StateNoOwner:
 		predicate = "has no owner, because no group in its failover regions is renewing its lease"
+	case StateRecovering:
+		predicate = "has no owner until the global log, which is new or may have been rolled back, has outlasted all earlier grants"
 	case StateNoLease:
 		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has lapsed", n.Group, n.Policy)
 	case StateUnregistered:

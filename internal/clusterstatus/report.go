@@ -41,8 +41,10 @@ type Member struct {
 	Node   string `json:"node"`
 	Region string `json:"region"`
 	// State is a ConsensusStatus.state, MemberUnreachable or MemberDestroyed.
-	State        string   `json:"state"`
-	Witness      bool     `json:"witness,omitempty"`
+	State   string `json:"state"`
+	Witness bool   `json:"witness,omitempty"`
+	// Attested is true if an operator has attested that the node is destroyed.
+	Attested     bool     `json:"attested,omitempty"`
 	AppliedIndex uint64   `json:"applied_index"`
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
 	// Counters are totals since the node started, by metric name.
@@ -88,6 +90,7 @@ const (
 	StateMoving       NamespaceState = "moving"
 	StateDeleting     NamespaceState = "deleting"
 	StateNoOwner      NamespaceState = "no-owner"
+	StateRecovering   NamespaceState = "recovering"
 	StateNoLease      NamespaceState = "no-lease"
 	StateUnregistered NamespaceState = "unregistered"
 	StateNoLeader     NamespaceState = "no-leader"

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
 // addWarnings reports each fault once. An unreachable region stands for its
@@ -29,6 +31,7 @@ func (b *builder) addWarnings() {
 			"no global leader is reachable, so this side cannot create, move or take over a namespace",
 			"start or reconnect a majority of the voters; owners keep serving while they can renew their leases")
 	}
+	b.checkRecovery()
 	b.checkLinks()
 	b.checkNamespaces()
 }
@@ -42,6 +45,10 @@ func (b *builder) addWarning(code, subject, message, action string) {
 func (b *builder) checkMembers(members []Member, role string, hasLeader bool) {
 	for _, member := range members {
 		switch {
+		case member.Attested && member.State != MemberDestroyed:
+			b.addWarning("attested_node_running", member.Node,
+				fmt.Sprintf("%s %s is attested as destroyed, but answers", role, member.Node),
+				"stop it and empty its data directory; a group must also be removed and added again")
 		case member.IsVoting(), member.State == MemberDestroyed:
 		case !b.isReachable[member.Region]:
 			b.addWarning("region_unreachable", member.Region,
@@ -61,6 +68,16 @@ func (b *builder) checkMembers(members []Member, role string, hasLeader bool) {
 				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),
 				"let it catch up before stopping another member")
 		}
+	}
+}
+
+func (b *builder) checkRecovery() {
+	recovery, action := b.directory.GetRecovery(), "wait; if it takes longer, check the voters' wall clocks"
+	if len(directory.ListAwaitedGroups(recovery)) > 0 {
+		action = "start or reconnect those groups; if one is destroyed, see `meridian attest destroyed --help`"
+	}
+	if recovery != nil {
+		b.addWarning("global_recovery", "global", directory.DescribeRecovery(recovery), action)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 type Config struct {
 	// Cluster and Generation are checked on every connection between nodes.
 	Cluster string
-	// Generation is raised by the operator for each restore from a backup.
+	// Generation is part of every data directory's identity. Earlier releases raised it for each restore.
 	Generation uint32
 	Timing     Timing
 	TLS        TLS

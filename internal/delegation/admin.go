@@ -27,6 +27,14 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 			return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
 		}
 	}
+	if call.Request.GetAttestDestroyed().GetGroup() != "" && state.Version < tokenRangeVersion {
+		return nil, rejectPrecondition("a single group can be attested only once every node is upgraded")
+	}
+	// Checked here, because voters of format version 1 would accept the entry.
+	if groups := state.listGroups(call.Request.GetDrainRegion().GetRegion()); len(groups) > 0 &&
+		!slices.ContainsFunc(groups, func(group *meridianv1.Group) bool { return !group.Destroyed }) {
+		return nil, rejectPrecondition("region %q is attested as destroyed: remove its groups, and add it again with empty disks", groups[0].Region)
+	}
 	original := &peerpb.AdminCall{Id: call.Id, Gateway: call.Gateway, Request: call.Request}
 	return &Command{Action: &Command_Admin{&AdminCommand{Call: original, Renewing: c.listRenewingLeases(state, now)}}}, nil
 }
@@ -49,8 +57,9 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 			return errors.New("add_group must set name and region")
 		}
 	case *meridianv1.AdminRequest_AttestDestroyed:
-		if (action.AttestDestroyed.GetVoter() == "") == (action.AttestDestroyed.GetRegion() == "") {
-			return errors.New("attest_destroyed must set exactly one of voter and region")
+		subjects := []string{action.AttestDestroyed.GetVoter(), action.AttestDestroyed.GetGroup(), action.AttestDestroyed.GetRegion()}
+		if len(slices.DeleteFunc(subjects, func(subject string) bool { return subject == "" })) != 1 {
+			return errors.New("attest_destroyed must set exactly one of voter, group and region")
 		}
 	case *meridianv1.AdminRequest_SetDuration:
 		return validateDuration(action.SetDuration.GetDurationMs())
@@ -59,8 +68,8 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 }
 
 func validateDuration(milliseconds uint32) error {
-	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > config.MaxDuration {
-		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, config.MaxDuration)
+	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > protocol.MaxValidity {
+		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, protocol.MaxValidity)
 	}
 	return nil
 }
@@ -78,8 +87,7 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 
 	request := command.Call.GetRequest()
 	if t.Restoring && (request.GetCreateNamespace() != nil || request.GetDeleteNamespace() != nil || request.GetMoveNamespace() != nil) {
-		return newRejection(meridianv1.Status_STATUS_UNAVAILABLE,
-			"the cluster was restored and is waiting for the grants of the previous generation to expire: retry after one delegation duration")
+		return t.rejectDuringRecovery()
 	}
 	switch action := request.GetAction().(type) {
 	case *meridianv1.AdminRequest_CreateNamespace:

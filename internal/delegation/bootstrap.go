@@ -18,38 +18,54 @@ const initialIndex = 1
 
 // NewState returns the first state of a cluster, whatever the order of cfg.Nodes.
 //
-// If backup is not nil, the namespaces and the duration come from it instead of
-// cfg. They have no owner until every grant of the previous generation, which
-// must have been stopped, has expired.
-func NewState(cfg *config.Config, backup *meridianv1.Directory) (*State, error) {
-	if cfg.Generation > protocol.MaxGeneration {
-		return nil, fmt.Errorf("generation (%d) must be at most %d", cfg.Generation, protocol.MaxGeneration)
+// previous describes the cluster that it may replace: a backup, which supplies the
+// namespaces and the duration instead of cfg, or an empty directory if nothing is
+// known. No namespace has an owner until every grant of that cluster has expired.
+// previous is nil only if the caller knows that no earlier cluster exists.
+func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error) {
+	generation := max(cfg.Generation, previous.GetGeneration())
+	if generation >= protocol.MaxGeneration {
+		return nil, fmt.Errorf("generation (%d) must be below %d, or no tokens are left", generation, protocol.MaxGeneration)
 	}
-	duration := cmp.Or(backup.GetDurationMs(), clock.ToMilliseconds(cfg.Timing.DelegationDuration))
+	duration := cmp.Or(min(previous.GetDurationMs(), clock.ToMilliseconds(protocol.MaxValidity)), clock.ToMilliseconds(cfg.Timing.DelegationDuration))
+	if err := validateDuration(duration); err != nil {
+		return nil, err
+	}
 	t := &transition{index: initialIndex, State: &State{
-		Version:             directory.LatestVersion,
-		NamespaceEpochFloor: uint64(cfg.Generation) << protocol.AssignmentBits,
+		Version: directory.LatestVersion,
 		Directory: &meridianv1.Directory{
-			Version: directory.LatestVersion,
-			Index:   initialIndex, Generation: cfg.Generation, DurationMs: duration, LongestDurationMs: max(duration, backup.GetLongestDurationMs()),
+			Version: directory.LatestVersion, Index: initialIndex, Generation: generation, DurationMs: duration, LongestDurationMs: duration,
 		},
 	}}
 	if rejection := t.addTopology(cfg); rejection != nil {
 		return nil, errors.New(rejection.Message)
 	}
-	if backup != nil {
-		if err := t.restoreNamespaces(backup); err != nil {
-			return nil, fmt.Errorf("restore from backup: %w", err)
+	if err := t.addNamespaces(cfg, previous); err != nil {
+		return nil, err
+	}
+	if previous != nil {
+		// The first leader completes this with startLog, because founders cannot draw one random ID.
+		t.Directory.Recovery = &meridianv1.Recovery{TokenFloor: int64(getGenerationLimit(generation))}
+		directory.OutlastDirectory(t.Directory.Recovery, previous)
+		t.clearOwners(func(*meridianv1.Namespace) bool { return false })
+	}
+	return t.State, nil
+}
+
+func (t *transition) addNamespaces(cfg *config.Config, previous *meridianv1.Directory) error {
+	if len(previous.GetVoters()) > 0 {
+		if err := t.restoreNamespaces(previous); err != nil {
+			return fmt.Errorf("restore from backup: %w", err)
 		}
-		return t.State, nil
+		return nil
 	}
 	p := newPlacement(t.State, nil)
 	for _, namespace := range cfg.Namespaces {
 		if err := t.addConfiguredNamespace(namespace, p); err != nil {
-			return nil, fmt.Errorf("create namespace %q: %w", namespace.Name, err)
+			return fmt.Errorf("create namespace %q: %w", namespace.Name, err)
 		}
 	}
-	return t.State, nil
+	return nil
 }
 
 func (t *transition) addTopology(cfg *config.Config) *Rejection {
@@ -81,13 +97,6 @@ func (t *transition) addConfiguredNamespace(namespace config.Namespace, p *place
 }
 
 func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
-	if t.Directory.Generation <= backup.Generation {
-		return fmt.Errorf("generation (%d) must exceed the backup's generation (%d)", t.Directory.Generation, backup.Generation)
-	}
-	if err := validateDuration(t.Directory.DurationMs); err != nil {
-		return err
-	}
-	t.Restoring = true
 	for _, saved := range backup.Namespaces {
 		if saved.Deleted {
 			continue
@@ -103,22 +112,6 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 			return errors.New(rejection.Message)
 		}
 		namespace.HomeGroup = cmp.Or(directory.FindGroup(t.Directory, saved.HomeGroup), directory.FindGroup(t.Directory, saved.Group)).GetName()
-	}
-	return nil
-}
-
-func (t *transition) finishRestore() *Rejection {
-	if !t.Restoring {
-		return rejectPrecondition("no restore is in progress")
-	}
-	t.Restoring = false
-	for _, namespace := range t.Directory.Namespaces {
-		if !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {
-			continue
-		}
-		if rejection := t.assignEmptyTable(namespace, namespace.HomeGroup); rejection != nil {
-			return rejection
-		}
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ type Coordinator struct {
 	destroyedGroups conditionTimer[string]
 	renewingLeases  conditionTimer[LeaseID]
 	pendingMoves    conditionTimer[uint64]
+	completedRounds conditionTimer[uint64]
 	// outages has the latest takeover from each group.
 	outages map[string]outage
 	// moveAttempts has the latest move of each namespace that is not where it belongs.
@@ -36,6 +37,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		destroyedGroups: conditionTimer[string]{},
 		renewingLeases:  conditionTimer[LeaseID]{},
 		pendingMoves:    conditionTimer[uint64]{},
+		completedRounds: conditionTimer[uint64]{},
 		outages:         map[string]outage{},
 		moveAttempts:    map[string]moveAttempt{},
 	}
@@ -67,6 +69,9 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	}
 	c.renewingLeases.finishRound()
 	c.ObserveState(state, now)
+	if state.IsFrozen() {
+		return nil // Guard ALL_REPORTED: the wait of a restore must not start either.
+	}
 
 	if voters, changed := state.listVotingMembers(cfg, membership); changed {
 		p.addCommand(&Command_SetVoters{&SetVotersCommand{Voters: voters}})
@@ -77,11 +82,10 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 		p.planLongestDuration()
 	}
 	p.planTakeovers()
-	switch {
-	case !state.Restoring:
+	if state.Restoring {
+		p.planRestore()
+	} else {
 		p.planNamespaces()
-	case now.Sub(c.leaderSince) >= state.getLongestWait(p.timing.MaxClockDrift):
-		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{}})
 	}
 	return p.commands
 }

@@ -42,16 +42,17 @@ func newTestConfig(regions ...string) *config.Config {
 
 // fixture connects acceptors and a coordinator with no network delay.
 type fixture struct {
-	t           testing.TB
-	config      *config.Config
-	now         clock.Instant
-	index       uint64
-	state       *State
-	members     []string
-	voters      map[string]*PromiseTable
-	replicas    map[string]*acceptor.Promises
-	reports     *ReportTable
-	coordinator *Coordinator
+	t              testing.TB
+	config         *config.Config
+	now            clock.Instant
+	index          uint64
+	state          *State
+	members        []string
+	voters         map[string]*PromiseTable
+	replicas       map[string]*acceptor.Promises
+	reports        *ReportTable
+	coordinator    *Coordinator
+	wallClockError time.Duration
 	// stoppedGroups do not renew. silentNodes neither acknowledge nor report.
 	stoppedGroups, silentNodes []string
 }
@@ -158,14 +159,16 @@ func (f *fixture) runAcceptor(id quorum.AcceptorID, promises *acceptor.Promises)
 	promises.SetDirectory(f.state.Directory, f.now)
 	for _, group := range f.state.Directory.Groups {
 		if !slices.Contains(f.stoppedGroups, group.Name) {
-			promises.Acknowledge(newLeaseRequest(group), f.now)
+			request := newLeaseRequest(group)
+			request.GlobalLogId = f.state.Directory.LogId
+			promises.Acknowledge(request, f.now)
 		}
 	}
 	f.reports.Record(id, promises.BuildReport(f.now), f.now)
 }
 
 func (f *fixture) commitAction(action isCommand_Action) *Rejection {
-	data, err := f.state.EncodeCommand(&Command{Action: action})
+	data, err := f.state.EncodeCommand(&Command{Action: action, WallClock: minWallClock + int64(f.now.Add(f.wallClockError))})
 	require.NoError(f.t, err)
 	command, err := DecodeCommand(data)
 	require.NoError(f.t, err)

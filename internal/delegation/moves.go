@@ -100,7 +100,7 @@ func (t *transition) startAutomaticMove(command *StartMoveCommand) *Rejection {
 }
 
 func (t *transition) startMove(namespace *meridianv1.Namespace, destination LeaseID) *Rejection {
-	rejection := cmp.Or(checkNoMovePending(namespace), checkEpochAvailable(namespace), t.checkUnrevoked(getOwnerLease(namespace), destination))
+	rejection := cmp.Or(checkNoMovePending(namespace), t.checkEpochAvailable(namespace), t.checkUnrevoked(getOwnerLease(namespace), destination))
 	if rejection == nil {
 		namespace.Move = &meridianv1.Move{Id: t.index, DestinationGroup: destination.Group, Policy: destination.Policy}
 	}
@@ -146,7 +146,7 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 		if namespace.Epoch != report.Epoch {
 			return rejectPrecondition("namespace %q is at epoch %d, expected %d", namespace.Name, namespace.Epoch, report.Epoch)
 		}
-		return cmp.Or(checkNoMovePending(namespace), checkEpochAvailable(namespace))
+		return cmp.Or(checkNoMovePending(namespace), s.checkEpochAvailable(namespace))
 	default:
 		return newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "report kind %d is unknown", report.Kind)
 	}
@@ -158,7 +158,8 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 	}
 	switch namespace := directory.FindNamespace(t.Directory, report.Namespace); {
 	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED:
-		return raiseEpoch(namespace)
+		t.extendTokenRange(namespace)
+		return nil
 	case isDeleting(namespace):
 		t.completeDeletion(namespace)
 		return nil
@@ -177,5 +178,5 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 	}
 	namespace.Group, namespace.Policy, namespace.Move = destination.Group, destination.Policy, nil
 	t.transferredTo = &destination
-	return raiseEpoch(namespace)
+	return t.startTokenRange(namespace)
 }

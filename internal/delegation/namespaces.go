@@ -38,26 +38,9 @@ func (s *State) resolveNamespace(name string) (*meridianv1.Namespace, *Rejection
 	return namespace, nil
 }
 
-// checkEpochAvailable keeps the assignment count from carrying into the generation.
-func checkEpochAvailable(namespace *meridianv1.Namespace) *Rejection {
-	if namespace.Epoch&protocol.MaxAssignment == protocol.MaxAssignment {
-		return newRejection(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
-			"namespace %q has used all %d epochs of this generation: restore the cluster with a higher generation", namespace.Name, protocol.MaxAssignment)
-	}
-	return nil
-}
-
-func raiseEpoch(namespace *meridianv1.Namespace) *Rejection {
-	rejection := checkEpochAvailable(namespace)
-	if rejection == nil {
-		namespace.Epoch++
-	}
-	return rejection
-}
-
 // assignEmptyTable gives a namespace that has no owner to group.
 func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group string) *Rejection {
-	if rejection := raiseEpoch(namespace); rejection != nil {
+	if rejection := t.startTokenRange(namespace); rejection != nil {
 		return rejection
 	}
 	namespace.Group = group
@@ -79,21 +62,21 @@ func (s *State) listTombstones() []*meridianv1.Namespace {
 	return slices.DeleteFunc(slices.Clone(s.Directory.Namespaces), func(namespace *meridianv1.Namespace) bool { return !namespace.Deleted })
 }
 
-// pruneTombstones folds the excess tombstones into the epoch floor. It takes the
-// lowest epochs, since every new name starts above the floor.
+// pruneTombstones folds the excess tombstones into the token floor. It takes the
+// lowest ranges, since every new name starts above the floor.
 func (t *transition) pruneTombstones() {
 	tombstones := t.listTombstones()
-	slices.SortStableFunc(tombstones, func(a, b *meridianv1.Namespace) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	slices.SortStableFunc(tombstones, func(a, b *meridianv1.Namespace) int { return cmp.Compare(getTokenLimit(a), getTokenLimit(b)) })
 	isPruned := map[string]bool{}
 	for _, tombstone := range tombstones[:max(len(tombstones)-maxTombstoneCount, 0)] {
-		t.NamespaceEpochFloor = max(t.NamespaceEpochFloor, tombstone.Epoch)
+		t.forgetTokenRange(tombstone)
 		isPruned[tombstone.Name] = true
 	}
 	t.Directory.Namespaces = slices.DeleteFunc(t.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool { return isPruned[namespace.Name] })
 }
 
-// insertNamespace adds a namespace with no owner, at an epoch that is at least
-// every earlier epoch of its name.
+// insertNamespace adds a namespace with no owner, and with the last epoch and range
+// of its name.
 func (t *transition) insertNamespace(name string, policy meridianv1.Policy, failoverRegions []string) (*meridianv1.Namespace, *Rejection) {
 	if directory.FindNamespace(t.Directory, name) != nil {
 		return nil, newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "namespace %q already exists", name)
@@ -105,7 +88,8 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 		Name: name, Policy: cmp.Or(policy, t.getDefaultPolicy()), Epoch: t.NamespaceEpochFloor, FailoverRegions: slices.Clone(failoverRegions),
 	}
 	if index, hasTombstone := directory.SearchNamespace(t.Directory, name); hasTombstone {
-		namespace.Epoch = t.Directory.Namespaces[index].Epoch
+		tombstone := t.Directory.Namespaces[index]
+		namespace.Epoch, namespace.TokenFloor, namespace.TokenLimit = tombstone.Epoch, tombstone.TokenFloor, tombstone.TokenLimit
 		t.Directory.Namespaces[index] = namespace
 	} else {
 		t.Directory.Namespaces = slices.Insert(t.Directory.Namespaces, index, namespace)

@@ -47,7 +47,7 @@ func (p *placement) selectLeastLoaded(groups []*meridianv1.Group, matches func(*
 // home group is preferred within a failover region, and is the last candidate
 // if its region is not listed.
 func (p *placement) selectFailoverGroup(namespace *meridianv1.Namespace) string {
-	if checkEpochAvailable(namespace) != nil {
+	if p.state.checkEpochAvailable(namespace) != nil {
 		return ""
 	}
 	isAvailable := func(group *meridianv1.Group) bool { return p.isAvailable(group, namespace.Policy) }

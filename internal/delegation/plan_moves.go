@@ -92,7 +92,7 @@ func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placeme
 // selectDestination returns the group that a drain or a failback moves namespace
 // to now, or "".
 func (p *planner) selectDestination(namespace *meridianv1.Namespace, owners *placement) string {
-	if namespace.Move != nil || !owners.isRenewing[getOwnerLease(namespace)] || checkEpochAvailable(namespace) != nil {
+	if namespace.Move != nil || !owners.isRenewing[getOwnerLease(namespace)] || p.state.checkEpochAvailable(namespace) != nil {
 		return ""
 	}
 	if attempt, found := p.moveAttempts[namespace.Name]; found && p.now.Sub(attempt.lastPendingAt) < computeBackoff(moveRetryDelay, attempt.count) {

@@ -37,7 +37,7 @@ func DecodeState(data []byte) (*State, error) {
 
 // EncodeCommand returns the log entry for command, in the format version of s.
 func (s *State) EncodeCommand(command *Command) ([]byte, error) {
-	return (&Command{Version: s.Version, Action: command.Action}).MarshalVT()
+	return (&Command{Version: s.Version, WallClock: command.WallClock, Action: command.Action}).MarshalVT()
 }
 
 // DecodeCommand reads a log entry. A voter must stop on an error: if it skipped
@@ -110,19 +110,26 @@ type transition struct {
 	*State
 	index         uint64
 	transferredTo *LeaseID
+	// clockToken is the command's wall clock as a token, or 0.
+	clockToken protocol.Token
 }
 
 // Apply returns the outcome of command as log entry index. It does not modify s.
 func (s *State) Apply(index uint64, command *Command) Result {
-	t := transition{State: s.CloneVT(), index: index}
+	if rejection := s.checkUnfrozen(command); rejection != nil {
+		return Result{State: s, Rejection: rejection}
+	}
+	t := transition{State: s.CloneVT(), index: index, clockToken: s.getClockToken(command.WallClock)}
 	if rejection := t.applyCommand(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
 	}
+	t.concludeVerification()
 	t.updateTerms()
-	if t.Directory.EqualVT(s.Directory) {
+	// Each term publishes its branch at once, so that a group that is ahead can object.
+	if t.Directory.EqualVT(s.Directory) && t.Directory.BranchId == t.BranchId {
 		t.Directory = s.Directory
 	} else {
-		t.Directory.Index = index
+		directory.AdvancePosition(t.Directory, t.BranchId, index)
 	}
 	return Result{State: t.State, TransferredTo: t.transferredTo}
 }
@@ -154,7 +161,11 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 	case *Command_LowerLongestDuration:
 		return t.lowerLongestDuration(protocol.DirectoryIndex(action.LowerLongestDuration))
 	case *Command_FinishRestore:
-		return t.finishRestore()
+		return t.finishRestore(action.FinishRestore)
+	case *Command_StartTerm:
+		t.startTerm(action.StartTerm)
+	case *Command_RecoveryReport:
+		return t.applyRecoveryReport(action.RecoveryReport)
 	case *Command_RegisterLog:
 		return t.registerLog(action.RegisterLog)
 	case *Command_ResetLapseCount:

@@ -1013,9 +1013,11 @@ type StartTermCommand struct {
 	// Random, and not 0.
 	BranchId uint64 `protobuf:"fixed64,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	// No majority could prove that it has every committed entry.
-	Unproven      bool `protobuf:"varint,3,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unproven bool `protobuf:"varint,3,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// With unproven: the groups of the configuration file that the directory does not list.
+	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,4,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StartTermCommand) Reset() {
@@ -1067,6 +1069,13 @@ func (x *StartTermCommand) GetUnproven() bool {
 		return x.Unproven
 	}
 	return false
+}
+
+func (x *StartTermCommand) GetConfiguredGroups() []*v1.RecoveryGroup {
+	if x != nil {
+		return x.ConfiguredGroups
+	}
+	return nil
 }
 
 // SetMembersCommand covers several groups, so that they share one change of terms.
@@ -1257,11 +1266,12 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"7\n" +
 	"\x14FinishRestoreCommand\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
-	"recoveryId\"_\n" +
+	"recoveryId\"\xa8\x01\n" +
 	"\x10StartTermCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x1a\n" +
-	"\bunproven\x18\x03 \x01(\bR\bunproven\"?\n" +
+	"\bunproven\x18\x03 \x01(\bR\bunproven\x12G\n" +
+	"\x11configured_groups\x18\x04 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\"?\n" +
 	"\x11SetMembersCommand\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\"\xca\x01\n" +
 	"\x10MoveBatchCommand\x128\n" +
@@ -1304,7 +1314,8 @@ var file_internal_delegation_state_proto_goTypes = []any{
 	(*peerpb.RecoveryReport)(nil),  // 18: meridian.peer.RecoveryReport
 	(v1.Policy)(0),                 // 19: meridian.v1.Policy
 	(*peerpb.AdminCall)(nil),       // 20: meridian.peer.AdminCall
-	(*v1.Group)(nil),               // 21: meridian.v1.Group
+	(*v1.RecoveryGroup)(nil),       // 21: meridian.v1.RecoveryGroup
+	(*v1.Group)(nil),               // 22: meridian.v1.Group
 }
 var file_internal_delegation_state_proto_depIdxs = []int32{
 	14, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
@@ -1332,15 +1343,16 @@ var file_internal_delegation_state_proto_depIdxs = []int32{
 	3,  // 22: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
 	3,  // 23: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
 	15, // 24: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	21, // 25: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	16, // 26: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	8,  // 27: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	7,  // 28: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 25: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	22, // 26: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	16, // 27: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	8,  // 28: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	7,  // 29: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_delegation_state_proto_init() }

@@ -36,7 +36,8 @@ func TestInitialState(t *testing.T) {
 		require.Equal(t, test.anyPeerQuorum, leases[0].Terms.RenewalQuorum)
 		require.Equal(t, test.majorityQuorum, leases[1].Terms.RenewalQuorum)
 		require.Nil(t, leases[2].Terms)
-		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, Epoch: 3<<protocol.AssignmentBits | 1, TableId: 1}
+		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, Epoch: 1, TableId: 1}
+		expected.TokenFloor, expected.TokenLimit = protocol.MaxSequence, protocol.MaxSequence+minRangeSize
 		require.True(t, expected.EqualVT(state.Directory.Namespaces[0]))
 
 		slices.Reverse(cfg.Nodes)
@@ -47,29 +48,6 @@ func TestInitialState(t *testing.T) {
 	}
 }
 
-func TestRestoreWaitsForThePreviousGeneration(t *testing.T) {
-	f := newFixture(t)
-	f.requireAdminSuccess(`create_namespace {name: "p" region: "b" policy: POLICY_PINNED failover_regions: "c"}`)
-	backup := f.state.Directory
-	f = newStartingFixture(t, "a", "b", "c")
-	_, err := NewState(f.config, backup)
-	require.ErrorContains(t, err, "generation (0) must exceed")
-
-	f.config.Generation = 1
-	f.state, err = NewState(f.config, backup)
-	require.NoError(t, err)
-	for _, node := range f.members {
-		f.restartVoter(node)
-	}
-	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.callAdmin(`create_namespace {name: "n" region: "a"}`).Status)
-	f.requireTransitionAfter(promiseDuration, func() bool { return f.findNamespace("a").Group != "" })
-	require.Equal(t, LeaseID{"b", policyPinned}, getOwnerLease(f.findNamespace("p")))
-	for _, saved := range backup.Namespaces {
-		require.NotEmpty(t, f.findNamespace(saved.Name).Group)
-		require.EqualValues(t, 1<<protocol.AssignmentBits|1, f.findNamespace(saved.Name).Epoch)
-	}
-}
-
 func TestAdminRejections(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`drain_region {region: "e" draining: true}`)
@@ -77,7 +55,7 @@ func TestAdminRejections(t *testing.T) {
 	for status, requests := range map[meridianv1.Status][]string{
 		meridianv1.Status_STATUS_INVALID_ARGUMENT: {
 			``, `create_namespace {name: "n"}`, `create_namespace {name: "n" region: "a" policy: 9}`, `create_namespace {name: "n" region: "a" group: "b"}`,
-			`move_namespace {name: "a"}`, `set_duration {duration_ms: 999}`, `add_group {region: "site"}`,
+			`move_namespace {name: "a"}`, `set_duration {duration_ms: 999}`, `set_duration {duration_ms: 60001}`, `add_group {region: "site"}`,
 			`attest_destroyed {}`, `attest_destroyed {voter: "a" region: "a"}`,
 		},
 		meridianv1.Status_STATUS_NOT_FOUND: {
@@ -117,12 +95,13 @@ func TestRepeatedAdminCallSucceedsWithoutEffect(t *testing.T) {
 func TestTombstonesAreBoundedAndEpochsStillRise(t *testing.T) {
 	f := newFixture(t)
 	f.voters = nil
-	lastEpochs := map[string]uint64{}
+	lastEpochs, lastLimits := map[string]uint64{}, map[string]int64{}
 	for i := range 3 * maxTombstoneCount {
 		name := fmt.Sprintf("n%d", i%(maxTombstoneCount+50))
 		f.requireAdminSuccess(fmt.Sprintf(`create_namespace {name: %q region: "a"}`, name))
 		require.Greater(t, f.findNamespace(name).Epoch, lastEpochs[name])
-		lastEpochs[name] = f.findNamespace(name).Epoch
+		require.GreaterOrEqual(t, f.findNamespace(name).TokenFloor, lastLimits[name])
+		lastEpochs[name], lastLimits[name] = f.findNamespace(name).Epoch, f.findNamespace(name).TokenLimit
 		f.requireAdminSuccess(fmt.Sprintf(`delete_namespace {name: %q}`, name))
 		f.surrenderNamespace(name)
 	}
@@ -159,7 +138,7 @@ func BenchmarkApplyAtNamespaceLimit(b *testing.B) {
 
 func TestEpochIsRaisedOnRequestButNeverOverflows(t *testing.T) {
 	f := newFixture(t)
-	f.findNamespace("a").Epoch = protocol.MaxAssignment - 1
+	f.findNamespace("a").Epoch, f.findNamespace("a").TokenLimit = protocol.MaxAssignment-1, maxTokenLimit
 	requestEpoch := func(epoch uint64) *Rejection {
 		return f.commitAction(&Command_NamespaceReport{&peerpb.NamespaceReport{
 			Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED, Group: "a", Namespace: "a", Epoch: epoch,

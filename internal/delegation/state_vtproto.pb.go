@@ -487,6 +487,17 @@ func (m *StartTermCommand) CloneVT() *StartTermCommand {
 	r.Term = m.Term
 	r.BranchId = m.BranchId
 	r.Unproven = m.Unproven
+	if rhs := m.ConfiguredGroups; rhs != nil {
+		tmpContainer := make([]*v1.RecoveryGroup, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.RecoveryGroup }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.RecoveryGroup)
+			}
+		}
+		r.ConfiguredGroups = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1411,6 +1422,27 @@ func (this *StartTermCommand) EqualVT(that *StartTermCommand) bool {
 	}
 	if this.Unproven != that.Unproven {
 		return false
+	}
+	if len(this.ConfiguredGroups) != len(that.ConfiguredGroups) {
+		return false
+	}
+	for i, vx := range this.ConfiguredGroups {
+		vy := that.ConfiguredGroups[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.RecoveryGroup{}
+			}
+			if q == nil {
+				q = &v1.RecoveryGroup{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.RecoveryGroup) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2656,6 +2688,30 @@ func (m *StartTermCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ConfiguredGroups) > 0 {
+		for iNdEx := len(m.ConfiguredGroups) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.ConfiguredGroups[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.ConfiguredGroups[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.Unproven {
 		i--
 		if m.Unproven {
@@ -3348,6 +3404,18 @@ func (m *StartTermCommand) SizeVT() (n int) {
 	}
 	if m.Unproven {
 		n += 2
+	}
+	if len(m.ConfiguredGroups) > 0 {
+		for _, e := range m.ConfiguredGroups {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5624,6 +5692,48 @@ func (m *StartTermCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unproven = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfiguredGroups = append(m.ConfiguredGroups, &v1.RecoveryGroup{})
+			if unmarshal, ok := interface{}(m.ConfiguredGroups[len(m.ConfiguredGroups)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ConfiguredGroups[len(m.ConfiguredGroups)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8143,6 +8253,48 @@ func (m *StartTermCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unproven = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfiguredGroups = append(m.ConfiguredGroups, &v1.RecoveryGroup{})
+			if unmarshal, ok := interface{}(m.ConfiguredGroups[len(m.ConfiguredGroups)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ConfiguredGroups[len(m.ConfiguredGroups)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,20 +104,24 @@ func (t *transition) reinstateVoter(node string) *Rejection {
 }
 
 func (t *transition) attestDestroyed(request *meridianv1.AttestDestroyed) *Rejection {
-	found := false
+	found := t.excuseDestroyedGroups(request)
 	for _, voter := range slices.Concat(t.FormerVoters, t.Directory.Voters) {
 		if voter.Node == request.Voter || voter.Region == request.Region {
 			voter.Destroyed, found = true, true
 		}
 	}
-	for _, group := range t.listGroups(request.Region) {
-		group.Destroyed, found = true, true
+	for _, group := range t.Directory.Groups {
+		if group.Name == request.Group || group.Region == request.Region {
+			group.Destroyed, found = true, true
+		}
 	}
 	switch {
 	case found:
 		return t.checkFullVoterRemains("")
 	case request.Voter != "":
 		return newRejection(meridianv1.Status_STATUS_NOT_FOUND, "voter %q does not exist", request.Voter)
+	case request.Group != "":
+		return newRejection(meridianv1.Status_STATUS_NOT_FOUND, "group %q does not exist", request.Group)
 	default:
 		return newRejection(meridianv1.Status_STATUS_NOT_FOUND, "region %q has no voter and no group", request.Region)
 	}

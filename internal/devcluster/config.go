@@ -42,7 +42,7 @@ func (c *Cluster) writeConfigs(ctx context.Context) error {
 
 func (c *Cluster) buildConfig() *config.Config {
 	cfg := &config.Config{
-		Cluster: "dev",
+		Cluster: ClusterName,
 		Timing:  applyDefaultTiming(c.options.Timing),
 		TLS:     config.TLS{Directory: c.CertificateDirectory()},
 		Access:  []config.AccessRule{{Identity: ClientIdentity, Namespaces: []string{"*"}, Rights: []string{"read", "lock", "admin"}}},

@@ -19,6 +19,12 @@ import (
 )
 
 const (
+	// ClusterName is the name of every development cluster.
+	ClusterName = "dev"
+	// FirstStartVariable tells `meridian init` that no earlier cluster exists, so that
+	// the new one need not wait for its grants. It is accepted only for ClusterName.
+	FirstStartVariable = "MERIDIAN_DEV_FIRST_START"
+
 	certificateValidity = 5 * 365 * 24 * time.Hour
 	listenTimeout       = 2 * time.Minute
 	// logTailSize is how much of a node's log an error quotes.
@@ -36,7 +42,7 @@ func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingM
 			if err != nil || !node.hasDisk() || !isFoundingMember(node) {
 				return err
 			}
-			child, err := c.launchSubcommand(ctx, "init", node, ProcessOptions{})
+			child, err := c.launchSubcommand(ctx, "init", node, ProcessOptions{Environment: []string{FirstStartVariable + "=1"}})
 			if err != nil {
 				return err
 			}

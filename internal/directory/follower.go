@@ -20,10 +20,11 @@ const (
 // Follower keeps a gateway's or replica's copy of the directory current. It
 // runs on the thread of the actor that embeds it.
 type Follower struct {
-	environment actor.Environment
-	current     *meridianv1.Directory
-	local       sourceRotation
-	remote      sourceRotation
+	environment  actor.Environment
+	current      *meridianv1.Directory
+	local        sourceRotation
+	remote       sourceRotation
+	confirmation confirmationState
 }
 
 // sourceRotation polls, in turn, the voters outside the node's region, or the voters
@@ -43,13 +44,17 @@ func NewFollower(environment actor.Environment) *Follower {
 // Current returns the newest accepted directory, or nil before the first.
 func (f *Follower) Current() *meridianv1.Directory { return f.current }
 
-// Accept retains directory if its index exceeds the current one.
+// Accept retains directory if it descends from the current one. If it is from another
+// log or branch, the Follower asks the voters which of the two is current.
 func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
-	if directory.GetIndex() <= f.current.GetIndex() {
-		return false
+	switch {
+	case Includes(f.current, GetPosition(directory)):
+	case Includes(directory, GetPosition(f.current)):
+		f.current, changed = directory, true
+	default:
+		f.RequestConfirmation()
 	}
-	f.current = directory
-	return true
+	return changed
 }
 
 // Tick sends the queries that are due.
@@ -101,13 +106,12 @@ func (f *Follower) pollSource(rotation *sourceRotation, interval time.Duration) 
 
 // Query asks one voter or replica for its directory, if that is newer.
 func (f *Follower) Query(node string, role meridianv1.Role) {
-	query := &peerpb.DirectoryQuery{KnownIndex: f.current.GetIndex()}
-	f.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: query}})
+	f.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: f.newQuery()}})
 }
 
 // AnswerQuery sends the current directory if the DirectoryQuery in envelope knows an older one.
 func (f *Follower) AnswerQuery(envelope *peerpb.Envelope) {
-	if f.current.GetIndex() > envelope.GetDirectoryQuery().GetKnownIndex() {
+	if IsUnknownTo(f.current, envelope.GetDirectoryQuery()) {
 		f.environment.Send(&peerpb.Envelope{
 			To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: f.current},
 		})

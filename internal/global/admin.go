@@ -21,11 +21,7 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 	case call.Request.GetGetNodeStatus() != nil:
 		v.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: v.GetStatus()}})
 	case call.Request.GetGetDirectory() != nil:
-		v.member.ReadIndex(func(confirmed bool) {
-			if confirmed {
-				v.replyToAdminCall(call, nil)
-			}
-		})
+		v.readDirectory(func() { v.replyToAdminCall(call, nil) })
 	case v.leader == nil:
 		v.replyToAdminCall(call, &delegation.Rejection{
 			Status:  meridianv1.Status_STATUS_FAILED_PRECONDITION,

@@ -1,6 +1,7 @@
 package global
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,8 @@ type testNode struct {
 	leaseReply   *peerpb.LeaseReply
 	adminReply   *peerpb.AdminReply
 	nextRenewAt  clock.Instant
+	// wallClockYear is 0 for a correct wall clock.
+	wallClockYear int
 	// With mayFail, Fail sets failure and stops the node instead of the test.
 	mayFail bool
 	failure error
@@ -59,6 +62,10 @@ func (n *testNode) Config() *config.Config { return n.cluster.config }
 func (n *testNode) Logger() *slog.Logger   { return slog.New(slog.DiscardHandler) }
 func (n *testNode) Random() *rand.Rand     { return n.cluster.random }
 func (n *testNode) Now() clock.Instant     { return n.cluster.now }
+
+func (n *testNode) WallTime() time.Time {
+	return time.Date(cmp.Or(n.wallClockYear, 2027), 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.Now()))
+}
 
 func (n *testNode) Fail(err error) {
 	require.True(n.cluster.t, n.mayFail, "node %s failed: %v", n.name, err)

@@ -24,6 +24,10 @@ const (
 type leader struct {
 	*Voter
 	coordinator *delegation.Coordinator
+	// branchID is random, and identifies this term.
+	branchID            uint64
+	isTermStartProposed bool
+	wallClocks          wallClocks
 	// proposedAt is keyed by the encoded command.
 	proposedAt         map[string]clock.Instant
 	nextPlanAt         clock.Instant
@@ -32,7 +36,10 @@ type leader struct {
 }
 
 func newLeader(voter *Voter) *leader {
-	return &leader{Voter: voter, coordinator: delegation.NewCoordinator(voter.reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{}}
+	return &leader{
+		Voter: voter, coordinator: delegation.NewCoordinator(voter.reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{},
+		branchID: voter.environment.Random().Uint64() | 1, wallClocks: wallClocks{replies: map[string]*peerpb.WallClockReply{}},
+	}
 }
 
 func (l *leader) proposeDueCommands() (needsFlush bool) {
@@ -42,12 +49,15 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	}
 	l.nextPlanAt = now.Add(planInterval)
 	maps.DeleteFunc(l.proposedAt, func(_ string, proposedAt clock.Instant) bool { return now.Sub(proposedAt) >= proposalRetryInterval })
+	l.queryWallClocks(now)
+	isStarting := !l.hasStartedTerm()
+	l.proposeTermStart()
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
 	for _, command := range commands {
 		l.proposeCommand(command)
 	}
 	isAnnouncing := l.announceLeadership(now)
-	return l.handOverIfWitness(now) || isAnnouncing || len(commands) > 0
+	return l.handOverIfWitness(now) || isStarting || isAnnouncing || len(commands) > 0
 }
 
 // handOverIfWitness transfers leadership to a full voter. Raft drops proposals
@@ -84,12 +94,25 @@ func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 
 // proposeCommand drops a command that it has recently proposed.
 func (l *leader) proposeCommand(command *delegation.Command) {
+	key := string(l.encodeCommand(command))
+	if _, isRecent := l.proposedAt[key]; isRecent || !l.proposeTermStart() {
+		return
+	}
+	if l.promises.State().Version == directory.LatestVersion {
+		command.WallClock = l.getWallClock()
+	}
+	if command.WallClock == 0 && command.GetFinishRestore().GetRecoveryId() != 0 {
+		l.environment.Logger().Warn("the global log cannot recover until a majority of the voters has a wall clock from the years 2026 to 2188")
+	}
+	if l.member.Propose(l.encodeCommand(command)) {
+		l.proposedAt[key] = l.environment.Now()
+	}
+}
+
+func (l *leader) encodeCommand(command *delegation.Command) []byte {
 	data, err := l.promises.State().EncodeCommand(command)
 	if err != nil {
 		l.environment.Fail(err)
-		return
 	}
-	if _, isRecent := l.proposedAt[string(data)]; !isRecent && l.member.Propose(data) {
-		l.proposedAt[string(data)] = l.environment.Now()
-	}
+	return data
 }

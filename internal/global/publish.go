@@ -2,16 +2,30 @@ package global
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
+
+// publicationState has the directory that other nodes may receive from this voter.
+type publicationState struct {
+	// directory is what the voter had committed when it started, and then follows the
+	// applied state whenever the leader's term has started.
+	directory, pushed *meridianv1.Directory
+	hasSeenLeader     bool
+}
 
 // publishDirectory pushes a changed directory to the replicas and gateways of
 // this region or, from the leader, of every region. Receivers poll to repair loss.
 func (v *Voter) publishDirectory() {
-	if !v.promises.IsCaughtUp() || v.Directory().Index <= v.publishedIndex {
+	publication := &v.publication
+	publication.hasSeenLeader = publication.hasSeenLeader || v.member.Leader() != ""
+	if v.hasStartedTerm() || !publication.hasSeenLeader && v.Directory() != nil && v.promises.State().HasLogID() {
+		publication.directory = v.Directory()
+	}
+	if !v.hasStartedTerm() || publication.directory == publication.pushed {
 		return
 	}
-	v.publishedIndex = v.Directory().Index
+	publication.pushed = publication.directory
 	for _, node := range v.environment.Config().Nodes {
 		if v.leader == nil && node.Region != v.environment.Node().Region {
 			continue
@@ -26,5 +40,25 @@ func (v *Voter) publishDirectory() {
 }
 
 func (v *Voter) sendDirectory(node string, role meridianv1.Role) {
-	v.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: v.Directory()}})
+	v.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: v.publication.directory}})
+}
+
+func (v *Voter) answerDirectoryQuery(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
+	if query.GetChallenge() != nil {
+		v.readDirectory(func() {
+			body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, v.Directory())}
+			v.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: body})
+		})
+	} else if directory.IsUnknownTo(v.publication.directory, query) {
+		v.sendDirectory(envelope.From, envelope.FromRole)
+	}
+}
+
+// readDirectory calls answer once Directory is linearizable, or never.
+func (v *Voter) readDirectory(answer func()) {
+	v.member.ReadIndex(func(confirmed bool) {
+		if confirmed && v.hasStartedTerm() {
+			answer()
+		}
+	})
 }

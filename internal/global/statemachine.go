@@ -26,12 +26,16 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	result := s.promises.Apply(index, command, now)
 	if s.Directory() != previous {
 		s.recordChange(command)
+		s.logRecovery(previous)
 	}
 	if s.leader == nil {
 		return
 	}
 	s.leader.coordinator.ObserveState(result.State, now)
 	s.leader.nextPlanAt = 0
+	if command.GetStartTerm().GetBranchId() == s.leader.branchID {
+		s.member.MarkHistoryHandled()
+	}
 	if admin := command.GetAdmin(); admin != nil {
 		s.replyToAdminCall(admin.Call, result.Rejection)
 	}

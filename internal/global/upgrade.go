@@ -21,7 +21,7 @@ type upgradeState struct {
 // group reads the latest. Those that are attested as destroyed do not count.
 func (v *Voter) tickUpgrade() {
 	now, state := v.environment.Now(), v.promises.State()
-	if state == nil || state.Version == directory.LatestVersion || v.member.Leader() == "" || now < v.upgrade.nextCheckAt {
+	if state == nil || state.Version == directory.LatestVersion || state.Restoring || v.member.Leader() == "" || now < v.upgrade.nextCheckAt {
 		return
 	}
 	v.upgrade.nextCheckAt = now.Add(delegation.ReportInterval)

@@ -5,12 +5,14 @@ package global
 import (
 	"fmt"
 	"path/filepath"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/replication"
 	"github.com/cinderholt/meridian/internal/storage"
@@ -20,10 +22,10 @@ import (
 // groupName is the name of the consensus group and of its subdirectory.
 const groupName = "global"
 
-// Initialize formats the voter's part of the data directory of node. backup is
-// nil for a new cluster. Every voter must be given the same topology and backup.
-func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node, backup *meridianv1.Directory) error {
-	state, err := delegation.NewState(cfg, backup)
+// Initialize formats the voter's part of the data directory of node. Every voter must
+// be given the same topology and previous, which delegation.NewState describes.
+func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node, previous *meridianv1.Directory) error {
+	state, err := delegation.NewState(cfg, previous)
 	if err != nil {
 		return err
 	}
@@ -35,9 +37,16 @@ func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node, backup *meridi
 	return replication.Initialize(fs, filepath.Join(node.DataDirectory, groupName), identity, cfg.ListVoters(), snapshot)
 }
 
+// Environment adds the wall clock, which only a voter may read.
+type Environment interface {
+	actor.Environment
+	// WallTime may be wrong, and may jump in either direction.
+	WallTime() time.Time
+}
+
 // Voter is the actor of a voter or witness.
 type Voter struct {
-	environment actor.Environment
+	environment Environment
 	member      *replication.Member
 	promises    *delegation.PromiseTable
 	acceptor    *acceptor.Acceptor
@@ -48,12 +57,12 @@ type Voter struct {
 	upgrade  upgradeState
 
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
-	hasFailed      bool
-	publishedIndex uint64
+	hasFailed   bool
+	publication publicationState
 }
 
 // Open starts the voter from its data directory.
-func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
+func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
 	node := environment.Node()
 	v := &Voter{environment: environment, reports: delegation.NewReportTable(), counters: newCounters()}
 	v.promises = delegation.NewPromiseTable(node.Name, environment.Config().Timing.MaxClockDrift, environment.Now())
@@ -84,15 +93,16 @@ func (v *Voter) Directory() *meridianv1.Directory { return v.promises.State().Ge
 
 // Receive implements actor.Actor.
 func (v *Voter) Receive(envelope *peerpb.Envelope) {
+	if directory.IsLogScoped(envelope) && envelope.GlobalLogId != v.Directory().GetLogId() {
+		return
+	}
 	switch body := envelope.Body.(type) {
 	case *peerpb.Envelope_Replication:
 		v.member.Receive(envelope.From, body.Replication)
 	case *peerpb.Envelope_LeaseRequest:
 		v.acceptor.AnswerLeaseRequest(envelope)
 	case *peerpb.Envelope_DirectoryQuery:
-		if v.Directory().GetIndex() > body.DirectoryQuery.GetKnownIndex() {
-			v.sendDirectory(envelope.From, envelope.FromRole)
-		}
+		v.answerDirectoryQuery(envelope, body.DirectoryQuery)
 	case *peerpb.Envelope_AcceptorReport:
 		v.receiveAcceptorReport(envelope)
 	case *peerpb.Envelope_NamespaceReport:
@@ -102,6 +112,16 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_LogRegistration:
 		if v.leader != nil && v.isFromReplica(envelope, body.LogRegistration.GetGroup()) {
 			v.leader.proposeLogRegistration(body.LogRegistration)
+		}
+	case *peerpb.Envelope_RecoveryReport:
+		if v.leader != nil && v.isFromReplica(envelope, body.RecoveryReport.GetGroup().GetName()) {
+			v.leader.receiveRecoveryReport(body.RecoveryReport)
+		}
+	case *peerpb.Envelope_WallClockQuery:
+		v.answerWallClockQuery(envelope.From, body.WallClockQuery)
+	case *peerpb.Envelope_WallClockReply:
+		if v.leader != nil {
+			v.leader.recordWallClock(envelope.From, body.WallClockReply)
 		}
 	case *peerpb.Envelope_VersionReport:
 		v.receiveVersionReport(envelope, body.VersionReport)
@@ -113,7 +133,9 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 // Tick implements actor.Actor.
 func (v *Voter) Tick() {
 	v.member.Tick()
-	v.acceptor.RequestCatchUp()
+	if v.mayCatchUp() {
+		v.acceptor.RequestCatchUp()
+	}
 	v.tickUpgrade()
 }
 

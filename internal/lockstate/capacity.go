@@ -2,7 +2,6 @@ package lockstate
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // A record's size is an upper bound on its bytes in a snapshot. It depends only
@@ -70,7 +69,7 @@ func (t *Table) getWaiterSize(record *waiter) int {
 // request ID, so a delayed duplicate of it could still succeed.
 func (t *Table) checkCapacity(c *call) bool {
 	switch size, maxSize := t.capacity.size, t.capacity.maxSize; {
-	case t.revision&protocol.MaxSequence > protocol.MaxSequence-sequenceReserve:
+	case t.isOutOfTokens():
 		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
 			c.request.Namespace, t.namespace.Epoch)
 	case size >= maxSize:

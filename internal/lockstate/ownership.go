@@ -24,7 +24,10 @@ type tableImport struct {
 // Lease epochs and namespaces come from one directory, so the group never
 // renews an epoch for namespaces that it lost before that epoch.
 func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directory {
-	view := &meridianv1.Directory{Version: full.Version, LogId: full.LogId, Index: full.Index, DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs}
+	view := &meridianv1.Directory{
+		Version: full.Version, LogId: full.LogId, BranchId: full.BranchId, Index: full.Index,
+		DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs, TokenLimit: full.TokenLimit, Recovery: full.Recovery,
+	}
 	if group := directory.FindGroup(full, groupName); group != nil {
 		// The group's own entry comes first. Its replicas are acceptors for the others.
 		others := slices.DeleteFunc(slices.Clone(full.Groups), func(other *meridianv1.Group) bool { return other == group })
@@ -58,12 +61,14 @@ func (s *State) setView(view *meridianv1.Directory) error {
 }
 
 func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) error {
-	if view.GetIndex() <= s.view.Index {
+	previous := s.view
+	if view.GetLogId() == previous.LogId && view.GetIndex() <= previous.Index {
 		return nil
 	}
 	if err := s.setView(view); err != nil {
 		return err
 	}
+	s.leaveView(previous)
 	previousTables := s.tablesByName
 	s.tables, s.tablesByName = nil, map[string]*Table{}
 	for _, namespace := range s.view.Namespaces {
@@ -79,6 +84,22 @@ func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) er
 	})
 	s.recountCapacity()
 	return nil
+}
+
+// leaveView discards what is meaningful only in the global log of previous. It adds
+// to the view's recovery what that must outlast, for the group's report.
+func (s *State) leaveView(previous *meridianv1.Directory) {
+	outlasted := &meridianv1.Directory{Recovery: previous.Recovery}
+	if previous.LogId != s.view.LogId {
+		outlasted = previous
+		clear(s.tablesByName)
+	}
+	if previous.LogId != s.view.LogId || s.view.Recovery != nil && !s.view.Recovery.Verifying {
+		clear(s.imports) // No move is pending, and the ID of a lost one may be used again.
+	}
+	if s.view.Recovery != nil {
+		directory.OutlastDirectory(s.view.Recovery, outlasted)
+	}
 }
 
 // selectTable returns the table that namespace.TableId stands for. It returns
@@ -104,13 +125,24 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 
 func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
 	table.namespace = namespace
-	table.revision = max(table.revision, protocol.GetTokenFloor(protocol.NamespaceEpoch(namespace.Epoch)))
+	floor, _ := directory.GetTokenRange(namespace)
+	table.revision = max(table.revision, floor)
 	s.tables, s.tablesByName[namespace.Name] = append(s.tables, table), table
 	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 }
 
-// NeedsEpoch reports whether half of the token sequence of the epoch is used.
-func (t *Table) NeedsEpoch() bool { return t.revision&protocol.MaxSequence > protocol.MaxSequence/2 }
+// NeedsEpoch reports whether a sixteenth of the epoch's tokens is used. The rest
+// lasts while the global group is unreachable.
+func (t *Table) NeedsEpoch() bool {
+	floor, limit := directory.GetTokenRange(t.namespace)
+	return t.revision-floor > (limit-floor)/16
+}
+
+// isOutOfTokens reports whether only the reserve of the epoch's range is left.
+func (t *Table) isOutOfTokens() bool {
+	floor, limit := directory.GetTokenRange(t.namespace)
+	return t.revision > limit-min(sequenceReserve, (limit-floor)/8)
+}
 
 func (s *State) hasMoveEnded(name string, moveID uint64) bool {
 	return moveID <= s.view.Index && directory.FindNamespace(s.view, name).GetMove().GetId() != moveID

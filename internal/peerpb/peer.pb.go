@@ -189,7 +189,7 @@ const (
 	// whole table on disk or, for a deletion, no holder is left. The owner serves
 	// the namespace again only if the global log aborts the move.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED NamespaceReportKind = 1
-	// Half of the token sequence of epoch is used.
+	// A sixteenth of the token range of epoch is used.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED NamespaceReportKind = 2
 	// The owner still serves, and its first copy for move_id has made progress.
 	// This restarts the move's timeout, and is not logged.
@@ -271,6 +271,7 @@ type Envelope struct {
 	//	*Envelope_RecoveryReport
 	//	*Envelope_WallClockQuery
 	//	*Envelope_WallClockReply
+	//	*Envelope_AdoptedView
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -544,6 +545,15 @@ func (x *Envelope) GetWallClockReply() *WallClockReply {
 	return nil
 }
 
+func (x *Envelope) GetAdoptedView() *v1.Directory {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_AdoptedView); ok {
+			return x.AdoptedView
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -632,6 +642,11 @@ type Envelope_WallClockReply struct {
 	WallClockReply *WallClockReply `protobuf:"bytes,44,opt,name=wall_clock_reply,json=wallClockReply,proto3,oneof"`
 }
 
+type Envelope_AdoptedView struct {
+	// From a replica to a gateway whose directory is older: the part that the group has adopted.
+	AdoptedView *v1.Directory `protobuf:"bytes,45,opt,name=adopted_view,json=adoptedView,proto3,oneof"`
+}
+
 func (*Envelope_Replication) isEnvelope_Body() {}
 
 func (*Envelope_Batch) isEnvelope_Body() {}
@@ -673,6 +688,8 @@ func (*Envelope_RecoveryReport) isEnvelope_Body() {}
 func (*Envelope_WallClockQuery) isEnvelope_Body() {}
 
 func (*Envelope_WallClockReply) isEnvelope_Body() {}
+
+func (*Envelope_AdoptedView) isEnvelope_Body() {}
 
 // VersionReport goes from a replica to its leader while their group's log has an
 // earlier format version than the replica reads. Voters and regional leaders
@@ -2079,7 +2096,7 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xfa\f\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xb7\r\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2113,7 +2130,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x16directory_confirmation\x18) \x01(\v2$.meridian.peer.DirectoryConfirmationH\x00R\x15directoryConfirmation\x12H\n" +
 	"\x0frecovery_report\x18* \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
 	"\x10wall_clock_query\x18+ \x01(\v2\x1d.meridian.peer.WallClockQueryH\x00R\x0ewallClockQuery\x12I\n" +
-	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReplyB\x06\n" +
+	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x12;\n" +
+	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedViewB\x06\n" +
 	"\x04body\"6\n" +
 	"\rVersionReport\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xb5\x01\n" +
@@ -2327,26 +2345,27 @@ var file_internal_peerpb_peer_proto_depIdxs = []int32{
 	27, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
 	28, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
 	29, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	1,  // 24: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 25: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	8,  // 26: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	30, // 27: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	31, // 28: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	32, // 29: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	14, // 30: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	14, // 31: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	33, // 32: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	16, // 33: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	34, // 34: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	33, // 35: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 36: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	35, // 37: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	36, // 38: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
+	1,  // 25: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 26: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	8,  // 27: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	30, // 28: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	31, // 29: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	32, // 30: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	14, // 31: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	14, // 32: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	33, // 33: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	16, // 34: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	34, // 35: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	33, // 36: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 37: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	35, // 38: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	36, // 39: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -2378,6 +2397,7 @@ func file_internal_peerpb_peer_proto_init() {
 		(*Envelope_RecoveryReport)(nil),
 		(*Envelope_WallClockQuery)(nil),
 		(*Envelope_WallClockReply)(nil),
+		(*Envelope_AdoptedView)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -28,6 +28,9 @@ const (
 	MaxFrameSize = 1 << 20
 	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.
 	MinSessionTTL = time.Second
+	// MaxValidity bounds the delegation duration and the validity in any response. A new
+	// global log waits for this long, so it can be raised only with a new format version.
+	MaxValidity = time.Minute
 )
 
 // WatchSubscriptionTTL is how long a leader sends a gateway the changes of a

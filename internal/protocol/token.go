@@ -1,8 +1,9 @@
 package protocol
 
-// A fencing token is a positive int64. From the highest bit it holds a zero, the
-// restore generation, the count of the namespace's assignments in that
-// generation, and a sequence. The generation and the count form the epoch.
+// A fencing token is a positive int64. This is its layout for an epoch that started
+// under global format version 1; later epochs have explicit ranges. From the highest
+// bit it holds a zero, the restore generation, the count of the namespace's assignments
+// in that generation, and a sequence. The generation and the count form the epoch.
 const (
 	GenerationBits = 6
 	AssignmentBits = 17

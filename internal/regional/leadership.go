@@ -5,6 +5,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
@@ -38,13 +39,12 @@ type leadership struct {
 	renewalCopies readQueue
 
 	// encodedEntry is the buffer of the last proposal.
-	encodedEntry []byte
-	// queuedDirectoryIndex is the newest directory queued for adoption.
-	queuedDirectoryIndex uint64
-	registrationSentAt   clock.Instant
-	globalVersionSentAt  clock.Instant
-	watchersExpiredAt    clock.Instant
-	moves                moveState
+	encodedEntry        []byte
+	adoption            adoptionState
+	registrationSentAt  clock.Instant
+	globalVersionSentAt clock.Instant
+	watchersExpiredAt   clock.Instant
+	moves               moveState
 }
 
 // SetLeadership implements replication.StateMachine. A deposed leader drops its
@@ -56,6 +56,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	}
 	now := r.environment.Now()
 	r.leadership = &leadership{startedAt: now, version: r.state.Version(), versionReportDeadlines: map[string]clock.Instant{}}
+	r.leadership.adoption.queued = directory.GetPosition(r.state.View())
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STARTED)
@@ -113,26 +114,18 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.requestEpochs(now)
 	r.registerLog(now)
 	r.reportGlobalVersion(now)
+	r.reportRecovery()
 }
 
 // flushLeadership reports whether it gave the Raft member more work.
 func (r *Replica) flushLeadership() bool {
 	r.adoptDirectory()
+	r.discardEarlierMoves()
 	if r.isRegistered() {
 		r.advanceMoves()
 	}
 	hasReads := r.confirmReads(&r.leadership.reads, peerpb.Lane_LANE_DATA)
 	return r.proposeCommands() || hasReads
-}
-
-// adoptDirectory logs this group's part of the newest directory.
-func (r *Replica) adoptDirectory() {
-	newest, adopted := r.directory.Current(), r.state.View()
-	if newest.GetIndex() <= max(r.leadership.queuedDirectoryIndex, adopted.Index) {
-		return
-	}
-	r.leadership.queuedDirectoryIndex = newest.Index
-	r.queueCommand(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: lockstate.BuildView(newest, r.group)}})
 }
 
 func (r *Replica) proposeCommands() (hasProposed bool) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/replication"
 	"github.com/cinderholt/meridian/internal/storage"
 	"github.com/cinderholt/meridian/internal/vfs"
@@ -44,6 +45,8 @@ type Replica struct {
 	// frozenAt has, by move ID, when this replica first saw the table frozen. It
 	// outlives a term, so that repeated elections cannot postpone a deletion forever.
 	frozenAt map[uint64]clock.Instant
+	// movesLogID is the global log that frozenAt and leadership.moves refer to.
+	movesLogID uint64
 	// leadership is nil unless the replica leads.
 	leadership *leadership
 
@@ -68,13 +71,13 @@ func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node) error {
 func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (*Replica, error) {
 	node := environment.Node()
 	r := &Replica{
-		environment: environment,
-		group:       node.Group,
-		state:       lockstate.New(),
-		directory:   directory.NewFollower(environment),
-		leases:      leaseTracker{bootID: environment.Random().Uint64()},
-		outbox:      newOutbox(environment),
+		group:     node.Group,
+		state:     lockstate.New(),
+		directory: directory.NewFollower(environment),
+		leases:    leaseTracker{bootID: environment.Random().Uint64()},
+		outbox:    newOutbox(environment),
 	}
+	r.environment = logScopedEnvironment{environment, r}
 	r.context = lockstate.Context{Region: node.Region, GetGatewayID: r.outbox.getGatewayID}
 	var err error
 	r.member, err = replication.Open(replication.Options{
@@ -99,6 +102,9 @@ func (r *Replica) Member() *replication.Member { return r.member }
 
 // Receive implements actor.Actor.
 func (r *Replica) Receive(envelope *peerpb.Envelope) {
+	if r.isForAnotherLog(envelope) {
+		return
+	}
 	switch body := envelope.Body.(type) {
 	case *peerpb.Envelope_Replication:
 		r.member.Receive(envelope.From, body.Replication)
@@ -108,8 +114,10 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 		r.sendLeaderInfo(envelope.From, body.LeaderQuery.SentAt)
 	case *peerpb.Envelope_Directory:
 		r.directory.Accept(body.Directory)
+	case *peerpb.Envelope_DirectoryConfirmation:
+		r.directory.AcceptConfirmation(body.DirectoryConfirmation)
 	case *peerpb.Envelope_DirectoryQuery:
-		r.directory.AnswerQuery(envelope)
+		r.answerDirectoryQuery(envelope)
 	case *peerpb.Envelope_LeaderInfo:
 		r.receiveAnnouncement(envelope)
 	case *peerpb.Envelope_LeaseRequest:
@@ -182,7 +190,8 @@ func (r *Replica) refreshContext() *lockstate.Context {
 	context := &r.context
 	context.Now, context.Drift, context.Term = r.environment.Now(), r.environment.Config().Timing.MaxClockDrift, r.member.Term()
 	for policy := range context.LeaseMilliseconds {
-		context.LeaseMilliseconds[policy] = clock.ToMilliseconds(context.Drift.Shrink(r.getLeaseRemainder(meridianv1.Policy(policy), context.Now)))
+		remainder := context.Drift.Shrink(r.getLeaseRemainder(meridianv1.Policy(policy), context.Now))
+		context.LeaseMilliseconds[policy] = clock.ToMilliseconds(min(remainder, protocol.MaxValidity))
 	}
 	context.Output, context.NoLeaseStatus = nil, meridianv1.Status_STATUS_UNAVAILABLE
 	if r.leadership != nil {

@@ -42,6 +42,8 @@ type adminCall struct {
 	timeout      time.Duration
 	startedAt    clock.Instant
 	sentAt       clock.Instant
+	// probeID is the ID of the status calls that precede an attestation, or 0.
+	probeID uint64
 }
 
 func (a *adminRelay) startCall(connection *Connection, requestID uint64, request *meridianv1.AdminRequest) {
@@ -140,13 +142,15 @@ func (a *adminRelay) rankVoters() []string {
 }
 
 func (a *adminRelay) sendCall(call *adminCall) {
+	if call.sentAt = a.router.now; a.probeAttestedNodes(call) {
+		return
+	}
 	a.router.environment.Send(&peerpb.Envelope{
 		To:     call.recipients[call.attemptCount%len(call.recipients)],
 		ToRole: call.role,
 		Body:   &peerpb.Envelope_AdminCall{AdminCall: call.message},
 	})
 	call.attemptCount++
-	call.sentAt = a.router.now
 }
 
 func (a *adminRelay) tick() {
@@ -166,7 +170,9 @@ func (a *adminRelay) tick() {
 func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 	// The client may use a namespace as soon as it sees the reply that created it.
 	a.router.acceptDirectory(reply.GetResponse().GetAdmin().GetDirectory())
-	index := slices.IndexFunc(a.calls, func(call *adminCall) bool { return call.message.Id == reply.GetId() })
+	index := slices.IndexFunc(a.calls, func(call *adminCall) bool {
+		return call.message.Id == reply.GetId() || call.probeID != 0 && call.probeID == reply.GetId()
+	})
 	if index < 0 {
 		return
 	}
@@ -176,6 +182,10 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 		return
 	}
 	a.calls = slices.Delete(a.calls, index, index+1)
+	if call.probeID == reply.Id {
+		call.finish(describeRunningNode(from))
+		return
+	}
 	if call.role == meridianv1.Role_ROLE_VOTER && call.message.Request.Node == "" {
 		a.lastVoter = from
 	}

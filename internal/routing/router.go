@@ -26,7 +26,9 @@ type Router struct {
 	now      clock.Instant
 	lastID   uint64
 	follower *directory.Follower
-	// routes and groups mirror the follower's directory.
+	// views are the local groups' parts of directories that are newer than the follower's.
+	views []*meridianv1.Directory
+	// routes and groups mirror the follower's directory and the views.
 	routes       map[string]route
 	groups       []*group
 	unrouted     []unroutedRun
@@ -135,6 +137,10 @@ func (r *Router) Receive(envelope *peerpb.Envelope) {
 		}
 	case *peerpb.Envelope_Directory:
 		r.acceptDirectory(body.Directory)
+	case *peerpb.Envelope_DirectoryConfirmation:
+		r.acceptConfirmation(body.DirectoryConfirmation)
+	case *peerpb.Envelope_AdoptedView:
+		r.acceptView(body.AdoptedView)
 	case *peerpb.Envelope_AdminCall:
 		r.admin.handleCall(body.AdminCall)
 	case *peerpb.Envelope_AdminReply:

@@ -200,7 +200,7 @@ func TestUnknownNamespaceWaitsForTheDirectory(t *testing.T) {
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, `"orphan" has no owner`)
 	f.advanceClock(unroutedTimeout)
 	require.Equal(t, []uint64{2, 4}, listIDs(f.decodeBatches(f.takeBatches())))
-	client.requireResponse(meridianv1.Status_STATUS_NOT_FOUND, `"absent" does not exist`)
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "confirm its absence")
 }
 
 func TestDisconnectReportsWaitingSessions(t *testing.T) {

@@ -1,19 +1,21 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
-	// unroutedTimeout is how long a request waits for its namespace to appear in
-	// the directory. It exceeds two of the longest WAN round trips.
-	unroutedTimeout = 600 * time.Millisecond
+	// unroutedTimeout is how long a request waits for its namespace to appear, or for
+	// the global group to confirm its absence. That takes up to three WAN round trips.
+	unroutedTimeout = 2 * time.Second
 	// maxUnroutedSize bounds the bytes of such requests.
 	maxUnroutedSize = 4 << 20
 )
@@ -31,7 +33,7 @@ type unroutedRun struct {
 	segment      protocol.Segment
 	cost         int
 	requestCount int
-	deadline     clock.Instant
+	queuedAt     clock.Instant
 }
 
 // forward sends a copy of segment, whose requests all name namespace, to the
@@ -42,41 +44,79 @@ func (r *Router) forward(namespace string, kind peerpb.BatchKind, segment protoc
 	case route.group != nil:
 		route.group.admitSegment(kind, segment, cost, requestCount)
 	case isKnown:
-		r.refuseSegment(segment, describeMissingOwner)
+		r.refuseSegment(segment, r.describeMissingOwner)
 	case r.unroutedSize+len(segment.Items) > maxUnroutedSize:
 		r.refuseSegment(segment, describeUnroutedOverflow)
 	default:
 		segment.Items = slices.Clone(segment.Items)
-		r.unrouted = append(r.unrouted, unroutedRun{namespace, kind, segment, cost, requestCount, r.now.Add(unroutedTimeout)})
+		r.unrouted = append(r.unrouted, unroutedRun{namespace, kind, segment, cost, requestCount, r.environment.Now()})
 		r.unroutedSize += len(segment.Items)
-		if len(r.unrouted) == 1 {
-			r.follower.Refresh()
-		}
+		r.follower.Refresh()
 	}
 }
 
+// expireUnrouted answers NOT_FOUND only if the namespace is absent from a directory
+// that was confirmed after the request arrived.
 func (r *Router) expireUnrouted() {
 	expiredCount := 0
 	for _, run := range r.unrouted {
-		if run.deadline > r.now {
+		describeFailure := r.describeUnconfirmedNamespace
+		if r.follower.IsConfirmedSince(run.queuedAt) {
+			describeFailure = describeAbsentNamespace
+		} else if r.now.Sub(run.queuedAt) < unroutedTimeout {
 			r.follower.Refresh()
+			r.follower.RequestConfirmation()
 			break
 		}
 		r.unroutedSize -= len(run.segment.Items)
-		r.refuseSegment(run.segment, r.describeUnknownNamespace)
+		r.refuseSegment(run.segment, describeFailure)
 		expiredCount++
 	}
 	r.unrouted = slices.Delete(r.unrouted, 0, expiredCount)
 }
 
-func (r *Router) acceptDirectory(directory *meridianv1.Directory) {
-	if !r.follower.Accept(directory) {
-		return
+func (r *Router) acceptDirectory(received *meridianv1.Directory) {
+	if r.follower.Accept(received) {
+		r.updateRoutes()
 	}
-	r.updateGroups(directory.Groups)
+}
+
+func (r *Router) acceptConfirmation(confirmation *peerpb.DirectoryConfirmation) {
+	if r.follower.AcceptConfirmation(confirmation) {
+		r.views = nil
+		r.updateRoutes()
+	}
+}
+
+// acceptView lets a region that has restarted in isolation serve every namespace that
+// its groups have adopted, even if no voter within reach knows of them.
+func (r *Router) acceptView(view *meridianv1.Directory) {
+	isSameGroup := func(other *meridianv1.Directory) bool { return other.Groups[0].Name == view.Groups[0].Name }
+	isCurrent := func(other *meridianv1.Directory) bool { return isSameGroup(other) && other.Index >= view.Index }
+	if len(view.GetGroups()) > 0 && !r.isViewObsolete(view) && !slices.ContainsFunc(r.views, isCurrent) {
+		r.views = append(slices.DeleteFunc(r.views, isSameGroup), view)
+		slices.SortFunc(r.views, func(a, b *meridianv1.Directory) int { return cmp.Compare(a.Index, b.Index) })
+		r.updateRoutes()
+	}
+}
+
+func (r *Router) isViewObsolete(view *meridianv1.Directory) bool {
+	current := r.follower.Current()
+	return current != nil && (view.LogId != current.LogId || view.Index <= current.Index)
+}
+
+func (r *Router) updateRoutes() {
+	groups, namespaces := r.follower.Current().GetGroups(), r.follower.Current().GetNamespaces()
+	r.views = slices.DeleteFunc(r.views, r.isViewObsolete)
+	for _, view := range r.views {
+		if namespaces = slices.Concat(namespaces, view.Namespaces); directory.FindGroup(r.follower.Current(), view.Groups[0].Name) == nil {
+			groups = slices.Concat(groups, view.Groups[:1])
+		}
+	}
+	r.updateGroups(groups)
 	previousRoutes := r.routes
-	r.routes = make(map[string]route, len(directory.Namespaces))
-	for _, namespace := range directory.Namespaces {
+	r.routes = make(map[string]route, len(namespaces))
+	for _, namespace := range namespaces {
 		if !namespace.Deleted {
 			r.routes[namespace.Name] = route{namespace: namespace, group: r.findGroup(namespace.Group)}
 		}
@@ -134,10 +174,15 @@ func (r *Router) findGroup(name string) *group {
 	return nil
 }
 
-func (r *Router) describeUnknownNamespace(namespace string) *meridianv1.Response {
+func (r *Router) describeUnconfirmedNamespace(namespace string) *meridianv1.Response {
 	if r.follower.Current() == nil {
 		return r.describeMissingDirectory()
 	}
+	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+		"gateway %q does not know namespace %q, and reaches no global majority that could confirm its absence", r.environment.Node().Name, namespace)
+}
+
+func describeAbsentNamespace(namespace string) *meridianv1.Response {
 	return newFailure(meridianv1.Status_STATUS_NOT_FOUND, "namespace %q does not exist", namespace)
 }
 
@@ -146,7 +191,11 @@ func (r *Router) describeMissingDirectory() *meridianv1.Response {
 		"gateway %q has not yet received the directory from a global voter", r.environment.Node().Name)
 }
 
-func describeMissingOwner(namespace string) *meridianv1.Response {
+func (r *Router) describeMissingOwner(namespace string) *meridianv1.Response {
+	if recovery := r.follower.Current().GetRecovery(); recovery != nil {
+		return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+			"namespace %q has lost its sessions and has no owner yet: %s", namespace, directory.DescribeRecovery(recovery))
+	}
 	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
 		"namespace %q has no owner, because no group in its failover regions is available", namespace)
 }

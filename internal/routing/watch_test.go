@@ -99,7 +99,8 @@ func TestWatchFollowsLeaderAndOwner(t *testing.T) {
 	require.Equal(t, []string{"east-2", "west-1"}, listRecipients(f.takeBatches()))
 
 	f.publishOwners(nil)
-	f.advanceClock(unroutedTimeout)
+	f.advanceClock(unroutedTimeout / 2)
+	f.confirmDirectory()
 	require.EqualValues(t, 1, client.requireResponse(meridianv1.Status_STATUS_NOT_FOUND, "east").Id)
 }
 

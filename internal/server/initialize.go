@@ -10,16 +10,16 @@ import (
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
-// Initialize formats the data directory of a founding member. backup is nil
-// unless the cluster is being restored. A node that is only a gateway has no
+// Initialize formats the data directory of a founding member. delegation.NewState
+// describes previous. A node that is only a gateway has no
 // state, so nothing is done for it.
-func Initialize(cfg *config.Config, name string, backup *meridianv1.Directory) error {
+func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory) error {
 	node, err := findNode(cfg, name)
 	if err != nil {
 		return err
 	}
 	if node.Voter {
-		err = global.Initialize(vfs.OS, cfg, node, backup)
+		err = global.Initialize(vfs.OS, cfg, node, previous)
 	}
 	if node.Group != "" {
 		err = errors.Join(err, regional.Initialize(vfs.OS, cfg, node))

@@ -1,10 +1,10 @@
 package history
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"time"
-
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // checkHolders checks the acknowledged grants of a lock. Comparing neighbors in
@@ -59,30 +59,33 @@ func (c *checker) checkForcedReleases(lock *lockHistory) {
 	}
 }
 
-// checkEpochOrder checks that a namespace has one owner at a time: once a grant
-// of one epoch is acknowledged, no later acquisition gets a token of an earlier one.
+// minEpochGap is below the unused part of any range of tokens, and above what a run uses.
+const minEpochGap = 1 << 28
+
+// checkEpochOrder checks that a namespace has one owner at a time. Its locks share one
+// counter, so once a grant is acknowledged, no later acquisition gets a lower token.
 func (c *checker) checkEpochOrder() {
-	firstGrants := map[string]map[int64]*Record{} // By namespace and epoch.
+	grantsByNamespace := map[string][]*Record{}
 	for _, record := range c.recordsByKind[Acquire] {
-		if record.Outcome != OK {
-			continue
-		}
-		namespace, _, _ := strings.Cut(record.Locks[0], "/")
-		epoch := record.Token >> protocol.SequenceBits
-		if firstGrants[namespace] == nil {
-			firstGrants[namespace] = map[int64]*Record{}
-		}
-		if first := firstGrants[namespace][epoch]; first == nil || record.Return < first.Return {
-			firstGrants[namespace][epoch] = record
-		}
-		for otherEpoch, first := range firstGrants[namespace] {
-			if otherEpoch > epoch && c.isBefore(first.Return, record.Call) {
-				c.addViolation(RuleHandover, []*Record{first, record}, "namespace %s granted in epoch %d after epoch %d had started", namespace, epoch, otherEpoch)
-			}
+		if record.Outcome == OK {
+			namespace, _, _ := strings.Cut(record.Locks[0], "/")
+			grantsByNamespace[namespace] = append(grantsByNamespace[namespace], record)
 		}
 	}
-	for _, epochs := range firstGrants {
-		c.report.Counts[CountEpochChanges] += len(epochs) - 1
+	for namespace, grants := range grantsByNamespace {
+		slices.SortFunc(grants, func(a, b *Record) int { return cmp.Compare(b.Token, a.Token) })
+		first := grants[0] // The first to be acknowledged of those with a higher token.
+		for index, record := range grants[1:] {
+			if first.Token > record.Token && c.isBefore(first.Return, record.Call) {
+				c.addViolation(RuleHandover, []*Record{first, record}, "namespace %s granted token %d after token %d", namespace, record.Token, first.Token)
+			}
+			if record.Return < first.Return {
+				first = record
+			}
+			if grants[index].Token-record.Token >= minEpochGap {
+				c.report.Counts[CountEpochChanges]++
+			}
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package simulation
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // recordDirectory runs in the instant in which the first voter applies next.
@@ -36,7 +35,8 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
 	s.countEvent("dropped tables")
 	history := s.getHistory(namespace.Name)
-	history.tokenFloor = int64(protocol.GetTokenFloor(protocol.NamespaceEpoch(namespace.Epoch + 1)))
+	_, limit := directory.GetTokenRange(namespace)
+	history.tokenFloor = int64(limit)
 	for _, g := range history.listProtectedGrants() {
 		s.failCheck(checkHandover, "the table of %s in group %s was dropped during %s", namespace.Name, namespace.Group, g)
 	}

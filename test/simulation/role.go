@@ -98,6 +98,10 @@ func (r *role) Logger() *slog.Logger   { return r.logger }
 func (r *role) Random() *rand.Rand     { return r.random }
 func (r *role) Now() clock.Instant     { return r.node.clock.read() }
 
+func (r *role) WallTime() time.Time {
+	return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(r.simulation.now)
+}
+
 func (r *role) Send(envelope *peerpb.Envelope) {
 	if !r.isStopped {
 		envelope.From, envelope.FromRole = r.node.Name, r.kind

@@ -1,0 +1,74 @@
+package directory
+
+// A copy of the directory can route a request. It cannot prove that a namespace is
+// absent, or that its log is the current one: a delayed message or a forgotten voter
+// may be its source. A confirmation is a linearizable read, which needs a majority
+// of the voters after the query was sent. Only one log can have that majority.
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// minConfirmationInterval is the least time between two rounds of queries.
+const minConfirmationInterval = 200 * time.Millisecond
+
+// confirmationState is a Follower's progress in confirming its directory.
+type confirmationState struct {
+	bootID      uint64
+	requestedAt clock.Instant
+	// confirmedAt is the send time of the latest query that was answered.
+	confirmedAt clock.Instant
+}
+
+// IsConfirmedSince reports whether Current includes every change that the current
+// global log had committed at since.
+func (f *Follower) IsConfirmedSince(since clock.Instant) bool {
+	return f.confirmation.confirmedAt > since
+}
+
+// RequestConfirmation queries every voter, at most once per minConfirmationInterval.
+// The caller repeats it until IsConfirmedSince is true.
+func (f *Follower) RequestConfirmation() {
+	state, now := &f.confirmation, f.environment.Now()
+	if state.requestedAt == 0 {
+		state.bootID = f.environment.Random().Uint64()
+	} else if now.Sub(state.requestedAt) < minConfirmationInterval {
+		return
+	}
+	state.requestedAt = now
+	query := f.newQuery()
+	query.Challenge = &peerpb.Challenge{BootId: state.bootID, SentAt: int64(now)}
+	for _, voter := range f.environment.Config().ListVoters() {
+		f.environment.Send(&peerpb.Envelope{To: voter, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: query}})
+	}
+}
+
+// AcceptConfirmation is the only way to another log or branch. Guard CONFIRMED_SWITCH.
+func (f *Follower) AcceptConfirmation(confirmation *peerpb.DirectoryConfirmation) (changed bool) {
+	state, sentAt := &f.confirmation, clock.Instant(confirmation.GetChallenge().GetSentAt())
+	changed = !Includes(f.current, GetPosition(confirmation.GetPosition()))
+	if confirmation.GetChallenge().GetBootId() != state.bootID || sentAt <= state.confirmedAt || changed && confirmation.Directory == nil {
+		return false
+	}
+	if state.confirmedAt = sentAt; changed {
+		f.current = confirmation.Directory
+	}
+	return changed
+}
+
+// NewConfirmation answers query with current, the result of a linearizable read.
+func NewConfirmation(query *peerpb.DirectoryQuery, current *meridianv1.Directory) *peerpb.DirectoryConfirmation {
+	confirmation := &peerpb.DirectoryConfirmation{Challenge: query.Challenge, Position: GetPosition(current).ToMessage()}
+	if GetPosition(query.Known) != GetPosition(current) {
+		confirmation.Directory = current
+	}
+	return confirmation
+}
+
+func (f *Follower) newQuery() *peerpb.DirectoryQuery {
+	return &peerpb.DirectoryQuery{KnownIndex: f.current.GetIndex(), Known: GetPosition(f.current).ToMessage()}
+}

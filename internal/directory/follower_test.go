@@ -1,0 +1,72 @@
+package directory
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// queryRecorder is the environment of a Follower with one voter.
+type queryRecorder struct {
+	actor.Environment
+	now       clock.Instant
+	lastQuery *peerpb.DirectoryQuery
+}
+
+func (r *queryRecorder) Now() clock.Instant             { return r.now }
+func (r *queryRecorder) Random() *rand.Rand             { return rand.New(rand.NewPCG(1, 2)) }
+func (r *queryRecorder) Send(envelope *peerpb.Envelope) { r.lastQuery = envelope.GetDirectoryQuery() }
+func (r *queryRecorder) Config() *config.Config {
+	return &config.Config{Nodes: []config.Node{{Name: "voter", Voter: true}}}
+}
+
+func deriveDirectory(parent *meridianv1.Directory, branchID, index uint64) *meridianv1.Directory {
+	child := parent.CloneVT()
+	AdvancePosition(child, branchID, index)
+	return child
+}
+
+func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
+	root := &meridianv1.Directory{LogId: 1, Index: 1}
+	lost := deriveDirectory(root, 10, 5)
+	for name, current := range map[string]*meridianv1.Directory{
+		"new log":        {LogId: 2, Index: 2},
+		"shorter branch": deriveDirectory(root, 11, 3),
+		"longer branch":  deriveDirectory(deriveDirectory(root, 10, 4), 11, 9),
+	} {
+		environment := &queryRecorder{now: clock.Instant(time.Hour)}
+		follower := NewFollower(environment)
+		require.True(t, follower.Accept(root) && follower.Accept(lost), name)
+		follower.RequestConfirmation()
+		environment.lastQuery.Known = nil
+		delayed := NewConfirmation(environment.lastQuery, lost)
+
+		environment.now += clock.Instant(time.Second)
+		require.True(t, IsUnknownTo(current, follower.newQuery()), name)
+		require.False(t, follower.Accept(current), name)
+		require.True(t, follower.AcceptConfirmation(NewConfirmation(environment.lastQuery, current)), name)
+		require.False(t, follower.Accept(lost) || follower.AcceptConfirmation(delayed), name)
+		require.Same(t, current, follower.Current(), name)
+		require.Equal(t, current.LogId == lost.LogId, Lacks(current, GetPosition(lost)), name)
+	}
+}
+
+func TestAncestorBeyondTheListIsNoContradiction(t *testing.T) {
+	history := []*meridianv1.Directory{{Index: 1}}
+	for i := range uint64(2 * maxAncestorCount) {
+		history = append(history, deriveDirectory(history[i], i+1, i+2))
+	}
+	newest := history[len(history)-1]
+	require.Len(t, newest.Ancestors, maxAncestorCount)
+	for _, ancestor := range history {
+		require.False(t, Lacks(newest, GetPosition(ancestor)))
+	}
+}

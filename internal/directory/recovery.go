@@ -1,0 +1,68 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+// FindRecoveryGroup returns the entry of the group called name, or nil.
+func FindRecoveryGroup(recovery *meridianv1.Recovery, name string) *meridianv1.RecoveryGroup {
+	return findFirst(recovery.GetGroups(), func(group *meridianv1.RecoveryGroup) bool { return group.Name == name })
+}
+
+// AwaitGroup adds a group to recovery, unless it is listed.
+func AwaitGroup(recovery *meridianv1.Recovery, name, region string) {
+	index, found := slices.BinarySearchFunc(recovery.Groups, name, func(group *meridianv1.RecoveryGroup, name string) int {
+		return strings.Compare(group.Name, name)
+	})
+	if !found {
+		recovery.Groups = slices.Insert(recovery.Groups, index, &meridianv1.RecoveryGroup{Name: name, Region: region})
+	}
+}
+
+// MergeRecovery makes recovery await every group, and exceed the wait and the tokens, of other.
+func MergeRecovery(recovery, other *meridianv1.Recovery) {
+	recovery.WaitMs, recovery.TokenFloor = max(recovery.WaitMs, other.GetWaitMs()), max(recovery.TokenFloor, other.GetTokenFloor())
+	for _, group := range other.GetGroups() {
+		AwaitGroup(recovery, group.Name, group.Region)
+	}
+}
+
+// OutlastDirectory makes recovery cover every grant that previous allows or awaits.
+// previous is a backup, a group's view, or the directory that recovery starts from.
+func OutlastDirectory(recovery *meridianv1.Recovery, previous *meridianv1.Directory) {
+	unfinished := previous.GetRecovery()
+	MergeRecovery(recovery, &meridianv1.Recovery{
+		WaitMs:     max(previous.GetLongestDurationMs(), unfinished.GetWaitMs()),
+		TokenFloor: max(previous.GetTokenLimit(), unfinished.GetTokenFloor()),
+		Groups:     ListAwaitedGroups(unfinished),
+	})
+	for _, group := range previous.GetGroups() {
+		if !group.Destroyed {
+			AwaitGroup(recovery, group.Name, group.Region)
+		}
+	}
+}
+
+// ListAwaitedGroups returns the groups of recovery that have not reported.
+func ListAwaitedGroups(recovery *meridianv1.Recovery) []*meridianv1.RecoveryGroup {
+	return slices.DeleteFunc(slices.Clone(recovery.GetGroups()), (*meridianv1.RecoveryGroup).GetReported)
+}
+
+// DescribeRecovery tells a client or an operator what recovery waits for.
+func DescribeRecovery(recovery *meridianv1.Recovery) string {
+	const cause = "the global log is new or may have been rolled back, and waits "
+	var names []string
+	for _, group := range ListAwaitedGroups(recovery) {
+		names = append(names, group.Name)
+	}
+	if len(names) > 0 {
+		return cause + "for a report from these groups: " + strings.Join(names, ", ")
+	}
+	return cause + fmt.Sprintf("%s plus clock drift for earlier grants to expire", clock.FromMilliseconds(recovery.GetWaitMs()).Round(time.Second))
+}

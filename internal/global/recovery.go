@@ -1,0 +1,56 @@
+package global
+
+// This file connects the rules of delegation/recovery.go to the log and the network.
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// hasStartedTerm reports whether the applied state includes the first command of a known leader.
+func (v *Voter) hasStartedTerm() bool {
+	return v.Directory() != nil && v.member.Leader() != "" && v.promises.State().HasStartedTerm(uint64(v.member.Term()))
+}
+
+// mayCatchUp is false while the log may lack a revocation that this voter has confirmed.
+func (v *Voter) mayCatchUp() bool {
+	return v.hasStartedTerm() && !v.promises.State().IsFrozen() // Guard FROZEN_SILENT.
+}
+
+// proposeTermStart reports whether the leader's first command is in the log.
+func (l *leader) proposeTermStart() bool {
+	state, term := l.promises.State(), uint64(l.member.Term())
+	if state.Version < directory.LatestVersion {
+		l.member.MarkHistoryHandled() // The log cannot express a recovery yet.
+	}
+	if l.isTermStartProposed || state.HasStartedTerm(term) {
+		return true
+	}
+	start := &delegation.StartTermCommand{Term: term, BranchId: l.branchID, Unproven: !l.member.IsHistoryProven()}
+	for _, node := range l.environment.Config().Nodes {
+		if start.Unproven && node.Group != "" && directory.FindGroup(state.Directory, node.Group) == nil {
+			start.ConfiguredGroups = append(start.ConfiguredGroups, &meridianv1.RecoveryGroup{Name: node.Group, Region: node.Region})
+		}
+	}
+	l.isTermStartProposed = l.member.Propose(l.encodeCommand(&delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}}))
+	return l.isTermStartProposed
+}
+
+func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {
+	if l.hasProposalCapacity() && l.promises.State().CheckRecoveryReport(report) == nil {
+		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RecoveryReport{RecoveryReport: report}})
+	}
+}
+
+// logRecovery describes the effect of an entry on the recovery that previous had.
+func (v *Voter) logRecovery(previous *meridianv1.Directory) {
+	switch recovery := v.Directory().Recovery; {
+	case recovery.EqualVT(previous.Recovery):
+	case recovery == nil:
+		v.logChange("the global log has recovered")
+	default:
+		v.logChange(directory.DescribeRecovery(recovery), "log_id", v.Directory().LogId)
+	}
+}

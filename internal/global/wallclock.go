@@ -1,0 +1,67 @@
+package global
+
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	wallClockQueryInterval = 2 * time.Second
+	// maxWallClockAge counts from the query, so it also bounds the delay of a reply.
+	maxWallClockAge = 8 * time.Second
+)
+
+// wallClocks is a leader's sample of the voters' wall clocks. They only select token
+// ranges, and no deadline depends on them.
+type wallClocks struct {
+	nextQueryAt clock.Instant
+	replies     map[string]*peerpb.WallClockReply
+}
+
+func (l *leader) queryWallClocks(now clock.Instant) {
+	if now < l.wallClocks.nextQueryAt {
+		return
+	}
+	l.wallClocks.nextQueryAt = now.Add(wallClockQueryInterval)
+	body := &peerpb.Envelope_WallClockQuery{WallClockQuery: &peerpb.WallClockQuery{Challenge: &peerpb.Challenge{BootId: l.branchID, SentAt: int64(now)}}}
+	for _, node := range l.member.ListOtherNodes() {
+		l.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_VOTER, Body: body})
+	}
+}
+
+func (v *Voter) answerWallClockQuery(from string, query *peerpb.WallClockQuery) {
+	reply := &peerpb.WallClockReply{Challenge: query.Challenge, UnixNanoseconds: v.readWallClock()}
+	v.environment.Send(&peerpb.Envelope{To: from, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_WallClockReply{WallClockReply: reply}})
+}
+
+// readWallClock saturates, where UnixNano would wrap around.
+func (v *Voter) readWallClock() int64 { return int64(v.environment.WallTime().Sub(time.Unix(0, 0))) }
+
+func (l *leader) recordWallClock(from string, reply *peerpb.WallClockReply) {
+	if challenge := reply.GetChallenge(); challenge.GetBootId() == l.branchID && challenge.SentAt > l.wallClocks.replies[from].GetChallenge().GetSentAt() {
+		l.wallClocks.replies[from] = reply
+	}
+}
+
+// getWallClock returns the median of the recent, plausible readings, or 0 unless a
+// majority of the voters has one.
+func (l *leader) getWallClock() int64 {
+	now, others := l.environment.Now(), l.member.ListOtherNodes()
+	readings := []int64{l.readWallClock()}
+	for _, node := range others {
+		if reply := l.wallClocks.replies[node]; reply != nil && now.Sub(clock.Instant(reply.Challenge.SentAt)) <= maxWallClockAge {
+			readings = append(readings, reply.UnixNanoseconds)
+		}
+	}
+	readings = slices.DeleteFunc(readings, func(reading int64) bool { return !delegation.IsPlausibleWallClock(reading) })
+	if 2*len(readings) <= len(others)+1 {
+		return 0
+	}
+	slices.Sort(readings)
+	return readings[(len(readings)-1)/2]
+}

@@ -1,0 +1,117 @@
+package regional
+
+// This file decides which directories a group adopts, and is the group's side of
+// the recovery of the global log (delegation/recovery.go).
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// adoptionState is a leader's progress in following the global log.
+type adoptionState struct {
+	// queued is the position of the view after the last queued command.
+	queued     directory.Position
+	reportedAt clock.Instant
+}
+
+// adoptDirectory logs this group's part of the newest directory. One that does not
+// descend from the view needs a confirmation that is newer than the view.
+func (r *Replica) adoptDirectory() {
+	newest, adoption := r.directory.Current(), &r.leadership.adoption
+	switch {
+	case newest == nil || directory.GetPosition(newest) == adoption.queued:
+		return
+	case newest.Version > 0 && r.state.Version() < lockstate.LatestVersion:
+		return // A replica of an earlier release would ignore the log ID and the token ranges.
+	case directory.Includes(newest, adoption.queued):
+	case !r.directory.IsConfirmedSince(r.leadership.startedAt): // Guard CONFIRMED_SWITCH.
+		r.directory.RequestConfirmation()
+		return
+	case r.contradictsDirectory(newest): // Guard ADOPT_DESCENDANT.
+		r.sendRecoveryReport(&peerpb.RecoveryReport{Contradicted: directory.GetPosition(newest).ToMessage()})
+		return
+	}
+	adoption.queued = directory.GetPosition(newest)
+	r.queueCommand(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: lockstate.BuildView(newest, r.group)}})
+}
+
+// discardEarlierMoves forgets the moves of a log that the group has left, because the
+// next log uses their IDs again.
+func (r *Replica) discardEarlierMoves() {
+	if logID := r.state.View().LogId; r.movesLogID != logID {
+		r.movesLogID, r.frozenAt, r.leadership.moves = logID, nil, moveState{}
+	}
+}
+
+// contradictsDirectory reports whether current, a confirmed directory, is missing
+// part of this group's history: an adopted entry, or a whole later log.
+func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
+	queued, group := r.leadership.adoption.queued, directory.FindGroup(current, r.group)
+	if current.LogId == queued.LogID {
+		return directory.Lacks(current, queued)
+	}
+	// A group registers in a log only after it has adopted that log.
+	hasServedAnotherLog := r.isRegistered() || group.GetLogId() == r.state.LogID()
+	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed
+}
+
+// reportRecovery tells the global leader that the group has adopted a round of recovery.
+func (r *Replica) reportRecovery() {
+	recovery := r.state.View().Recovery
+	if awaited := directory.FindRecoveryGroup(recovery, r.group); awaited != nil && !awaited.Reported {
+		r.sendRecoveryReport(&peerpb.RecoveryReport{Recovery: recovery})
+	}
+}
+
+func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
+	adoption, now := &r.leadership.adoption, r.environment.Now()
+	if now.Sub(adoption.reportedAt) < reportInterval {
+		return
+	}
+	adoption.reportedAt = now
+	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered()}
+	for _, lease := range r.state.Group().GetLeases() {
+		if r.getLeaseRemainder(lease.Policy, now) > 0 {
+			report.Group.RunningPolicies = append(report.Group.RunningPolicies, lease.Policy)
+		}
+	}
+	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_RecoveryReport{RecoveryReport: report}})
+}
+
+// answerDirectoryQuery also gives a gateway the view if that is newer. The view is on
+// disk, so it outlives a restart of the whole region.
+func (r *Replica) answerDirectoryQuery(envelope *peerpb.Envelope) {
+	r.directory.AnswerQuery(envelope)
+	knownIndex := max(envelope.GetDirectoryQuery().GetKnownIndex(), r.directory.Current().GetIndex())
+	if view := r.state.View(); envelope.FromRole == meridianv1.Role_ROLE_GATEWAY && view.Index > knownIndex {
+		r.environment.Send(&peerpb.Envelope{
+			To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_AdoptedView{AdoptedView: view},
+		})
+	}
+}
+
+// isForAnotherLog reports whether envelope refers to a global log that the group has
+// not adopted, or is about to leave.
+func (r *Replica) isForAnotherLog(envelope *peerpb.Envelope) bool {
+	return directory.IsLogScoped(envelope) &&
+		(envelope.GlobalLogId != r.state.View().LogId || r.leadership != nil && envelope.GlobalLogId != r.leadership.adoption.queued.LogID)
+}
+
+// logScopedEnvironment names the adopted global log in each message that refers to it.
+type logScopedEnvironment struct {
+	actor.Environment
+	replica *Replica
+}
+
+func (e logScopedEnvironment) Send(envelope *peerpb.Envelope) {
+	if directory.IsLogScoped(envelope) {
+		envelope.GlobalLogId = e.replica.state.View().LogId
+	}
+	e.Environment.Send(envelope)
+}

@@ -1,0 +1,102 @@
+package regional
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lockstate"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/vfs"
+)
+
+// adoptingNode runs a group of one replica, and stands in for the voter on its node.
+type adoptingNode struct {
+	upgradingNode
+	replica *Replica
+	// confirmed is the result of the voter's linearizable reads.
+	confirmed  *meridianv1.Directory
+	lastReport *peerpb.RecoveryReport
+}
+
+func (n *adoptingNode) Send(envelope *peerpb.Envelope) {
+	if report := envelope.GetRecoveryReport(); report != nil {
+		n.lastReport = report
+	}
+	if query := envelope.GetDirectoryQuery(); query.GetChallenge() != nil && n.confirmed != nil {
+		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, n.confirmed)}
+		n.postEvent(n.name, func(r *Replica) { r.Receive(&peerpb.Envelope{Body: body}) })
+	}
+}
+
+func (n *adoptingNode) pushDirectory(pushed *meridianv1.Directory) {
+	n.replica.Receive(&peerpb.Envelope{Body: &peerpb.Envelope_Directory{Directory: pushed}})
+	n.requireSettledVersion(lockstate.LatestVersion)
+}
+
+// startAdoptingNode returns a replica that serves a pinned namespace, and its directory.
+func startAdoptingNode(t *testing.T) (*adoptingNode, *meridianv1.Directory) {
+	n := &adoptingNode{upgradingNode: upgradingNode{name: "a", upgradingGroup: &upgradingGroup{
+		t: t, now: clock.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)),
+		config: config.Config{Timing: config.DefaultTiming(), Nodes: []config.Node{{Name: "a", Group: "east", Voter: true, DataDirectory: "/data"}}},
+	}}}
+	fs := vfs.NewMemory()
+	require.NoError(t, Initialize(fs, &n.config, n.Node()))
+	replica, err := Open(n, fs, replication.Tuning{})
+	require.NoError(t, err)
+	n.replica, n.replicas = replica, map[string]*Replica{"a": replica}
+	n.requireSettledVersion(lockstate.LatestVersion)
+
+	const pinned = meridianv1.Policy_POLICY_PINNED
+	serving := &meridianv1.Directory{
+		Version: directory.LatestVersion, LogId: 1, BranchId: 10, Index: 5, DurationMs: 120_000, LongestDurationMs: 120_000, TokenLimit: 1 << 62,
+		Groups:     []*meridianv1.Group{{Name: "east", LogId: replica.state.LogID(), Leases: []*meridianv1.Lease{{Policy: pinned}}}, {Name: "west"}},
+		Namespaces: []*meridianv1.Namespace{{Name: "vault", Group: "east", Policy: pinned, Epoch: 1, TableId: 3}},
+	}
+	n.pushDirectory(serving)
+	require.Equal(t, clock.ToMilliseconds(protocol.MaxValidity), replica.refreshContext().LeaseMilliseconds[pinned])
+	return n, serving
+}
+
+func TestGroupLeavesItsLogOnlyForAConfirmedOneAndReportsWhatItKnew(t *testing.T) {
+	n, serving := startAdoptingNode(t)
+	next := &meridianv1.Directory{
+		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Namespaces: serving.Namespaces,
+		Recovery: &meridianv1.Recovery{Id: 2, Groups: []*meridianv1.RecoveryGroup{{Name: "east"}}},
+	}
+	oldTable := n.replica.state.Tables()[0]
+	n.replica.directory = directory.NewFollower(n) // As after a restart.
+	n.pushDirectory(next)
+	require.EqualValues(t, 1, n.replica.state.View().LogId)
+
+	n.confirmed = next
+	n.pushDirectory(next)
+	require.NotSame(t, oldTable, n.replica.state.Tables()[0])
+	require.False(t, n.lastReport.Group.Intact)
+	require.Equal(t, serving.TokenLimit, n.lastReport.Recovery.TokenFloor)
+	require.Equal(t, serving.LongestDurationMs, n.lastReport.Recovery.WaitMs)
+	require.NotNil(t, directory.FindRecoveryGroup(n.lastReport.Recovery, "west"))
+	require.True(t, n.replica.isForAnotherLog(&peerpb.Envelope{GlobalLogId: 1, Body: &peerpb.Envelope_ImportChunk{}}))
+}
+
+func TestGroupContradictsALogThatLacksItsHistory(t *testing.T) {
+	for name, edit := range map[string]func(*meridianv1.Directory){
+		"rolled back": func(d *meridianv1.Directory) { d.Index = 4; directory.AdvancePosition(d, 11, 9) },
+		"earlier log": func(d *meridianv1.Directory) { d.LogId = 7 },
+	} {
+		n, serving := startAdoptingNode(t)
+		n.confirmed = serving.CloneVT()
+		edit(n.confirmed)
+		n.pushDirectory(n.confirmed)
+		require.Equal(t, directory.GetPosition(serving), directory.GetPosition(n.replica.state.View()), name)
+		require.Equal(t, directory.GetPosition(n.confirmed), directory.GetPosition(n.lastReport.GetContradicted()), name)
+	}
+}
