@@ -6,7 +6,19 @@ set -euo pipefail
 # A case is a model, the omitted guard (0 for none), and the values of the model's parameters.
 export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS'
 export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
+export restore_parameters='DIRECTORIES'
 quick_cases='
+restore 0                4
+restore ALL_REPORTED     4
+restore REPORT_ROUND     4
+restore COMPILED_WAIT    4
+restore CLOCK_FLOOR      4
+restore CONFIRMED_SWITCH 4
+restore VERIFY_HISTORY   4
+restore ADOPT_DESCENDANT 4
+restore KEEP_INTACT      4
+restore KEEP_RUNNING     4
+restore FROZEN_SILENT    4
 delegation 0                    2 2 4 0 0
 delegation 0                    1 1 4 0 0
 delegation 0                    2 1 4 1 0
@@ -51,6 +63,7 @@ acceptors 0                       1 0 1
 acceptors ACCEPTORS_IN_TERMS      1 0 1'
 
 large_cases='
+restore 0 5
 delegation 0 1 2 6 0 0
 delegation 0 2 2 6 0 0
 delegation 0 2 2 4 1 0

@@ -1,6 +1,6 @@
 /*
  * A global log that is initialized again or rolled back, while groups keep running,
- * are rolled back too, or are destroyed. See README.md.
+ * are rolled back too, or are destroyed. See restore.md.
  *
  * Directories form a forest: a new log adds a root, and a rollback adds a branch.
  * Every directory stays deliverable forever, which models delayed messages and old

@@ -25,11 +25,16 @@ func testRunningNodesCannotBeAttested(t *testing.T, c *testCluster) {
 
 func testWatchSurvivesRegionRestart(t *testing.T, c *testCluster) {
 	const path = "watched/lock"
+	require.NoError(t, c.Kill("sa-east-voter")) // It restarts with a directory that lacks the namespace.
 	c.newCLI(usEast).runCommand("namespace", "create", "watched")
 	watch := c.newCLI(saEast).startCommand("watch", path, "--json")
 	watch.waitForLine(".*held.*")
 	require.NoError(t, c.Kill(saEast))
-	c.recoverNodes(saEast)
+	require.NoError(t, c.Partition(saEast))
+	require.NoError(t, c.StartNodes(c.ctx, saEast))
+	c.waitForUnavailable(saEast, path, "confirm its absence")
+	c.Heal()
+	c.recoverNodes()
 	watch.waitForToken(c.acquireLock(usEast, path).Token())
 }
 

@@ -58,7 +58,10 @@ func (c *testCluster) waitForUnavailable(target, path, cause string) {
 
 func TestRestoredClusterExceedsEveryIssuedToken(t *testing.T) {
 	const path = "orders/lock"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, SeparateGateways: 2, Timing: lowDriftTiming})
+	var generation uint32
+	c := startCluster(t, devcluster.Options{
+		Regions: oneRegion, SeparateGateways: 2, Timing: lowDriftTiming, EditConfig: func(cfg *config.Config) { cfg.Generation = generation },
+	})
 	cli, backupPath := c.newCLI(otherGateway), filepath.Join(t.TempDir(), "backup")
 	cli.runCommand("namespace", "create", "orders", "--policy", "pinned")
 	cli.runCommand("backup", backupPath)
@@ -68,7 +71,9 @@ func TestRestoredClusterExceedsEveryIssuedToken(t *testing.T) {
 	cli.runCommand("namespace", "create", "later")
 	laterToken := cli.acquireAndRelease("later/lock")
 	grant := c.acquireLock(holderGateway, path, client.WithTTL(time.Minute))
-	require.NoError(t, c.Kill(holderGateway))
+	require.NoError(t, c.Kill(usEast))
+	generation++ // As earlier releases required, but only once for two restores.
+	require.NoError(t, c.ReloadConfig(c.ctx))
 	for range 2 {
 		c.initializeAgain(restartedNodes, "--from-backup", backupPath)
 		grant = c.requireSuccessor(otherGateway, path, grant)

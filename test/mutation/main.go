@@ -38,11 +38,11 @@ func runMutations(pattern string, stages []stage) error {
 	}
 	var runCount int
 	var survivorNames []string
-	for _, m := range slices.Concat(safetyMutations, livenessMutations, unitTestMutations) {
+	for _, m := range slices.Concat(safetyMutations, livenessMutations, unitTestMutations, restoreMutations) {
 		if !selection.MatchString(m.name) {
 			continue
 		}
-		if slices.Contains(unitTestMutations, m) {
+		if slices.Contains(unitTestMutations, m) || slices.Contains(restoreMutations, m) {
 			violation, err = findFailingTest(&m)
 		} else {
 			violation, err = findViolation(&m, stages, slices.Contains(livenessMutations, m))

@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryMutationMatchesTheSource(t *testing.T) {
-	for _, m := range slices.Concat(safetyMutations, livenessMutations, unitTestMutations) {
+	for _, m := range slices.Concat(safetyMutations, livenessMutations, unitTestMutations, restoreMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			source, err := m.mutateSource("../..")
 			require.NoError(t, err)

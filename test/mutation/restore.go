@@ -1,0 +1,26 @@
+package main
+
+// restoreMutations remove the guards of a new or rolled-back global log. The tests of
+// the mutated package must fail. A name in upper case is a guard of spec/restore.pml.
+var restoreMutations = []mutation{
+	{"ALL_REPORTED", "delegation/coordinator.go", "if state.IsFrozen() {", "if false {"},
+	{"REPORT_ROUND", "delegation/recovery.go", " || report.Recovery.GetId() != recovery.Id", ""},
+	{"COMPILED_WAIT", "delegation/recovery.go", "ToMilliseconds(protocol.MaxValidity)", "ToMilliseconds(protocol.MinSessionTTL)"},
+	{"CLOCK_FLOOR", "delegation/recovery.go", ", int64(t.clockToken))", ")"},
+	{"VERIFY_HISTORY", "delegation/recovery.go", "case command.Unproven:", "case false:"},
+	{"KEEP_INTACT", "delegation/recovery.go", "return !group.Intact", "return false"},
+	{"KEEP_RUNNING", "delegation/recovery.go", "GetRunningPolicies(), namespace.Policy)", "GetRunningPolicies(), policyPinned)"},
+	{"FROZEN_SILENT", "global/recovery.go", " && !v.promises.State().IsFrozen()", ""},
+	{"CONFIRMED_SWITCH", "regional/adoption.go", "!r.directory.IsConfirmedSince(r.leadership.startedAt)", "false"},
+	{"ADOPT_DESCENDANT", "regional/adoption.go", "return directory.Lacks(current, queued)", "return false"},
+	{"restore-frozen-log", "delegation/recovery.go", "if !s.IsFrozen() ||", "if true ||"},
+	{"restore-pending-move", "delegation/recovery.go", "namespace.Move == nil &&", "true &&"},
+	{"restore-survivor-report", "delegation/recovery.go", "directory.MergeRecovery(t.Directory.Recovery, report.Recovery)", ""},
+	{"restore-token-range", "delegation/tokens.go", "floor := max(getTokenLimit(namespace), ", "floor := max("},
+	{"restore-clock-bound", "delegation/tokens.go", " && reading <= maxWallClock", ""},
+	{"restore-clock-median", "global/wallclock.go", "readings[(len(readings)-1)/2]", "readings[len(readings)-1]"},
+	{"restore-earlier-log", "regional/adoption.go", "return hasServedAnotherLog &&", "return false && hasServedAnotherLog &&"},
+	{"restore-old-confirmation", "directory/confirmation.go", " || sentAt <= state.confirmedAt", ""},
+	{"confirmed-absence", "routing/routes.go", "IsConfirmedSince(run.queuedAt)", "IsConfirmedSince(0)"},
+	{"attestation-probe", "routing/attest.go", "if attestation == nil ||", "if true ||"},
+}
