@@ -64,7 +64,7 @@ func (l *link) runAttempt(isPrimary bool, startedAt time.Time) {
 	stream, err := l.transport.openStream(socket, l.peer, l.lane)
 	connection := l.finishHandshake(startedAt, stream, err)
 	if connection != nil {
-		connection.run()
+		_ = connection.run() // The link has recorded the error.
 	} else if err == nil {
 		stream.close()
 	}
@@ -96,7 +96,7 @@ func (l *link) recordDialFailureLocked(err error) {
 }
 
 // finishHandshake returns the link's new connection, or nil if it does not adopt stream.
-func (l *link) finishHandshake(startedAt time.Time, stream *stream, err error) *outgoingConnection {
+func (l *link) finishHandshake(startedAt time.Time, stream *stream, err error) *connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dialer.isHandshaking = false
@@ -109,7 +109,7 @@ func (l *link) finishHandshake(startedAt time.Time, stream *stream, err error) *
 		return nil
 	}
 	l.transport.counters.connections.Add(1)
-	l.setConnectionLocked(newOutgoingConnection(l, stream))
+	l.setConnectionLocked(newConnection(l, stream, diallerSignals))
 	l.recordAnswerLocked()
 	return l.connection
 }

@@ -26,12 +26,14 @@ type hello struct {
 	From       string      `json:"from"`
 	To         string      `json:"to"`
 	Lane       peerpb.Lane `json:"lane"`
+	// IsShared lets the acceptor send its own messages on the connection.
+	IsShared bool `json:"shared,omitempty"`
 }
 
 // openStream makes the dialler's handshake on socket, and closes socket if it fails.
 func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*stream, error) {
 	stream := newStream(p.ctx, socket)
-	request := hello{Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane}
+	request := hello{Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p)}
 	if err := t.sendHello(stream, request); err != nil {
 		stream.close()
 		return nil, fmt.Errorf("handshake: %w", err)
@@ -65,35 +67,35 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 	return stream.socket.SetDeadline(time.Time{})
 }
 
-// answerHello returns the authenticated dialler and its lane.
-func (t *Transport) answerHello(stream *stream) (*peer, peerpb.Lane, error) {
+// answerHello returns the authenticated dialler and its hello.
+func (t *Transport) answerHello(stream *stream) (*peer, hello, error) {
 	if err := stream.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, 0, err
+		return nil, hello{}, err
 	}
 	if t.credentials != nil {
 		if err := stream.startTLS(tls.Server, t.credentials.ServerConfig()); err != nil {
-			return nil, 0, err
+			return nil, hello{}, err
 		}
 	}
-	sender, lane, err := t.readHello(stream)
+	sender, request, err := t.readHello(stream)
 	if err != nil {
 		_ = writeFirstFrame(stream, []byte(err.Error())) // The rejection is the error to report.
-		return nil, 0, err
+		return nil, hello{}, err
 	}
-	return sender, lane, writeFirstFrame(stream, nil)
+	return sender, request, writeFirstFrame(stream, nil)
 }
 
-func (t *Transport) readHello(stream *stream) (*peer, peerpb.Lane, error) {
+func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
 	payload, err := readFirstFrame(stream)
 	if err != nil {
-		return nil, 0, err
+		return nil, hello{}, err
 	}
 	var request hello
 	if err := json.Unmarshal(payload, &request); err != nil {
-		return nil, 0, fmt.Errorf("decode hello: %w", err)
+		return nil, hello{}, fmt.Errorf("decode hello: %w", err)
 	}
 	if err := verifyCertificate(stream, request.From); err != nil {
-		return nil, 0, err
+		return nil, hello{}, err
 	}
 	sender := t.findPeer(request.From)
 	switch {
@@ -108,7 +110,7 @@ func (t *Transport) readHello(stream *stream) (*peer, peerpb.Lane, error) {
 	case request.Lane < 0 || request.Lane >= laneCount:
 		err = fmt.Errorf("lane (%d) is unknown", request.Lane)
 	}
-	return sender, request.Lane, err
+	return sender, request, err
 }
 
 // verifyCertificate checks that the dialler of a TLS stream is node.

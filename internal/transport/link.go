@@ -38,7 +38,7 @@ type link struct {
 	mutex sync.Mutex
 	queue queue
 	// connection is the one that takes messages from queue, or nil.
-	connection *outgoingConnection
+	connection *connection
 	dialer     dialState
 	relay      relayState
 	// lastSentAt is the time of the local node's last envelope. lastUsedAt also
@@ -62,11 +62,10 @@ func (l *link) routeMessage(m message) {
 	case relay != nil:
 		l.mutex.Unlock()
 		l.sendThroughRelay(relay, m)
-	case connection != nil && connection.isIdle && !l.needsWriterLocked(connection) &&
-		m.size <= maxInlineSize && m.createdAt.Sub(l.lastPingAt) < pingInterval:
-		connection.isIdle = false
+	case connection != nil && connection.isIdle && !connection.needsWriterLocked() && m.size <= maxInlineSize:
+		next := connection.beginWriteLocked([]message{m}, m.createdAt)
 		l.mutex.Unlock()
-		connection.writeInline(m)
+		connection.writeInline(next)
 	default:
 		l.enqueueLocked(m)
 		l.mutex.Unlock()
@@ -94,29 +93,6 @@ func (l *link) enqueueLocked(m message) {
 	}
 }
 
-// waitForBatch returns what connection must write next, once there is something.
-// isCurrent is false if connection has failed or was replaced.
-func (l *link) waitForBatch(connection *outgoingConnection, buffer []message) (batch []message, includesPing, isCurrent bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for connection.isIdle = true; !connection.isIdle || !l.needsWriterLocked(connection); {
-		connection.hasWork.Wait()
-	}
-	connection.isIdle = false
-	if l.connection != connection {
-		return nil, false, false
-	}
-	if includesPing = l.isPingRequested || time.Since(l.lastPingAt) >= pingInterval; includesPing {
-		l.lastPingAt, l.isPingRequested = time.Now(), false
-		l.expectAnswerLocked(l.lastPingAt)
-	}
-	return l.queue.popBatch(buffer[:0], targetWriteSize), includesPing, true
-}
-
-func (l *link) needsWriterLocked(connection *outgoingConnection) bool {
-	return l.connection != connection || !l.queue.isEmpty() || l.isPingRequested
-}
-
 // requestPingLocked starts the silence timeout at once, so that it also covers a
 // writer that is blocked on a full socket.
 func (l *link) requestPingLocked(now time.Time) {
@@ -137,7 +113,7 @@ func (l *link) isSilentLocked(now time.Time) bool {
 	return !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= silenceTimeout
 }
 
-func (l *link) handleAcknowledgement(connection *outgoingConnection) {
+func (l *link) handleAcknowledgement(connection *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.connection == connection {
@@ -154,21 +130,32 @@ func (l *link) recordAnswerLocked() {
 	l.dialer.backoff, l.dialer.lastError = 0, nil
 }
 
-func (l *link) handleConnectionFailure(connection *outgoingConnection, err error) {
+func (l *link) handleConnectionFailure(connection *connection, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	connection.isClosed = true
+	connection.hasWork.Signal()
 	if l.connection == connection {
 		l.setConnectionLocked(nil)
 		l.dialer.lastError = err
 	}
 }
 
-// setConnectionLocked stops the writer of the previous connection. That
-// connection stays open until connectionTimeout, to deliver what it holds.
-func (l *link) setConnectionLocked(connection *outgoingConnection) {
-	if l.connection != nil {
-		l.connection.hasWork.Signal()
+// adoptConnection makes the link send on a connection that the peer shares.
+func (l *link) adoptConnection(shared *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection != shared && !shared.isClosed {
+		l.setConnectionLocked(shared)
+		l.recordAnswerLocked()
+		shared.hasWork.Signal()
 	}
+}
+
+// setConnectionLocked leaves the previous connection open until connectionTimeout,
+// to deliver what it holds.
+func (l *link) setConnectionLocked(connection *connection) {
+	l.connection.flushAcknowledgementLocked()
 	l.connection = connection
 }
 
@@ -201,6 +188,7 @@ func (l *link) addActivity(activity *peerActivity, now time.Time) {
 func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) {
 	l.mutex.Lock()
 	l.transport.counters.droppedStale.Add(l.queue.dropStale(now))
+	l.connection.flushAcknowledgementLocked()
 
 	// The data lane is kept ready while the local node sends on any lane.
 	isStandby := l.lane == peerpb.Lane_LANE_DATA && activity.hasRecentSend

@@ -8,7 +8,7 @@ import (
 )
 
 func TestLateAnswerDelaysTheNextRedial(t *testing.T) {
-	l := &link{connection: &outgoingConnection{}, unansweredSince: time.Now().Add(-silenceTimeout)}
+	l := &link{connection: &connection{}, unansweredSince: time.Now().Add(-silenceTimeout)}
 	require.True(t, l.needsConnectionLocked(time.Now()), "a first silence")
 
 	l.handleAcknowledgement(l.connection)

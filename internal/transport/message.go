@@ -11,8 +11,10 @@ import (
 const maxMessageSize = 1<<30 + 1<<20
 
 // messageKind is the first byte of a frame's payload; an encoded envelope follows.
-// An empty frame is a ping, or in the other direction an acknowledgement.
 type messageKind byte
+
+// acceptorPing is the whole payload of the acceptor's pings. The dialler's are empty.
+const acceptorPing = 0
 
 const (
 	kindEnvelope messageKind = iota + 1

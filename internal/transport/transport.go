@@ -1,10 +1,10 @@
 // Package transport carries envelopes between nodes over TCP with mutual TLS.
 //
 // Delivery is best effort: an envelope may be lost, delayed or reordered. A node
-// sends only on connections that it dialled, one for each peer and lane, and the
-// accepting side sends back only acknowledgements. A link without
-// acknowledgements is silent. It dials a replacement connection, and meanwhile
-// sends through a relay in a third region if one can reach the peer.
+// has one link for each peer and lane, which sends on one connection at a time.
+// Two nodes of one region use the same connection in both directions. A link whose
+// pings are not acknowledged is silent. It dials a replacement connection, and
+// meanwhile sends through a relay in a third region if one can reach the peer.
 package transport
 
 import (
