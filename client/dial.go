@@ -84,7 +84,9 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenc
 	if err != nil {
 		return nil, err
 	}
-	connection := &connection{socket: socket, stream: &firstByteConn{Conn: nonblocking.WrapConn(socket), timeout: silenceTimeout}}
+	wrapped := nonblocking.WrapConn(socket)
+	connection := &connection{socket: socket, stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
+	connection.direct, _ = wrapped.(*nonblocking.Conn)
 	if d.config.TLS != nil {
 		tlsConfig := d.config.TLS.Clone()
 		if tlsConfig.ServerName == "" {

@@ -8,8 +8,8 @@ import (
 	"github.com/cinderholt/meridian/internal/clock"
 )
 
-// This file drives the core: it supplies the time, runs completions, and wakes
-// the connection's writer.
+// This file drives the core: it supplies the time, runs completions, and starts
+// the connection's writes.
 
 const (
 	// suspendPollInterval bounds how late a grant's context ends after the
@@ -60,13 +60,12 @@ func (c *Client) dispatchCompletions() {
 	c.isDispatching = false
 }
 
-// flushOutput wakes the writer if there are requests, and schedules the timer.
+// flushOutput starts a write if there are requests, and schedules the timer.
 func (c *Client) flushOutput() {
 	now, deadline := c.core.Now(), c.core.NextDeadline()
 	if c.connection != nil {
 		if c.core.HasOutput() {
-			c.connection.liveness.recordSend(now)
-			c.connection.outputReady.Signal()
+			c.startWrite(c.connection)
 		}
 		deadline = min(deadline, c.connection.liveness.getNextDeadline())
 	} else if c.lifetime.Err() != nil {

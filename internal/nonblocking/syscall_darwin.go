@@ -9,3 +9,6 @@ func receiveBytes(descriptor uintptr, buffer []byte) (int, error) {
 func sendBytes(descriptor uintptr, data []byte) (int, error) {
 	return unix.Write(int(descriptor), data)
 }
+
+// delayAcknowledgements does nothing, because TCP_QUICKACK is specific to Linux.
+func delayAcknowledgements(uintptr) {}

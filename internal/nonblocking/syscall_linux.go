@@ -24,3 +24,9 @@ func transferBytes(call, descriptor uintptr, data []byte) (int, error) {
 	}
 	return int(count), nil
 }
+
+// delayAcknowledgements ignores a failure, which costs only a packet.
+func delayAcknowledgements(descriptor uintptr) {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+}
