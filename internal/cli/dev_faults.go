@@ -29,6 +29,7 @@ func newDevFaultCommands() []*cobra.Command {
 		newDevFaultCommand("partition REGION[,REGION...]", "Cut these regions, as one side, off from every other site", oneOrMore, devcluster.ActionPartition),
 		newDevFaultCommand("heal", "Restore every cut or slowed link", cobra.NoArgs, devcluster.ActionHeal),
 		newDevFaultCommand("kill NODE|REGION...", "End nodes with SIGKILL", oneOrMore, devcluster.ActionKill),
+		newDevFaultCommand("reboot NODE|REGION...", "Restart nodes without the markers that prove their disks current", oneOrMore, devcluster.ActionReboot),
 		newDevFaultCommand("pause NODE|REGION...", "Suspend nodes with SIGSTOP", oneOrMore, devcluster.ActionPause),
 		newDevFaultCommand("resume NODE|REGION...", "Continue paused nodes", oneOrMore, devcluster.ActionResume),
 	}

@@ -26,7 +26,8 @@ const (
 type Action string
 
 // Each action calls the Cluster method of the same name, except that
-// ActionRestartWiped calls WipeDisk between the two halves of a restart.
+// ActionRestartWiped calls WipeDisk between the two halves of a restart, and
+// ActionReboot calls EmulateReboot there.
 const (
 	ActionGetClientSettings Action = "get-client-settings"
 	ActionListNodes         Action = "list-nodes"
@@ -40,6 +41,7 @@ const (
 	ActionResume            Action = "resume"
 	ActionRestart           Action = "restart"
 	ActionRestartWiped      Action = "restart-wiped"
+	ActionReboot            Action = "reboot"
 )
 
 // Command is a request from another process to a running cluster.
@@ -146,13 +148,21 @@ func (c *Cluster) executeCommand(ctx context.Context, command Command) (result R
 	case ActionRestart:
 		err = c.Restart(ctx, command.Targets...)
 	case ActionRestartWiped:
-		if err = c.Terminate(command.Targets...); err == nil {
-			err = errors.Join(c.WipeDisk(command.Targets...), c.StartNodes(ctx, command.Targets...))
-		}
+		err = c.restartAround(ctx, c.WipeDisk, command.Targets)
+	case ActionReboot:
+		err = c.restartAround(ctx, c.EmulateReboot, command.Targets)
 	default:
 		err = fmt.Errorf("unknown action %q", command.Action)
 	}
 	return result, err
+}
+
+// restartAround calls injectFault while the targets are stopped.
+func (c *Cluster) restartAround(ctx context.Context, injectFault func(targets ...string) error, targets []string) error {
+	if err := c.Terminate(targets...); err != nil {
+		return err
+	}
+	return errors.Join(injectFault(targets...), c.StartNodes(ctx, targets...))
 }
 
 // SendCommand executes command in the cluster that is running in dataDirectory.

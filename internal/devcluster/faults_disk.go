@@ -4,12 +4,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/cinderholt/meridian/internal/vfs"
 )
 
 // WipeDisk deletes the data of stopped targets. They are not initialized again:
 // they start with empty disks, and must recover from their groups.
 func (c *Cluster) WipeDisk(targets ...string) error {
 	return c.updateDisks(targets, func(node *node) error { return os.RemoveAll(node.DataDirectory) })
+}
+
+// EmulateReboot removes the markers of stopped targets, as a reboot of their machines would.
+func (c *Cluster) EmulateReboot(targets ...string) error {
+	return c.updateDisks(targets, func(node *node) error { return vfs.RemoveMarkers(node.DataDirectory) })
 }
 
 // SaveDisk copies the data of each node of a stopped target to

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Proof is what a member knows that it remembers.
+type Proof int32
+
+const (
+	// A release without markers. It counts as current, and keeps no incarnations.
+	Proof_PROOF_UNSPECIFIED Proof = 0
+	Proof_PROOF_NONE        Proof = 1
+	// The incarnations that it has acknowledged.
+	Proof_PROOF_INCARNATIONS Proof = 2
+	// Those, and every committed entry that it has acknowledged.
+	Proof_PROOF_CURRENT Proof = 3
+)
+
+// Enum value maps for Proof.
+var (
+	Proof_name = map[int32]string{
+		0: "PROOF_UNSPECIFIED",
+		1: "PROOF_NONE",
+		2: "PROOF_INCARNATIONS",
+		3: "PROOF_CURRENT",
+	}
+	Proof_value = map[string]int32{
+		"PROOF_UNSPECIFIED":  0,
+		"PROOF_NONE":         1,
+		"PROOF_INCARNATIONS": 2,
+		"PROOF_CURRENT":      3,
+	}
+)
+
+func (x Proof) Enum() *Proof {
+	p := new(Proof)
+	*p = x
+	return p
+}
+
+func (x Proof) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Proof) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_peerpb_replication_proto_enumTypes[0].Descriptor()
+}
+
+func (Proof) Type() protoreflect.EnumType {
+	return &file_internal_peerpb_replication_proto_enumTypes[0]
+}
+
+func (x Proof) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Proof.Descriptor instead.
+func (Proof) EnumDescriptor() ([]byte, []int) {
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{0}
+}
+
 // ReplicationMessage passes between the members of one consensus group.
 type ReplicationMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -163,8 +219,16 @@ type RaftMessage struct {
 	// In a vote request and its response: the start of the candidate that asked.
 	// It is 0 if either side does not support the field.
 	CandidateStartId uint64 `protobuf:"fixed64,13,opt,name=candidate_start_id,json=candidateStartId,proto3" json:"candidate_start_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The incarnation of the sender, and that of the recipient as the sender knows
+	// it. Both are 0 from a release without incarnations.
+	FromIncarnation uint64 `protobuf:"varint,14,opt,name=from_incarnation,json=fromIncarnation,proto3" json:"from_incarnation,omitempty"`
+	ToIncarnation   uint64 `protobuf:"varint,15,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
+	// All that the sender knows. Set in a vote, a snapshot, and an append with a membership.
+	Incarnations []*Incarnation `protobuf:"bytes,16,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The sender's log may lack a committed entry.
+	IsHistoryUnproven bool `protobuf:"varint,17,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -288,6 +352,88 @@ func (x *RaftMessage) GetCandidateStartId() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetFromIncarnation() uint64 {
+	if x != nil {
+		return x.FromIncarnation
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetToIncarnation() uint64 {
+	if x != nil {
+		return x.ToIncarnation
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetIsHistoryUnproven() bool {
+	if x != nil {
+		return x.IsHistoryUnproven
+	}
+	return false
+}
+
+// Incarnation identifies the starts of a node that one marker connects. A later
+// incarnation has a higher number.
+type Incarnation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnation) Reset() {
+	*x = Incarnation{}
+	mi := &file_internal_peerpb_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incarnation) ProtoMessage() {}
+
+func (x *Incarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
+func (*Incarnation) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Incarnation) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Incarnation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -300,7 +446,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[2]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +458,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[2]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +471,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -368,7 +514,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[3]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +526,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[3]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +539,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftSnapshot) GetTerm() uint64 {
@@ -420,15 +566,18 @@ func (x *RaftSnapshot) GetData() []byte {
 // RecoveryQuery asks a member for the state that a starting node may have
 // acknowledged and then lost.
 type RecoveryQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Nonce        uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Incarnations []*Incarnation         `protobuf:"bytes,2,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The sender's Membership.lineage.
+	Lineage       uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[4]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +589,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[4]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,12 +602,26 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RecoveryQuery) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *RecoveryQuery) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return 0
 }
@@ -476,13 +639,15 @@ type RecoveryReply struct {
 	StartId uint64 `protobuf:"fixed64,7,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// The newest entry that the sender has applied, or has heard of in such a reply.
 	Committed     *CommittedEntry `protobuf:"bytes,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	Incarnations  []*Incarnation  `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Proof         Proof           `protobuf:"varint,10,opt,name=proof,proto3,enum=meridian.peer.Proof" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +659,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +672,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -566,6 +731,139 @@ func (x *RecoveryReply) GetCommitted() *CommittedEntry {
 	return nil
 }
 
+func (x *RecoveryReply) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetProof() Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return Proof_PROOF_UNSPECIFIED
+}
+
+// Marker is kept in memory that outlives the process, and is in no disk image.
+type Marker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the disk has synced.
+	Term      uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Vote      uint64 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The fields of recovery.Marker.
+	Incarnation       uint64         `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnations      []*Incarnation `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	AdoptedTerm       uint64         `protobuf:"varint,7,opt,name=adopted_term,json=adoptedTerm,proto3" json:"adopted_term,omitempty"`
+	FloorTerm         uint64         `protobuf:"varint,8,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex        uint64         `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	IsHistoryUnproven bool           `protobuf:"varint,10,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Marker) Reset() {
+	*x = Marker{}
+	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marker) ProtoMessage() {}
+
+func (x *Marker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marker.ProtoReflect.Descriptor instead.
+func (*Marker) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Marker) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Marker) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *Marker) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Marker) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Marker) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Marker) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *Marker) GetAdoptedTerm() uint64 {
+	if x != nil {
+		return x.AdoptedTerm
+	}
+	return 0
+}
+
+func (x *Marker) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *Marker) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *Marker) GetIsHistoryUnproven() bool {
+	if x != nil {
+		return x.IsHistoryUnproven
+	}
+	return false
+}
+
 type CommittedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -578,7 +876,7 @@ type CommittedEntry struct {
 
 func (x *CommittedEntry) Reset() {
 	*x = CommittedEntry{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +888,7 @@ func (x *CommittedEntry) String() string {
 func (*CommittedEntry) ProtoMessage() {}
 
 func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +901,7 @@ func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedEntry.ProtoReflect.Descriptor instead.
 func (*CommittedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommittedEntry) GetTerm() uint64 {
@@ -636,13 +934,14 @@ type JoinRequest struct {
 	// The Membership.index that the sender last saw. The leader ignores a request
 	// with another value, so a delayed one cannot add a member ID a second time.
 	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	Incarnation     uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +953,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +966,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinRequest) GetMemberId() uint64 {
@@ -684,6 +983,13 @@ func (x *JoinRequest) GetMembershipIndex() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Membership is a group's replicated list of members.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -695,14 +1001,17 @@ type Membership struct {
 	// A hash of the group's first snapshot: its founding nodes and initial state.
 	FoundingHash uint64 `protobuf:"fixed64,4,opt,name=founding_hash,json=foundingHash,proto3" json:"founding_hash,omitempty"`
 	// The number of committed AddMember and RemoveMember calls.
-	NodesVersion  uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
+	NodesVersion uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
+	// A random value that the first leader commits, or 0. It distinguishes two groups
+	// that were initialized from the same files.
+	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +1023,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +1036,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -765,6 +1074,13 @@ func (x *Membership) GetNodesVersion() uint64 {
 	return 0
 }
 
+func (x *Membership) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -779,7 +1095,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +1107,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +1120,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetId() uint64 {
@@ -853,7 +1169,7 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\x0erecovery_query\x18\x03 \x01(\v2\x1c.meridian.peer.RecoveryQueryH\x00R\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\x04 \x01(\v2\x1c.meridian.peer.RecoveryReplyH\x00R\rrecoveryReply\x12?\n" +
 	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequestB\x06\n" +
-	"\x04body\"\x90\x03\n" +
+	"\x04body\"\xd2\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -869,7 +1185,14 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x127\n" +
 	"\bsnapshot\x18\f \x01(\v2\x1b.meridian.peer.RaftSnapshotR\bsnapshot\x12,\n" +
-	"\x12candidate_start_id\x18\r \x01(\x06R\x10candidateStartId\"]\n" +
+	"\x12candidate_start_id\x18\r \x01(\x06R\x10candidateStartId\x12)\n" +
+	"\x10from_incarnation\x18\x0e \x01(\x04R\x0ffromIncarnation\x12%\n" +
+	"\x0eto_incarnation\x18\x0f \x01(\x04R\rtoIncarnation\x12>\n" +
+	"\fincarnations\x18\x10 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12.\n" +
+	"\x13is_history_unproven\x18\x11 \x01(\bR\x11isHistoryUnproven\"9\n" +
+	"\vIncarnation\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -878,9 +1201,11 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\fRaftSnapshot\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"%\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x7f\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xa5\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
+	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineage\"\x91\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -892,29 +1217,55 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"membership\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
 	"\bstart_id\x18\a \x01(\x06R\astartId\x12;\n" +
-	"\tcommitted\x18\b \x01(\v2\x1d.meridian.peer.CommittedEntryR\tcommitted\"[\n" +
+	"\tcommitted\x18\b \x01(\v2\x1d.meridian.peer.CommittedEntryR\tcommitted\x12>\n" +
+	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
+	"\x05proof\x18\n" +
+	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\"\xe1\x02\n" +
+	"\x06Marker\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12>\n" +
+	"\fincarnations\x18\x06 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12!\n" +
+	"\fadopted_term\x18\a \x01(\x04R\vadoptedTerm\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\b \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18\t \x01(\x04R\n" +
+	"floorIndex\x12.\n" +
+	"\x13is_history_unproven\x18\n" +
+	" \x01(\bR\x11isHistoryUnproven\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vcommit_term\x18\x03 \x01(\x04R\n" +
-	"commitTerm\"U\n" +
+	"commitTerm\"w\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
-	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\xb3\x01\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xcd\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12/\n" +
 	"\amembers\x18\x02 \x03(\v2\x15.meridian.peer.MemberR\amembers\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
 	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\x12#\n" +
-	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\"\x93\x01\n" +
+	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\x06R\alineage\"\x93\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12*\n" +
 	"\x11rejoin_request_id\x18\x04 \x01(\x04R\x0frejoinRequestId\x12\x1f\n" +
 	"\vrejoin_term\x18\x05 \x01(\x04R\n" +
-	"rejoinTermB0Z.github.com/cinderholt/meridian/internal/peerpbb\x06proto3"
+	"rejoinTerm*Y\n" +
+	"\x05Proof\x12\x15\n" +
+	"\x11PROOF_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"PROOF_NONE\x10\x01\x12\x16\n" +
+	"\x12PROOF_INCARNATIONS\x10\x02\x12\x11\n" +
+	"\rPROOF_CURRENT\x10\x03B0Z.github.com/cinderholt/meridian/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_replication_proto_rawDescOnce sync.Once
@@ -928,34 +1279,43 @@ func file_internal_peerpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_replication_proto_rawDescData
 }
 
-var file_internal_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_peerpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_peerpb_replication_proto_goTypes = []any{
-	(*ReplicationMessage)(nil), // 0: meridian.peer.ReplicationMessage
-	(*RaftMessage)(nil),        // 1: meridian.peer.RaftMessage
-	(*RaftEntry)(nil),          // 2: meridian.peer.RaftEntry
-	(*RaftSnapshot)(nil),       // 3: meridian.peer.RaftSnapshot
-	(*RecoveryQuery)(nil),      // 4: meridian.peer.RecoveryQuery
-	(*RecoveryReply)(nil),      // 5: meridian.peer.RecoveryReply
-	(*CommittedEntry)(nil),     // 6: meridian.peer.CommittedEntry
-	(*JoinRequest)(nil),        // 7: meridian.peer.JoinRequest
-	(*Membership)(nil),         // 8: meridian.peer.Membership
-	(*Member)(nil),             // 9: meridian.peer.Member
+	(Proof)(0),                 // 0: meridian.peer.Proof
+	(*ReplicationMessage)(nil), // 1: meridian.peer.ReplicationMessage
+	(*RaftMessage)(nil),        // 2: meridian.peer.RaftMessage
+	(*Incarnation)(nil),        // 3: meridian.peer.Incarnation
+	(*RaftEntry)(nil),          // 4: meridian.peer.RaftEntry
+	(*RaftSnapshot)(nil),       // 5: meridian.peer.RaftSnapshot
+	(*RecoveryQuery)(nil),      // 6: meridian.peer.RecoveryQuery
+	(*RecoveryReply)(nil),      // 7: meridian.peer.RecoveryReply
+	(*Marker)(nil),             // 8: meridian.peer.Marker
+	(*CommittedEntry)(nil),     // 9: meridian.peer.CommittedEntry
+	(*JoinRequest)(nil),        // 10: meridian.peer.JoinRequest
+	(*Membership)(nil),         // 11: meridian.peer.Membership
+	(*Member)(nil),             // 12: meridian.peer.Member
 }
 var file_internal_peerpb_replication_proto_depIdxs = []int32{
-	1, // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
-	4, // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
-	5, // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
-	7, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
-	2, // 4: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
-	3, // 5: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
-	8, // 6: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	6, // 7: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
-	9, // 8: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
+	6,  // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
+	7,  // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
+	10, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
+	4,  // 4: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
+	5,  // 5: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
+	3,  // 6: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
+	3,  // 7: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
+	11, // 8: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	9,  // 9: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	3,  // 10: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
+	0,  // 11: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
+	3,  // 12: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
+	12, // 13: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_replication_proto_init() }
@@ -974,13 +1334,14 @@ func file_internal_peerpb_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_replication_proto_rawDesc), len(file_internal_peerpb_replication_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_peerpb_replication_proto_goTypes,
 		DependencyIndexes: file_internal_peerpb_replication_proto_depIdxs,
+		EnumInfos:         file_internal_peerpb_replication_proto_enumTypes,
 		MessageInfos:      file_internal_peerpb_replication_proto_msgTypes,
 	}.Build()
 	File_internal_peerpb_replication_proto = out.File

@@ -5,14 +5,15 @@ import (
 	"hash/fnv"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
+	"github.com/cinderholt/meridian/internal/replication/recovery"
 )
 
 // Raft assumes that equal log positions hold equal states. Each founder builds
 // the state at foundingIndex from its own configuration file, so members compare
 // a hash of it before they take part in Raft.
 
-// foundingIndex is the log index of a group's first snapshot.
-const foundingIndex = 1
+const foundingIndex = recovery.FoundingIndex
 
 // computeFoundingHash never returns 0, which stands for an empty disk.
 func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
@@ -34,4 +35,33 @@ func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) b
 			from, m.options.Directory))
 	}
 	return false
+}
+
+// isOtherLineage reports whether a node's Membership.lineage shows that its log
+// began with another initialization. Such logs differ at equal positions.
+func (m *Member) isOtherLineage(lineage uint64) bool {
+	own := m.Membership().Lineage
+	return own != lineage && own != 0 && lineage != 0
+}
+
+// checkLineage reports whether reply is from this member's own group. A member
+// stops if the other group has a leader.
+func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
+	if !m.isOtherLineage(reply.Membership.GetLineage()) {
+		return true
+	}
+	if reply.IsLeader {
+		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
+			from, m.options.Directory))
+	}
+	return false
+}
+
+// proposeLineage lets a leader name a log that has no lineage yet.
+func (m *Member) proposeLineage() {
+	if m.Membership().Lineage == 0 {
+		membership := m.Membership().CloneVT()
+		membership.Lineage = m.environment.Random().Uint64() | 1
+		m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
+	}
 }

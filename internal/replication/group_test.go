@@ -24,6 +24,8 @@ const (
 	exchangeTime = 10 * actor.TickInterval
 )
 
+var testNodeNames = []string{"a", "b", "c"}
+
 // testGroup runs three members on a simulated clock. A message or a disk write takes one tick.
 type testGroup struct {
 	t            *testing.T
@@ -44,16 +46,17 @@ type testNode struct {
 	state                     string
 	diskWork                  []func()
 	isDiskStalled, isIsolated bool
+	handleFailure             func(error)
 }
 
 func (g *testGroup) Config() *config.Config { return &g.config }
 func (g *testGroup) Random() *rand.Rand     { return g.random }
 func (g *testGroup) Now() clock.Instant     { return g.now }
-func (g *testGroup) Fail(err error)         { require.NoError(g.t, err) }
 func (*testGroup) Logger() *slog.Logger     { return slog.New(slog.DiscardHandler) }
 
 func (n *testNode) Node() *config.Node          { return n.config.FindNode(n.name) }
 func (n *testNode) Apply(_ uint64, data []byte) { n.state += string(data) }
+func (n *testNode) Fail(err error)              { n.handleFailure(err) }
 func (*testNode) SetLeadership(bool)            {}
 
 func (n *testNode) CaptureSnapshot() func(io.Writer) error {
@@ -91,6 +94,13 @@ func (n *testNode) startMember() {
 	n.member, n.diskWork = member, nil
 }
 
+// initializeMember starts the member as a founder, on a new machine.
+func (n *testNode) initializeMember() {
+	n.fs = vfs.NewMemory()
+	require.NoError(n.t, Initialize(n.fs, "/store", storage.Identity{Group: testGroupName, Node: n.name}, testNodeNames, nil))
+	n.startMember()
+}
+
 func (n *testNode) restartMember() {
 	n.fs = n.fs.Clone()
 	n.startMember()
@@ -101,15 +111,13 @@ func startGroup(t *testing.T) (g *testGroup, leader *testNode, followers []*test
 		t: t, now: clock.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)),
 		nodes: map[string]*testNode{}, adminReplies: map[uint64]*peerpb.AdminReply{},
 	}
-	names := []string{"a", "b", "c"}
-	for _, name := range names {
-		node := &testNode{testGroup: g, name: name, fs: vfs.NewMemory()}
+	for _, name := range testNodeNames {
+		node := &testNode{testGroup: g, name: name, handleFailure: func(err error) { require.NoError(t, err) }}
 		g.nodes[name], g.config.Nodes = node, append(g.config.Nodes, config.Node{Name: name, Group: testGroupName})
-		require.NoError(t, Initialize(node.fs, "/store", storage.Identity{Group: testGroupName, Node: name}, names, nil))
-		node.startMember()
+		node.initializeMember()
 	}
 	g.runFor(10 * time.Second)
-	for _, name := range names {
+	for _, name := range testNodeNames {
 		if node := g.nodes[name]; node.member.IsLeader() {
 			leader = node
 		} else {
@@ -135,17 +143,5 @@ func (g *testGroup) runFor(duration time.Duration) {
 			node.member.Tick()
 			node.member.Flush()
 		}
-	}
-}
-
-// The Raft library does not document this, and package regional relies on it.
-func TestProposeDoesNotRetainData(t *testing.T) {
-	g, leader, followers := startGroup(t)
-	initialState, data := leader.state, []byte("a")
-	require.True(t, leader.member.Propose(data))
-	data[0] = 'b'
-	g.runFor(time.Second)
-	for _, node := range append(followers, leader) {
-		require.Equal(t, initialState+"a", node.state)
 	}
 }

@@ -3,17 +3,18 @@ package replication
 // IsHistoryProven reports whether a leader's log is proven to contain every entry
 // that the group has committed. It is false after a majority could not prove that
 // its disks are current, as after a power failure or a restore from images. It is
-// then false for every later leader too, until one calls MarkHistoryHandled.
+// then false for every later leader too, until one calls MarkHistoryHandled, and no
+// such leader confirms a ReadIndex. A follower reports what its leader last told it.
 //
 // The result is valid from SetLeadership(true) on, and never changes to false
 // within a term. A log with no entry since Initialize counts as proven.
-func (m *Member) IsHistoryProven() bool { return !m.isHistoryUnproven }
+func (m *Member) IsHistoryProven() bool { return m.recovery.IsHistoryProven() }
 
 // MarkHistoryHandled reports that the entry that is being applied makes the state
 // safe even if earlier commits were lost. It does nothing unless this member leads,
 // so Apply may call it on every member, and for an entry that is replayed.
 func (m *Member) MarkHistoryHandled() {
 	if m.isLeader {
-		m.isHistoryUnproven = false
+		m.performActions(m.recovery.ObserveLeader(m.node.HardState().Term, true))
 	}
 }

@@ -9,6 +9,7 @@ package replication
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -85,8 +86,8 @@ type Member struct {
 	peers              map[uint64]*peer
 	isLeader           bool
 	hasFailed          bool
-	isHistoryUnproven  bool
 
+	marker    markerFile
 	writer    writerState
 	snapshots snapshotState
 	changes   changeState
@@ -94,7 +95,7 @@ type Member struct {
 }
 
 type counters struct {
-	logSyncs, logEntries, logBytes, snapshots, rejoins uint64
+	logSyncs, logEntries, logBytes, snapshots, rejoins, diskRollbacks, nameConflicts uint64
 }
 
 // Propose appends a copy of data to the log. It reports false if the member does not lead,
@@ -128,6 +129,7 @@ func (m *Member) Tick() {
 		m.expireSnapshotTransfers(now)
 	}
 	if m.isLeader {
+		m.proposeLineage()
 		m.reconcileMembership(now)
 	}
 }
@@ -167,4 +169,4 @@ func (m *Member) fail(err error) {
 }
 
 // Close releases the store. No background work may be running.
-func (m *Member) Close() error { return m.store.Close() }
+func (m *Member) Close() error { return errors.Join(m.marker.memory.Close(), m.store.Close()) }

@@ -8,6 +8,7 @@ import (
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/replication/raftadapter"
+	"github.com/cinderholt/meridian/internal/replication/recovery"
 )
 
 // changeState is a leader's progress in changing the membership, which it does
@@ -99,7 +100,8 @@ func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
 	isRecorded := slices.ContainsFunc(m.Membership().Members, func(member *peerpb.Member) bool {
 		return member.Id == request.MemberId || member.RejoinRequestId == request.MemberId
 	})
-	if !m.isLeader || isRecorded || request.MembershipIndex != m.Membership().Index || !slices.Contains(m.Membership().Nodes, from) {
+	isSuperseded := request.Incarnation != 0 && recovery.Incarnation(request.Incarnation) != m.recovery.Incarnations()[from]
+	if !m.isLeader || isSuperseded || isRecorded || request.MembershipIndex != m.Membership().Index || !slices.Contains(m.Membership().Nodes, from) {
 		return
 	}
 	membership := m.Membership().CloneVT()

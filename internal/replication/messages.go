@@ -33,7 +33,7 @@ func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
 	case *peerpb.ReplicationMessage_Raft:
 		m.receiveRaftMessage(from, body.Raft)
 	case *peerpb.ReplicationMessage_RecoveryQuery:
-		m.performActions(m.recovery.ReceiveQuery(m.describeLocal(), from, decodeQuery(body.RecoveryQuery)))
+		m.receiveRecoveryQuery(from, body.RecoveryQuery)
 	case *peerpb.ReplicationMessage_RecoveryReply:
 		m.receiveRecoveryReply(from, body.RecoveryReply)
 	case *peerpb.ReplicationMessage_JoinRequest:
@@ -45,6 +45,7 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 	if !m.admitRaftMessage(from, message) {
 		return
 	}
+	m.observeHistory(message)
 	m.registerPeer(message.From, from).lastHeardAt = m.environment.Now()
 	var snapshotMembership *peerpb.Membership
 	if message.Snapshot != nil {
@@ -59,6 +60,7 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 	if destination == nil {
 		return
 	}
+	m.addRecoveryFields(destination.node, message)
 	lane := peerpb.Lane_LANE_CONTROL
 	switch raftadapter.MessageType(message.Type) {
 	case raftadapter.MessageAppend:
@@ -71,10 +73,6 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 			}
 			destination.lastEmptyAppendAt = now
 		}
-	case raftadapter.MessageVote:
-		message.CandidateStartId = m.recovery.StartID()
-	case raftadapter.MessageVoteResponse:
-		message.CandidateStartId = m.recovery.GetCandidateStartID(destination.node)
 	case raftadapter.MessageSnapshot:
 		lane = peerpb.Lane_LANE_BULK
 		destination.snapshotDeadline = m.environment.Now().Add(m.getSnapshotTimeout(message.Snapshot))

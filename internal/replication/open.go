@@ -75,10 +75,6 @@ func Open(options Options) (*Member, error) {
 	m.node = raftadapter.New(raftadapter.Options{
 		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
 	}, recovered.HardState)
-	m.recovery = recovery.New(recovery.Options{
-		Node: environment.Node().Name, Random: environment.Random(),
-		ElectionTimeout: options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
-	})
 	if recovered.Snapshot.Index > 0 {
 		if err := m.restoreSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
@@ -86,6 +82,10 @@ func Open(options Options) (*Member, error) {
 	}
 	m.node.LoadEntries(recovered.Entries)
 	m.writer.durable = m.node.LastPosition()
+	m.recovery = recovery.New(recovery.Options{
+		Node: environment.Node().Name, Random: environment.Random(), Marker: m.openMarker(storeOptions.Identity),
+		ElectionTimeout: options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
+	})
 	m.node.Restart()
 	return m, nil
 }

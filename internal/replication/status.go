@@ -81,4 +81,6 @@ func (m *Member) AddCounters(counters map[string]uint64) {
 	counters["snapshots"] = m.counters.snapshots
 	counters["leader_changes"] = m.node.LeaderChangeCount()
 	counters["rejoins"] = m.counters.rejoins
+	counters["disk_rollbacks"] = m.counters.diskRollbacks
+	counters["node_name_conflicts"] = m.counters.nameConflicts
 }

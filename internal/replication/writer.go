@@ -41,6 +41,7 @@ func (m *Member) startWrite() {
 		return m.store.Append(hardState, write.Entries)
 	}, func() {
 		m.writer.startedAt, m.writer.durable = 0, last
+		m.marker.recordSync(hardState, last)
 		m.node.CompleteWrite(write)
 		m.prepareSpareSegment()
 	})

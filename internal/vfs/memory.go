@@ -22,6 +22,7 @@ type Memory struct {
 	salts    rand.PCG
 	injector FaultInjector
 	locked   map[*inode]bool
+	markers  MemoryMarkers
 	// epoch counts simulated process exits. Handles of earlier epochs are closed.
 	epoch int
 }
@@ -62,7 +63,7 @@ func newDirectory() *inode {
 
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
-	return &Memory{root: newDirectory(), locked: map[*inode]bool{}}
+	return &Memory{root: newDirectory(), locked: map[*inode]bool{}, markers: MemoryMarkers{}}
 }
 
 func splitPath(path string) []string {

@@ -68,6 +68,7 @@ func (m *Memory) Crash(random *rand.Rand) {
 	m.CloseHandles()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.markers = MemoryMarkers{}
 	m.root.crashTree(random)
 }
 
@@ -116,7 +117,7 @@ func (f *fileState) crashFile(chooseProgress func(before, after int) int) {
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Memory{root: m.root.cloneTree(map[*inode]*inode{}), salts: m.salts, locked: map[*inode]bool{}}
+	return &Memory{root: m.root.cloneTree(map[*inode]*inode{}), salts: m.salts, locked: map[*inode]bool{}, markers: m.markers}
 }
 
 func (n *inode) cloneTree(clones map[*inode]*inode) *inode {

@@ -37,6 +37,9 @@ type FS interface {
 	// LockDirectory takes an exclusive lock, which lasts until it is closed or the
 	// process exits. It fails with ErrLocked instead of blocking.
 	LockDirectory(path string) (io.Closer, error)
+	// OpenMarker returns the marker of the owner of directory, whom identity names.
+	// The caller must hold the directory's lock.
+	OpenMarker(directory, identity string) (Marker, error)
 	// GenerateSalt returns 64 random bits. It is part of FS so that file contents
 	// are unpredictable on a real disk and reproducible on a simulated one.
 	GenerateSalt() uint64
@@ -51,4 +54,18 @@ type File interface {
 	// Sync makes the contents and the size durable. After a failure, earlier writes
 	// may be readable although no later Sync will make them durable.
 	Sync() error
+}
+
+// MaxMarkerSize is the capacity of a Marker in bytes.
+const MaxMarkerSize = 8<<10 - 3
+
+// Marker is a small value in memory that outlives the process. It is lost in a
+// reboot, and is in no image of a disk. It is not safe for concurrent use.
+type Marker interface {
+	io.Closer
+	// Load returns a copy of the value, which is empty at first.
+	Load() []byte
+	// Store atomically replaces the value, and never blocks. If data exceeds
+	// MaxMarkerSize, the value may become empty.
+	Store(data []byte)
 }

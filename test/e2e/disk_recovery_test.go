@@ -172,6 +172,7 @@ func TestAttestDiskCurrentUnblocksRecovery(t *testing.T) {
 		{"voter", "witness-2", []string{"us-east-voter", "eu-central-voter", "sa-east-voter", "witness-1"}},
 	} {
 		require.NoError(t, c.Kill(append(tier.restartedNodes, tier.missingNode)...))
+		require.NoError(t, c.EmulateReboot(tier.restartedNodes...))
 		require.NoError(t, c.StartNodes(c.ctx, tier.restartedNodes...))
 		cli.waitForWarning("recovery_blocked")
 		for _, node := range tier.restartedNodes[:len(tier.restartedNodes)/2+1] {

@@ -23,6 +23,7 @@ func TestRejoinedMemberCompletesTheRemainingMajority(t *testing.T) {
 	missing, restarted := followers[0], followers[1]
 	require.NoError(t, c.Kill(missing, restarted))
 	require.NoError(t, c.WipeDisk(missing))
+	require.NoError(t, c.EmulateReboot(restarted))
 	memberID := c.readMemberID(restarted)
 
 	require.NoError(t, c.StartNodes(c.ctx, restarted))

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
+	"strings"
 )
 
 var failedTestPattern = regexp.MustCompile(`(?m)^--- (FAIL: \w+)`)
 
-// findFailingTest returns the first test of the mutated package that fails, or "".
+// findFailingTest returns the first test of the mutated package tree that fails, or "".
 func findFailingTest(m *mutation) (string, error) {
 	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
 	if err != nil {
@@ -21,7 +21,8 @@ func findFailingTest(m *mutation) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "./"+filepath.Dir(m.getPath("."))).CombinedOutput()
+	tree, _, _ := strings.Cut(m.file, "/")
+	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "./internal/"+tree+"/...").CombinedOutput()
 	if match := failedTestPattern.FindSubmatch(output); match != nil {
 		return string(match[1]), nil
 	}

@@ -13,7 +13,10 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	s.countGroupChanges(previous, next)
 	for _, before := range previous.GetNamespaces() {
 		switch after := directory.FindNamespace(next, before.Name); {
-		case before.Group == "":
+		case before.Group == "" && after.GetGroup() != "" && previous.Recovery != nil:
+			// A recovering log drops a table first, and then waits for its holders.
+			s.checkDroppedTable(before)
+		case before.Group == "" || after.GetGroup() == "" && next.Recovery != nil:
 		case after.GetGroup() == "" || after.TableId != before.TableId && !after.Imported:
 			s.checkDroppedTable(before)
 		case after.Group != before.Group:

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -17,13 +18,19 @@ const livenessTimeout = 30 * time.Second
 
 // waitUntil runs the simulation until check returns nil.
 func (s *simulation) waitUntil(check func() error) {
+	// A global log that may have lost entries must first outlast every earlier grant.
+	var recoveryWait time.Duration
 	for startedAt := s.now; ; s.runFor(min(time.Millisecond+(s.now-startedAt)/8, 100*time.Millisecond)) {
 		err := check()
 		if err == nil {
 			return
 		}
-		if s.now-startedAt > livenessTimeout {
-			s.failCheck(checkLiveness, "after %s, %v", livenessTimeout, err)
+		if round := s.directory.GetRecovery(); round != nil && !round.Verifying {
+			drift := s.timing.MaxClockDrift
+			recoveryWait = drift.Stretch(drift.Stretch(clock.FromMilliseconds(round.WaitMs)))
+		}
+		if s.now-startedAt > livenessTimeout+recoveryWait {
+			s.failCheck(checkLiveness, "after %s, %v", livenessTimeout+recoveryWait, err)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type node struct {
 	// interrupted disk operation has no effect.
 	disk *vfs.Memory
 	diskState
+	// markers belong to the machine, so they are in no image of its disk.
+	markers vfs.MemoryMarkers
 
 	isRunning              bool
 	isDestroyed            bool
@@ -42,6 +44,10 @@ func (n *node) start() {
 	}
 	n.simulation.tracef("%s starts", n)
 	n.isRunning, n.startedAt, n.pausedUntil = true, n.simulation.now, 0
+	if n.markers == nil {
+		n.markers = vfs.MemoryMarkers{}
+	}
+	n.disk.SetMarkers(n.markers)
 	n.disk.SetFaultInjector(n.interceptDiskOperation)
 	for _, g := range n.groups {
 		if n.isRunning {
@@ -71,10 +77,11 @@ func (n *node) kill(restartAt time.Duration) {
 	n.simulation.scheduleAt(restartAt, n.start)
 }
 
-// cutPower also drops or tears unsynced writes, and resets the clock.
+// cutPower also drops or tears unsynced writes, loses the markers, and resets the clock.
 func (n *node) cutPower(restartAt time.Duration) {
 	n.kill(restartAt)
 	n.disk.Crash(n.simulation.random.Rand)
+	n.markers = nil
 	n.clock = n.simulation.newClock(true, n.Voter)
 }
 

@@ -135,6 +135,11 @@ func (s *simulation) startRepairs() {
 				s.attestDestroyed(&meridianv1.AttestDestroyed{Region: entry.Region})
 			}
 		}
+		for _, g := range s.groups {
+			if awaited := directory.FindRecoveryGroup(s.directory.GetRecovery(), g.name); awaited != nil && !awaited.Reported && g.isDestroyed() {
+				s.attestDestroyed(&meridianv1.AttestDestroyed{Group: g.name})
+			}
+		}
 		for _, n := range s.global.nodes {
 			if n.isDestroyed && !directory.FindVoter(s.directory, n.Name).GetDestroyed() {
 				s.attestDestroyed(&meridianv1.AttestDestroyed{Voter: n.Name})

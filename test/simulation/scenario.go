@@ -33,6 +33,10 @@ var Directed = []Scenario{
 	{"removal-known-only-to-removed", (*simulation).runRemovalKnownOnlyToRemovedMember},
 	{"divergent-log-in-recovery", (*simulation).runDivergentLogInRecovery},
 
+	{"disk-behind-marker", (*simulation).runDiskBehindMarker},
+	{"restart-below-floor", (*simulation).runRestartBelowFloor},
+	{"returning-machine", (*simulation).runReturningMachine},
+
 	{"deposed-leader", (*simulation).runDeposedLeader},
 	{"dead-holder", (*simulation).runDeadHolder},
 	{"repeated-elections", (*simulation).runRepeatedElections},

@@ -56,7 +56,7 @@ func (s *simulation) runRandomRejoins() {
 	s.checkRecovery()
 }
 
-// provokeRejoin restarts a member with an empty disk, or with an intact or old disk
+// provokeRejoin reboots or restarts a member with an empty disk, or with an intact or old disk
 // and without the recovery replies of another member.
 func (s *simulation) provokeRejoin(g *group) {
 	order := s.random.Perm(len(g.nodes))
@@ -66,6 +66,6 @@ func (s *simulation) provokeRejoin(g *group) {
 	if s.random.drawBool(0.4) && restarted.mayLoseData() {
 		s.damageDisk(restarted, s.now, drawItem(s.random, restarted.eraseDisk, restarted.restoreRandomImage))
 	} else {
-		restarted.kill(s.now)
+		drawItem(s.random, restarted.cutPower, restarted.cutPower, restarted.kill)(s.now)
 	}
 }

@@ -154,7 +154,7 @@ func (s *simulation) runFloorOfDestroyedMember() {
 	s.dropMessages(newNodeSet(leader), allNodes, kindAppend)
 	s.addContender("a")
 	s.runFor(exchangeTime)
-	followers[0].kill(s.now)
+	followers[0].cutPower(s.now)
 	s.runFor(exchangeTime)
 	leader.destroy()
 	s.finishScript()

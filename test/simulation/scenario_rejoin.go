@@ -18,12 +18,12 @@ func (g *group) hasRejoined(n *node) bool {
 }
 
 // startRejoinScript erases one disk of five for the rest of the script, and
-// restarts an intact member, which therefore needs the leader.
+// reboots an intact member, which therefore needs the leader.
 func (s *simulation) startRejoinScript() (g *group, leader, restarted *node) {
 	g, leader, followers := s.startGroupScript(5)
 	s.holdLock("a", scriptDuration)
 	s.damageDisk(followers[0], time.Hour, followers[0].eraseDisk)
-	followers[1].kill(s.now)
+	followers[1].cutPower(s.now)
 	return g, leader, followers[1]
 }
 
@@ -48,7 +48,7 @@ func (s *simulation) runRejoinKnownOnlyToLeader() {
 	})
 	leader.destroy()
 	for _, n := range g.nodes {
-		n.kill(s.now + exchangeTime) // The commit notices in flight are lost.
+		drawItem(s.random, n.kill, n.cutPower)(s.now + exchangeTime) // The commit notices in flight are lost.
 	}
 	s.finishScript()
 }
@@ -62,7 +62,7 @@ func (s *simulation) runPausedRejoin() {
 	s.runFor(timeout / 2)
 	delayedReplies.stopMatching()
 	s.dropMessages(newNodeSet(followers[1]), allNodes, kindRecovery)
-	paused.kill(s.now)
+	paused.cutPower(s.now)
 	s.waitForInstant("the member rejoins", func() bool { return g.hasRejoined(paused) })
 	paused.pauseUntil(s.now + 6*timeout)
 	s.runFor(5 * timeout)
@@ -146,7 +146,7 @@ func (s *simulation) runRemovalKnownOnlyToRemovedMember() {
 	s.waitForInstant("the removal of its member is proposed", func() bool { return member.GetStatus().LastIndex > uint64(member.Applied().Index) })
 	s.dropMessages(newNodeSet(leader), newNodeSet(followers[1:]...), allKinds)
 	s.runFor(exchangeTime)
-	removed.kill(s.now) // It learns of its removal from the leader's recovery reply.
+	removed.cutPower(s.now) // It learns of its removal from the leader's recovery reply.
 	s.runFor(exchangeTime)
 	leader.destroy()
 	s.finishScript()

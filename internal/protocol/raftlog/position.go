@@ -23,3 +23,14 @@ func NewPosition(term, index uint64) Position { return Position{Term(term), Inde
 func (p Position) IsBehind(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
+
+// termsPerTimeline exceeds the elections that a group ever has.
+const termsPerTimeline = 1_000_000_000
+
+// Timeline numbers a range of terms. A leader has every entry that was committed
+// in its own timeline, but may lack one of an earlier timeline: a group starts a new
+// one when it cannot prove that it has lost nothing.
+func (t Term) Timeline() uint64 { return uint64(t / termsPerTimeline) }
+
+// GetNextTimelineStart returns the first term of the timeline after that of t.
+func (t Term) GetNextTimelineStart() Term { return Term(t.Timeline()+1) * termsPerTimeline }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
 func TestNumbersInThePeerProtocolAndTheLogAreStable(t *testing.T) {
@@ -117,4 +118,32 @@ func TestSoleVoterConfirmsNoReadBeforeACommitInItsTerm(t *testing.T) {
 	responses := n.takeSent(raftpb.MsgReadIndexResp)
 	require.Len(t, responses, 1)
 	require.EqualValues(t, 3, responses[0].Index)
+}
+
+func TestLeaderOfALaterTimelineReplacesCommittedEntries(t *testing.T) {
+	n := startNode(3, "x", "y")
+	n.receive(MessageHeartbeat, 2, &peerpb.RaftMessage{Term: 1, Commit: 3})
+	term := uint64(raftlog.Term(1).GetNextTimelineStart())
+	// The library would acknowledge index 3 for each of these messages.
+	n.receive(MessageAppend, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1, Entries: []*peerpb.RaftEntry{{Term: term, Index: 2}}})
+	n.receive(MessageSnapshot, 2, &peerpb.RaftMessage{Term: term, Snapshot: &peerpb.RaftSnapshot{Term: 1, Index: 1}})
+	n.syncOnce()
+	responses := n.takeSent(MessageAppendResponse)
+	require.Len(t, responses, 1)
+	require.True(t, responses[0].Reject)
+	require.Equal(t, "xy", n.state, "neither message proves a conflict")
+
+	n.receive(MessageSnapshot, 2, &peerpb.RaftMessage{Term: term, Snapshot: &peerpb.RaftSnapshot{Term: term, Index: 2, Data: []byte("z")}})
+	n.syncOnce()
+	require.Equal(t, "z", n.state)
+	require.EqualValues(t, 2, n.takeSent(MessageAppendResponse)[0].Index)
+}
+
+func TestDeactivationDropsTheVoteOfAWriteInProgress(t *testing.T) {
+	n := startNode(3)
+	n.receive(MessageVote, 2, &peerpb.RaftMessage{LogTerm: 1, Index: 1})
+	write := n.TakeWrite()
+	n.Deactivate()
+	n.CompleteWrite(write)
+	require.Empty(t, n.sent)
 }

@@ -40,6 +40,7 @@ func (*testNode) Logger() *slog.Logger { return slog.New(slog.DiscardHandler) }
 func (n *testNode) SendMessage(message *peerpb.RaftMessage)    { n.sent = append(n.sent, message) }
 func (n *testNode) ApplyEntry(_ raftlog.Position, data []byte) { n.state += string(data) }
 func (*testNode) ApplyMembership(*peerpb.Membership)           {}
+func (*testNode) IsHistoryProven() bool                        { return true }
 func (*testNode) ObserveRole()                                 {}
 func (*testNode) ObserveTerm()                                 {}
 

@@ -2,6 +2,7 @@ package raftadapter
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -54,4 +55,11 @@ func FindMember(membership *peerpb.Membership, id uint64) *peerpb.Member {
 		}
 	}
 	return nil
+}
+
+// HasMembership reports whether message has a snapshot or a membership change.
+func HasMembership(message *peerpb.RaftMessage) bool {
+	return message.Snapshot != nil || slices.ContainsFunc(message.Entries, func(entry *peerpb.RaftEntry) bool {
+		return raftpb.EntryType(entry.Type) != raftpb.EntryNormal
+	})
 }

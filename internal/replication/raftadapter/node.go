@@ -8,6 +8,7 @@
 //	progress.go  A member that lost entries rejects a heartbeat's commit index,
 //	             and the leader then lowers that member's match index.
 //	reads.go     A group of one voter confirms no read before a commit in its term.
+//	timelines.go A leader of a later timeline may lack a follower's committed entries.
 package raftadapter
 
 import (
@@ -61,6 +62,8 @@ type Host interface {
 	ObserveRole()
 	// ObserveTerm is called when a message or a campaign has raised the term.
 	ObserveTerm()
+	// IsHistoryProven reports whether a leader may confirm reads.
+	IsHistoryProven() bool
 }
 
 // Environment is the part of actor.Environment that a Node uses.
@@ -92,9 +95,10 @@ type Node struct {
 	applied    raftlog.Position
 	membership *peerpb.Membership
 
-	pendingWrite Write
-	reads        readState
-	election     electionState
+	pendingWrite      Write
+	deactivationCount int
+	reads             readState
+	election          electionState
 }
 
 // New returns a node with an empty log. The caller loads the log with ResetLog
@@ -158,6 +162,20 @@ func (n *Node) Abstain(memberID uint64, term raftlog.Term, commit raftlog.Index)
 	n.Restart()
 }
 
+// AbandonCampaign makes a candidate a follower that has counted no vote.
+func (n *Node) AbandonCampaign() {
+	if n.raw.BasicStatus().RaftState == RoleCandidate {
+		n.Restart()
+	}
+}
+
+// Deactivate makes the node a follower, and drops the responses that wait for a write.
+func (n *Node) Deactivate() {
+	n.pendingWrite.responses = nil
+	n.deactivationCount++
+	n.Restart()
+}
+
 // HardState returns the state as of the last HandleReady.
 func (n *Node) HardState() storage.HardState { return n.hardState }
 
@@ -195,6 +213,9 @@ func (n *Node) Step(encoded *peerpb.RaftMessage, snapshotMembership *peerpb.Memb
 		n.recordLeaderContact(message)
 	case MessageAppend, MessageSnapshot:
 		n.recordLeaderContact(message)
+		if !n.checkTimeline(message) {
+			return
+		}
 	case MessageRead:
 		if n.isCommitIndexStale() {
 			n.deferRead(message)

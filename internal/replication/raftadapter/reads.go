@@ -64,11 +64,11 @@ func (n *Node) startRead() {
 }
 
 // isCommitIndexStale reports whether the node leads, and has applied no entry of its
-// term. Its commit index may then be below an earlier leader's, or below its own
-// before a restart. The library omits that check in a group of one voter.
+// term or has an unproven history. Its commit index may then be below an earlier leader's,
+// or below its own before a restart. The library omits the first check for a sole voter.
 func (n *Node) isCommitIndexStale() bool {
 	status := n.raw.BasicStatus()
-	return status.RaftState == RoleLeader && raftlog.Term(status.GetTerm()) != n.applied.Term
+	return status.RaftState == RoleLeader && (raftlog.Term(status.GetTerm()) != n.applied.Term || !n.options.Host.IsHistoryProven())
 }
 
 // deferRead keeps a forwarded read until isCommitIndexStale is false. A member's
@@ -94,10 +94,11 @@ func (n *Node) completeReads(states []raft.ReadState) {
 	}
 }
 
-// ExpireReads fails the reads that have no leader, or no timely answer.
+// ExpireReads fails the reads that have no proven leader, or no timely answer.
 func (n *Node) ExpireReads(now clock.Instant) {
 	reads := &n.reads
-	if n.softState.Lead == raft.None && len(reads.waiting) > 0 {
+	isUnprovenLeader := n.Role() == RoleLeader && !n.options.Host.IsHistoryProven()
+	if (n.softState.Lead == raft.None || isUnprovenLeader) && len(reads.waiting) > 0 {
 		reads.rounds = append(reads.rounds, readRound{callbacks: reads.waiting})
 		reads.waiting = nil
 		n.failReads()

@@ -18,7 +18,8 @@ type Write struct {
 	NeedsSync bool
 	// responses are acknowledgements and votes. They are delivered only once
 	// this write and every earlier one is durable.
-	responses []*raftpb.Message
+	responses         []*raftpb.Message
+	deactivationCount int
 }
 
 // HasPendingSnapshot reports whether the next write installs a snapshot.
@@ -27,11 +28,16 @@ func (n *Node) HasPendingSnapshot() bool { return n.pendingWrite.Snapshot != nil
 // TakeWrite returns what the caller must store, with HardState, before it calls CompleteWrite.
 func (n *Node) TakeWrite() (write Write) {
 	write, n.pendingWrite = n.pendingWrite, Write{}
+	write.deactivationCount = n.deactivationCount
 	return write
 }
 
 // CompleteWrite reports that write and every earlier one is durable.
-func (n *Node) CompleteWrite(write Write) { n.deliverResponses(write.responses) }
+func (n *Node) CompleteWrite(write Write) {
+	if write.deactivationCount == n.deactivationCount {
+		n.deliverResponses(write.responses)
+	}
+}
 
 // queueWrite adds a MsgStorageAppend to the memory log and to the next write.
 //

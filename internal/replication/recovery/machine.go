@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -18,6 +19,8 @@ type Options struct {
 	Node                           string
 	Random                         *rand.Rand
 	ElectionTimeout, QueryInterval time.Duration
+	// Marker is that of the last SaveMarker action, if the disk has reached it.
+	Marker Marker
 }
 
 // Machine is the recovery of one start of a member. It is not safe for concurrent use.
@@ -26,23 +29,33 @@ type Machine struct {
 	// startID is random, and identifies this start of the member.
 	startID  uint64
 	isActive bool
-	// voteFloor is the least log position that this member may support.
-	voteFloor raftlog.Position
-	// reportedMembership and reportedCommitted are the newest in any reply.
+	// hasMarker is false from the loss of a marker until the next activation.
+	hasMarker bool
+	marker    Marker
+	// provenTerm is the last term whose leader was seen with a proven history.
+	provenTerm raftlog.Term
+	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
 	round              round
 	// joinRequestID identifies the outstanding JoinRequest, or is 0.
 	joinRequestID uint64
 	// campaigns has each node's latest request for a vote.
-	campaigns map[string]campaign
+	campaigns             map[string]campaign
+	exchangedAt           map[string]clock.Instant
+	nextDuplicateReportAt clock.Instant
 
 	actions []Action
 }
 
 // New returns the machine of an inactive member.
 func New(options Options) *Machine {
-	m := &Machine{options: options, startID: options.Random.Uint64(), campaigns: map[string]campaign{}}
+	m := &Machine{
+		options: options, startID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
+		campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
+	}
+	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.startID
+	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)
 	m.startRound()
 	return m
 }
@@ -67,6 +80,11 @@ func (m *Machine) FindSelf(local Local) *Member {
 // Tick queries the group while the member is inactive or has no leader: its ID
 // may have been removed, or its vote floor may have become unreachable.
 func (m *Machine) Tick(local Local, now clock.Instant) []Action {
+	m.nextDuplicateReportAt = min(m.nextDuplicateReportAt, now.Add(duplicateReportInterval))
+	// A starting member first applies its own log, which names its group and the members.
+	if !m.isActive && local.Applied.Index < local.Commit || m.resumeFromMarker(local) {
+		return m.takeActions()
+	}
 	needsReplies := !m.isActive || now.Sub(local.LastLeaderContactAt) >= 2*m.options.ElectionTimeout
 	if needsReplies && now.Sub(m.round.lastQueryAt) >= m.options.QueryInterval {
 		m.completeRound(local, now)
@@ -76,59 +94,73 @@ func (m *Machine) Tick(local Local, now clock.Instant) []Action {
 }
 
 // ReceiveQuery answers the node called from, even while this member is inactive.
-func (m *Machine) ReceiveQuery(local Local, from string, query Query) []Action {
+func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, query Query) []Action {
+	m.learnIncarnations(query.Incarnations, now) // Guard INCARNATION_ROUNDS
 	m.addAction(SendReply{from, Reply{
-		Nonce:      query.Nonce,
-		Term:       local.Term,
-		Last:       getReportedPosition(local),
-		Membership: m.getNewestMembership(local),
-		Committed:  m.getNewestCommitted(local),
-		IsLeader:   local.IsLeader,
-		StartID:    m.startID,
+		Nonce:        query.Nonce,
+		Term:         local.Term,
+		Last:         getReportedPosition(local),
+		Membership:   m.getNewestMembership(local),
+		Committed:    m.getNewestCommitted(local),
+		IsLeader:     local.IsLeader && m.isActive,
+		StartID:      m.startID,
+		Proof:        m.getProof(local),
+		Incarnations: maps.Clone(m.marker.Incarnations),
 	}})
 	return m.takeActions()
 }
 
 // ReceiveReply handles the answer of the node called from.
 func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, reply Reply) []Action {
+	m.checkNonce(reply.Nonce, from, now)
+	if reply.Nonce == m.round.nonce {
+		m.learnIncarnations(reply.Incarnations, now)
+	}
+	// A member that has just learned that it is superseded is in a new round.
 	if reply.Nonce != m.round.nonce {
-		return nil
+		return m.takeActions()
 	}
 	m.round.replies[from] = reply
-	if reply.Membership.Index > m.reportedMembership.Index {
-		m.reportedMembership = reply.Membership
-	}
-	if reply.Committed.Position.Index > m.reportedCommitted.Position.Index {
-		m.reportedCommitted = reply.Committed
+	if m.reportedCommitted.Position.IsBehind(reply.Committed.Position) {
+		m.reportedCommitted, m.reportedMembership = reply.Committed, reply.Membership
 	}
 	m.adoptCommitIndex(local)
-	if !m.completeRejoin(local) {
+	if !m.resumeFromMarker(local) && !m.completeRejoin(local) {
 		m.completeRound(local, now)
 		if reply.IsLeader && m.needsRejoin(local, now) {
-			m.sendJoinRequest(local, from)
+			m.requestRejoin(local, now, from, reply.Term)
 		}
 	}
 	return m.takeActions()
 }
 
-// Attest activates the member on an operator's word that its disk is current.
+// learnIncarnations repeats an inactive member's query at once if known has made a reply obsolete.
+func (m *Machine) learnIncarnations(known Incarnations, now clock.Instant) {
+	if m.mergeIncarnations(known) && !m.isActive && len(m.round.replies) > 0 {
+		m.sendQuery(now)
+	}
+}
+
+// Attest ends a recovery on an operator's word, without the missing members. The
+// word may be false, so the history is then unproven. The member has no vote floor:
+// the log that reaches it may be gone.
 func (m *Machine) Attest(local Local) ([]Action, error) {
 	if m.IsJoining(local) {
 		return nil, ErrJoining
 	}
-	if !m.isActive {
-		term, _ := m.summarizeReplies()
-		m.activate(RuleAttestation, local.MemberID, term, raftlog.Position{})
+	if m.IsRecovering(local) {
+		m.beginIncarnation(m.getNextTimelineStart(local))
+		m.activateUnproven(RuleAttestation, local, raftlog.Position{})
 	}
-	// A current disk has forgotten nothing, and the log that set the floor may be gone.
-	m.voteFloor = raftlog.Position{}
 	return m.takeActions(), nil
 }
 
 func (m *Machine) activate(rule Rule, memberID uint64, term raftlog.Term, floor raftlog.Position) {
-	m.isActive, m.voteFloor = true, floor
+	m.isActive, m.hasMarker = true, true
+	m.marker.AdoptedTerm, m.marker.VoteFloor = max(m.marker.AdoptedTerm, term), floor // Guard ADOPT_TERM
 	m.CancelRejoin()
-	m.addAction(Activate{rule, memberID, term})
+	m.saveMarker()
+	m.addAction(Activate{rule, memberID, m.marker.AdoptedTerm})
 }
 
 func (m *Machine) addAction(action Action) { m.actions = append(m.actions, action) }
@@ -139,14 +171,14 @@ func (m *Machine) takeActions() (actions []Action) {
 }
 
 func (m *Machine) getNewestMembership(local Local) Membership {
-	if m.reportedMembership.Index > local.Membership.Index {
+	if m.reportedMembership.Index > local.Membership.Index && local.Applied.IsBehind(m.reportedCommitted.Position) {
 		return m.reportedMembership
 	}
 	return local.Membership
 }
 
 func (m *Machine) getNewestCommitted(local Local) CommittedEntry {
-	if m.reportedCommitted.Position.Index > local.Applied.Index {
+	if local.Applied.IsBehind(m.reportedCommitted.Position) {
 		return m.reportedCommitted
 	}
 	return CommittedEntry{local.Applied, local.Term}
@@ -156,7 +188,7 @@ func (m *Machine) getNewestCommitted(local Local) CommittedEntry {
 // node has applied. It could otherwise wait forever for the vote of a member that
 // knows of its own removal.
 func (m *Machine) adoptCommitIndex(local Local) {
-	if !local.HasLeader && m.reportedMembership.Index > local.Membership.Index && m.reportedCommitted.Position.Index > local.Commit {
+	if !local.HasLeader && m.getNewestMembership(local).Index > local.Membership.Index && m.reportedCommitted.Position.Index > local.Commit {
 		m.addAction(AdoptCommit{m.reportedCommitted})
 	}
 }

@@ -44,11 +44,20 @@ func (m *Machine) needsRejoin(local Local, now clock.Instant) bool {
 	return m.IsJoining(local) || hasTimedOut && len(m.ListAwaitedNodes(local)) != 0
 }
 
-func (m *Machine) sendJoinRequest(local Local, leader string) {
+// requestRejoin first makes sure that the leader knows this incarnation, which it
+// passes on with the rejoin entry. A leader knows every incarnation that was active.
+func (m *Machine) requestRejoin(local Local, now clock.Instant, leader string, term raftlog.Term) {
+	if m.marker.Incarnation == 0 {
+		m.beginIncarnation(term)
+		m.sendQuery(now)
+	}
+	if !m.hasReplied(leader) {
+		return
+	}
 	if m.joinRequestID == 0 {
 		m.joinRequestID = minJoinRequestID + m.options.Random.Uint64N(maxJoinRequestID-minJoinRequestID)
 	}
-	m.addAction(SendJoinRequest{leader, JoinRequest{m.joinRequestID, m.getNewestMembership(local).Index}})
+	m.addAction(SendJoinRequest{leader, JoinRequest{m.joinRequestID, m.getNewestMembership(local).Index, m.marker.Incarnation}})
 }
 
 // completeRejoin acts, and reports true, once some member has applied the
@@ -63,6 +72,8 @@ func (m *Machine) completeRejoin(local Local) bool {
 	}
 	// A reply's committed entry is no older than its membership.
 	commitTerm := max(self.RejoinTerm, m.reportedCommitted.CommitTerm)
+	// The leader that created the entry may have missed what the group lost afterwards.
+	m.marker.IsHistoryUnproven = self.RejoinTerm != 0 && commitTerm.Timeline() != self.RejoinTerm.Timeline()
 	// A committed entry reaches this floor, so it cannot block an election.
 	m.activate(RuleRejoin, self.ID, commitTerm, raftlog.Position{Term: self.RejoinTerm, Index: membership.Index})
 	return true

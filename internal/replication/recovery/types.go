@@ -7,6 +7,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
+// FoundingIndex is the log index of a group's first snapshot.
+const FoundingIndex = 1
+
 // Member is one entry of a Membership.
 type Member struct {
 	ID        uint64
@@ -23,8 +26,8 @@ type Membership struct {
 	// Index is that of the last change.
 	Index   raftlog.Index
 	Members []Member
-	// FoundingHash is passed on to other nodes, and not interpreted.
-	FoundingHash uint64
+	// FoundingHash and Lineage are passed on to other nodes, and not interpreted.
+	FoundingHash, Lineage uint64
 }
 
 func (m Membership) findMember(matches func(Member) bool) *Member {
@@ -36,6 +39,20 @@ func (m Membership) findMember(matches func(Member) bool) *Member {
 
 func (m Membership) findID(id uint64) *Member {
 	return m.findMember(func(member Member) bool { return member.ID == id })
+}
+
+// hasMajority reports whether the nodes that match are a majority of the voters.
+func (m Membership) hasMajority(matches func(node string) bool) bool {
+	var voterCount, matchCount int
+	for _, member := range m.Members {
+		if !member.IsLearner {
+			voterCount++
+			if matches(member.Node) {
+				matchCount++
+			}
+		}
+	}
+	return 2*matchCount > voterCount
 }
 
 // Local describes the member at the time of an input.
@@ -57,8 +74,24 @@ func (l Local) hasEmptyLog() bool { return l.Applied.Index == 0 }
 // Query asks a member for the state that the sender may have acknowledged and lost.
 type Query struct {
 	// Nonce identifies the round.
-	Nonce uint64
+	Nonce        uint64
+	Incarnations Incarnations
 }
+
+// Proof is what a member knows that it remembers. The values are those of the peer protocol.
+type Proof int
+
+const (
+	// ProofUnknown is from a release without markers. It keeps no incarnations, and
+	// counts as current, as that release assumed.
+	ProofUnknown Proof = iota
+	// ProofNone is that of a member without a marker.
+	ProofNone
+	// ProofIncarnations covers the incarnations that the member has acknowledged.
+	ProofIncarnations
+	// ProofCurrent also covers every committed entry that the member has acknowledged.
+	ProofCurrent
+)
 
 // Reply answers a Query.
 type Reply struct {
@@ -72,6 +105,9 @@ type Reply struct {
 	Committed  CommittedEntry
 	IsLeader   bool
 	StartID    uint64
+	Proof      Proof
+	// Incarnations include those of the Query.
+	Incarnations Incarnations
 }
 
 // CommittedEntry is an entry that was committed in CommitTerm or an earlier term.
@@ -85,13 +121,17 @@ type CommittedEntry struct {
 type JoinRequest struct {
 	RequestID       uint64
 	MembershipIndex raftlog.Index
+	Incarnation     Incarnation
 }
 
 // Action is an output of the Machine. The member performs the actions in order.
 type Action interface{ isAction() }
 
-// SendQuery sends Query to every other node of the group.
-type SendQuery struct{ Query Query }
+// SendQuery sends Query to the node To, or to every other node of the group if To is empty.
+type SendQuery struct {
+	To    string
+	Query Query
+}
 
 // SendReply sends Reply to the node To.
 type SendReply struct {
@@ -110,6 +150,7 @@ type Rule string
 
 // The rules of the package comment.
 const (
+	RuleMarker      Rule = "the disk has reached its marker"
 	RuleAllReplies  Rule = "every member replied"
 	RuleRejoin      Rule = "the group committed a rejoin entry"
 	RuleAttestation Rule = "an operator attested the disk"
@@ -127,6 +168,23 @@ type Activate struct {
 // term to Entry.CommitTerm with it.
 type AdoptCommit struct{ Entry CommittedEntry }
 
+// SaveMarker replaces what the next start receives in Options.Marker.
+type SaveMarker struct{ Marker Marker }
+
+// Deactivate reports that the member is superseded by a later incarnation. It ends
+// its leadership or campaign, and drops its unsent votes and acknowledgements.
+type Deactivate struct{}
+
+// AbandonCampaign ends a campaign, which may have counted a superseded member's vote.
+type AbandonCampaign struct{}
+
+// ReportDuplicate reports that Witness has had a query from another process with this node's name.
+type ReportDuplicate struct{ Witness string }
+
+func (SaveMarker) isAction()      {}
+func (Deactivate) isAction()      {}
+func (AbandonCampaign) isAction() {}
+func (ReportDuplicate) isAction() {}
 func (SendQuery) isAction()       {}
 func (SendReply) isAction()       {}
 func (SendJoinRequest) isAction() {}

@@ -12,11 +12,11 @@ type campaign struct {
 }
 
 // MayCampaign reports whether the member's own log reaches its vote floor.
-func (m *Machine) MayCampaign(local Local) bool { return !local.Last.IsBehind(m.voteFloor) }
+func (m *Machine) MayCampaign(local Local) bool { return !local.Last.IsBehind(m.marker.VoteFloor) }
 
 // MaySupport reports whether the member may vote for a log that ends at candidate.
 func (m *Machine) MaySupport(local Local, candidate raftlog.Position) bool {
-	return !local.hasEmptyLog() && !candidate.IsBehind(m.voteFloor)
+	return !local.hasEmptyLog() && !candidate.IsBehind(m.marker.VoteFloor) // Guard VOTE_FLOOR
 }
 
 // RecordCampaign reports whether startID is the start of node that asked first

@@ -1,0 +1,78 @@
+package recovery
+
+// If the members that cannot prove their disks current form a majority, an entry
+// that only they had may be lost, and nothing in the group can tell. The group then
+// resumes with an unproven history, until a leader's state machine has committed an
+// entry that makes such a loss harmless.
+//
+//   - A member that recovers in that situation is unproven, and starts a new timeline.
+//     That deposes every leader from before, which may have missed the lost entries.
+//   - Each majority has an unproven member, whose vote makes its candidate unproven.
+//   - A follower takes over its leader's state. An unproven leader's entry can lift a
+//     log above a vote floor without the entries that the floor stood for.
+//   - The marker keeps the state through restarts. A member that loses its marker
+//     counts as one that cannot prove its disk, and so does an unproven one.
+
+import "github.com/cinderholt/meridian/internal/protocol/raftlog"
+
+// IsHistoryProven is false while the member is inactive.
+func (m *Machine) IsHistoryProven() bool { return m.isActive && !m.marker.IsHistoryUnproven }
+
+// ObserveUnprovenVote must be called before a candidate counts the vote of an unproven member.
+func (m *Machine) ObserveUnprovenVote() []Action {
+	m.setHistoryUnproven(true) // Guard UNPROVEN_VOTE
+	return m.takeActions()
+}
+
+// ObserveLeader records the state of the leader of term, which may be this member.
+// term must not precede the member's own.
+func (m *Machine) ObserveLeader(term raftlog.Term, isProven bool) []Action {
+	if isProven {
+		m.provenTerm = term
+	}
+	// A leader's earlier message may arrive after one that it sent once it was proven.
+	m.setHistoryUnproven(term != m.provenTerm) // Guard UNPROVEN_FOLLOWER
+	return m.takeActions()
+}
+
+func (m *Machine) setHistoryUnproven(isUnproven bool) {
+	if m.marker.IsHistoryUnproven != isUnproven {
+		m.marker.IsHistoryUnproven = isUnproven
+		m.saveMarker()
+	}
+}
+
+// activateUnproven starts the timeline after those of the member and of the replies.
+func (m *Machine) activateUnproven(rule Rule, local Local, floor raftlog.Position) {
+	m.marker.IsHistoryUnproven = true
+	m.activate(rule, local.MemberID, m.getNextTimelineStart(local), floor)
+}
+
+func (m *Machine) getNextTimelineStart(local Local) raftlog.Term {
+	term, _ := m.summarizeReplies()
+	return max(term, local.Term).GetNextTimelineStart() // Guard UNPROVEN_TERM
+}
+
+func (m *Machine) getProof(local Local) Proof {
+	switch {
+	case !m.hasMarker:
+		return ProofNone
+	case m.marker.IsHistoryUnproven || !m.MayCampaign(local): // Guard UNPROVEN_FLOOR
+		return ProofIncarnations
+	default:
+		return ProofCurrent
+	}
+}
+
+// lacksProof reports whether the replies of a complete round, whose highest position
+// is floor, may omit a committed entry. Logs without any entry count as a new group:
+// its state machine must tell such a log from an earlier one in any case.
+func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
+	return max(floor.Index, local.Last.Index) > FoundingIndex && m.getNewestMembership(local).hasMajority(func(node string) bool {
+		proof := m.round.replies[node].Proof
+		if node == m.options.Node {
+			proof = m.getProof(local)
+		}
+		return proof != ProofCurrent && proof != ProofUnknown // Guard UNPROVEN_MAJORITY
+	})
+}

@@ -1,0 +1,38 @@
+package vfs
+
+import "bytes"
+
+// MemoryMarkers holds the markers of one boot of a simulated machine.
+type MemoryMarkers map[string]*MemoryMarker
+
+// MemoryMarker is a Marker in the memory of this process.
+type MemoryMarker struct{ data []byte }
+
+// Load implements Marker.
+func (m *MemoryMarker) Load() []byte { return bytes.Clone(m.data) }
+
+// Store implements Marker.
+func (m *MemoryMarker) Store(data []byte) { m.data = append(m.data[:0], data...) }
+
+// Close implements Marker.
+func (*MemoryMarker) Close() error { return nil }
+
+// SetMarkers attaches the file system to the machine that has markers. A clone
+// stays on its machine, and Crash starts a new boot.
+func (m *Memory) SetMarkers(markers MemoryMarkers) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.markers = markers
+}
+
+// OpenMarker implements FS. A marker that was opened earlier no longer has any effect.
+func (m *Memory) OpenMarker(directory, identity string) (Marker, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	key, marker := directory+"\x00"+identity, &MemoryMarker{}
+	if previous := m.markers[key]; previous != nil {
+		marker.Store(previous.data)
+	}
+	m.markers[key] = marker
+	return marker, nil
+}

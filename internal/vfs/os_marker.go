@@ -1,0 +1,142 @@
+package vfs
+
+// A marker is a memory-mapped file in a memory file system, so Store needs no system
+// call. The file has two slots, and then one byte that selects the valid slot, so a
+// process that is killed in Store leaves the previous contents. Beside each file is
+// a symbolic link to the directory that it describes.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	markerLengthSize = 2
+	markerSlotSize   = markerLengthSize + MaxMarkerSize
+	markerFileSize   = 2*markerSlotSize + 1
+	markerLinkSuffix = ".directory"
+)
+
+type osMarker struct{ memory []byte }
+
+func (osFS) OpenMarker(directory, identity string) (Marker, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	bootID, err := readBootID()
+	if err != nil {
+		return nil, fmt.Errorf("read the kernel's boot ID: %w", err)
+	}
+	// Nothing else removes the markers of a deleted cluster before the next reboot.
+	markerDirectory, err := removeMarkers(func(described string) bool {
+		_, err := os.Stat(described)
+		return errors.Is(err, os.ErrNotExist)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// With the boot ID in its name, not even a file that survives a reboot is found again.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", bootID, directory, identity))
+	path := filepath.Join(markerDirectory, fmt.Sprintf("%x", digest[:16]))
+	if err := os.Symlink(directory, path+markerLinkSuffix); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	return mapMarker(path)
+}
+
+func mapMarker(path string) (Marker, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil && info.Size() != markerFileSize {
+		// A store into a hole would raise SIGBUS once the file system is full.
+		_, err = file.Write(make([]byte, markerFileSize))
+	}
+	if err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, markerFileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
+	}
+	return &osMarker{memory}, nil
+}
+
+// prepareMarkerDirectory returns a directory that no other user can write to.
+func prepareMarkerDirectory() (string, error) {
+	// systemd sets this variable to the paths of a unit's RuntimeDirectory.
+	parent, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	path := filepath.Join(cmp.Or(parent, defaultMarkerParent), fmt.Sprint("meridian-", os.Geteuid()))
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return "", err
+	}
+	var info unix.Stat_t
+	if err := unix.Lstat(path, &info); err != nil {
+		return "", &os.PathError{Op: "lstat", Path: path, Err: err}
+	}
+	if info.Mode&unix.S_IFMT != unix.S_IFDIR || info.Mode&0o022 != 0 || int(info.Uid) != os.Geteuid() {
+		return "", fmt.Errorf("%s (owner %d, mode %#o) must be a directory that only user %d can write to", path, info.Uid, info.Mode, os.Geteuid())
+	}
+	return path, nil
+}
+
+// removeMarkers removes each marker whose directory isObsolete.
+func removeMarkers(isObsolete func(described string) bool) (markerDirectory string, err error) {
+	if markerDirectory, err = prepareMarkerDirectory(); err != nil {
+		return "", err
+	}
+	entries, err := os.ReadDir(markerDirectory)
+	for _, entry := range entries {
+		link := filepath.Join(markerDirectory, entry.Name())
+		if described, linkErr := os.Readlink(link); linkErr == nil && isObsolete(described) {
+			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, markerLinkSuffix)), os.RemoveAll(link))
+		}
+	}
+	return markerDirectory, err
+}
+
+// RemoveMarkers removes the markers that OS keeps for the directories below
+// parentDirectory, which must be absolute, as a reboot would.
+func RemoveMarkers(parentDirectory string) error {
+	_, err := removeMarkers(func(described string) bool { return strings.HasPrefix(described, parentDirectory+"/") })
+	return err
+}
+
+func (m *osMarker) getSlot(selector byte) []byte {
+	return m.memory[int(selector%2)*markerSlotSize:][:markerSlotSize]
+}
+
+func (m *osMarker) Load() []byte {
+	slot := m.getSlot(m.memory[markerFileSize-1])
+	return bytes.Clone(slot[markerLengthSize:][:min(binary.LittleEndian.Uint16(slot), MaxMarkerSize)])
+}
+
+func (m *osMarker) Store(data []byte) {
+	if len(data) > MaxMarkerSize {
+		data = nil
+	}
+	selector := m.memory[markerFileSize-1] + 1
+	slot := m.getSlot(selector)
+	binary.LittleEndian.PutUint16(slot, uint16(copy(slot[markerLengthSize:], data)))
+	m.memory[markerFileSize-1] = selector
+}
+
+func (m *osMarker) Close() (err error) {
+	if m.memory != nil {
+		err, m.memory = unix.Munmap(m.memory), nil
+	}
+	return err
+}

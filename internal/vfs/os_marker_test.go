@@ -1,0 +1,57 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func openTestMarker(t testing.TB, directory, identity string) Marker {
+	marker, err := OS.OpenMarker(directory, identity)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, marker.Close()) })
+	return marker
+}
+
+func TestMarkerBelongsToOneDirectoryAndIdentity(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	directory := t.TempDir()
+	marker := openTestMarker(t, directory, "a")
+	for _, value := range []string{"first", "second", "3"} {
+		marker.Store([]byte(value))
+		require.Equal(t, value, string(openTestMarker(t, directory, "a").Load()))
+	}
+	require.Empty(t, openTestMarker(t, directory, "b").Load())
+	require.Empty(t, openTestMarker(t, t.TempDir(), "a").Load())
+
+	marker.Store(make([]byte, MaxMarkerSize+1))
+	require.Empty(t, marker.Load(), "an outdated value must not remain")
+}
+
+func TestMarkersAreRemovedOnRequestAndWithTheirDirectory(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	directory := t.TempDir()
+	openTestMarker(t, directory, "a").Store([]byte("x"))
+	require.NoError(t, RemoveMarkers(filepath.Dir(directory)))
+	require.Empty(t, openTestMarker(t, directory, "a").Load())
+
+	openTestMarker(t, directory, "a").Store([]byte("x"))
+	require.NoError(t, os.Remove(directory))
+	require.Empty(t, openTestMarker(t, directory, "a").Load())
+}
+
+func TestMarkerDirectoryThatOthersCanWriteToIsRefused(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	path, err := prepareMarkerDirectory()
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(path, 0o770))
+	_, err = OS.OpenMarker(t.TempDir(), "a")
+	require.ErrorContains(t, err, "must be a directory that only user")
+
+	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(t.TempDir(), path)))
+	_, err = OS.OpenMarker(t.TempDir(), "a")
+	require.ErrorContains(t, err, "must be a directory that only user")
+}
