@@ -23,6 +23,8 @@ type certsOptions struct {
 	hosts      []string
 	validity   time.Duration
 	reissue    bool
+	// keepPrevious leaves the certificates that reissue replaces valid.
+	keepPrevious bool
 
 	// config is empty without --config.
 	config *config.Config
@@ -51,25 +53,31 @@ func newCertsCommand() *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use:   "certs",
-		Short: "Create and reissue TLS certificates",
+		Short: "Create, reissue and revoke TLS certificates",
 		Example: `  meridian certs init --config meridian.toml
   meridian certs client --config meridian.toml settlement
-  meridian certs init --config meridian.toml --reissue`,
+  meridian certs init --config meridian.toml --reissue --keep-previous
+  meridian certs revoke --config meridian.toml settlement`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	for _, subcommand := range []*cobra.Command{initialize, node, client} {
-		isForNodes := subcommand != client
+	revoke := newCertsRevokeCommand(options)
+	command.AddCommand(initialize, node, client, revoke)
+	for _, subcommand := range command.Commands() {
+		isForNodes := subcommand == initialize || subcommand == node
 		subcommand.PreRunE = func(command *cobra.Command, _ []string) error { return options.resolveFlags(command, isForNodes) }
 		flags := subcommand.Flags()
 		flags.StringVar(&options.configPath, "config", "", "configuration `file` of the cluster")
 		flags.StringVar(&options.directory, "cert-dir", "", "certificate `directory` (default: tls.directory of --config)")
+		if subcommand == revoke {
+			continue
+		}
 		flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "how long the certificates are valid")
-		flags.BoolVar(&options.reissue, "reissue", false, "replace existing certificates and keys, but never the authority")
+		flags.BoolVar(&options.reissue, "reissue", false, "replace and revoke existing certificates, but never the authority")
+		flags.BoolVar(&options.keepPrevious, "keep-previous", false, "with --reissue, leave the replaced certificates valid, for a renewal without an outage")
 		if isForNodes {
 			flags.StringSliceVar(&options.hosts, "host", nil, "additional DNS name or IP `address` that clients connect to (repeatable)")
 		}
-		command.AddCommand(subcommand)
 	}
 	return command
 }
@@ -131,15 +139,30 @@ func (o *certsOptions) issueClientCertificates(identities []string) error {
 }
 
 // issueCertificates skips the names that have a certificate, unless --reissue is set.
-func (o *certsOptions) issueCertificates(names []string, issueCertificate func(name string) error) error {
+func (o *certsOptions) issueCertificates(names []string, issueCertificate func(name string) error) (err error) {
+	var replaced []revocation
+	// This also runs after a failure, because the replaced files were the only record of their serial numbers.
+	defer func() {
+		err = errors.Join(err, o.revokeCertificates(replaced, "Install the new certificates and keys. Then copy"))
+	}()
 	for _, name := range names {
 		path := pki.GetCertificatePath(o.directory, name)
 		if _, err := os.Stat(path); err == nil && !o.reissue {
 			fmt.Fprintf(o.output, "kept %s (--reissue replaces it)\n", path)
 			continue
 		}
+		previousSerial, readErr := pki.ReadSerial(o.directory, name)
 		if err := issueCertificate(name); err != nil {
 			return err
+		}
+		switch {
+		case errors.Is(readErr, fs.ErrNotExist):
+		case readErr != nil:
+			fmt.Fprintf(o.output, "the previous certificate of %s was not revoked: %v\n", name, readErr)
+		case o.keepPrevious:
+			fmt.Fprintf(o.output, "the previous certificate of %s stays valid until `meridian certs revoke --serial %s`\n", name, previousSerial)
+		default:
+			replaced = append(replaced, revocation{previousSerial, name})
 		}
 		issued, err := pki.LoadCredentials(pki.GetCertificatePath(o.directory, pki.AuthorityName), path, pki.GetKeyPath(o.directory, name))
 		if err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"os"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,15 +11,19 @@ import (
 	"github.com/cinderholt/meridian/internal/pki"
 )
 
-func TestCertsIssuesKeepsAndReissues(t *testing.T) {
-	directory := t.TempDir()
-	runCerts := func(args ...string) error {
+func newCertsRunner(directory string) func(args ...string) error {
+	return func(args ...string) error {
 		command := newCertsCommand()
 		command.SetArgs(append(args, "--config", "../config/testdata/cluster.toml", "--cert-dir", directory))
 		command.SetOut(io.Discard)
 		command.SetErr(io.Discard)
 		return command.Execute()
 	}
+}
+
+func TestCertsIssuesKeepsAndReissues(t *testing.T) {
+	directory := t.TempDir()
+	runCerts := newCertsRunner(directory)
 	readKey := func(name string) string {
 		key, err := os.ReadFile(pki.GetKeyPath(directory, name))
 		require.NoError(t, err)
@@ -50,4 +55,31 @@ func TestCertsIssuesKeepsAndReissues(t *testing.T) {
 	require.ErrorContains(t, runCerts("client", "us-1"), "name of a node")
 	require.ErrorContains(t, runCerts("client", "ca"), "reserved")
 	require.ErrorContains(t, runCerts("node", "us-9"), `node "us-9" is not in`)
+}
+
+func TestCertsRevokesOnlyTheSelectedCertificates(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, pki.CreateAuthority(directory))
+	runCerts := newCertsRunner(directory)
+	issueCertificate := func(flags ...string) (serial string) {
+		require.NoError(t, runCerts(append([]string{"client", "worker"}, flags...)...))
+		serial, err := pki.ReadSerial(directory, "worker")
+		require.NoError(t, err)
+		return serial
+	}
+	requireRevoked := func(expected ...string) {
+		t.Helper()
+		list, err := os.ReadFile(pki.GetRevocationPath(directory))
+		require.NoError(t, err)
+		require.Equal(t, expected, regexp.MustCompile(`(?m)^\w+`).FindAllString(string(list), -1))
+	}
+
+	first, second, third := issueCertificate(), issueCertificate("--reissue", "--keep-previous"), issueCertificate("--reissue")
+	require.ErrorContains(t, runCerts("revoke"), "expected a NAME or --serial")
+	require.ErrorContains(t, runCerts("revoke", "--serial", "worker"), "hexadecimal")
+	require.ErrorContains(t, runCerts("revoke", "worker", "missing"), "missing.crt")
+	require.ErrorContains(t, runCerts("revoke", "ca"), "reserved")
+	requireRevoked(second)
+	require.NoError(t, runCerts("revoke", "worker", "--serial", first, "--serial", second))
+	requireRevoked(second, first, third)
 }

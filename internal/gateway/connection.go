@@ -34,6 +34,8 @@ type connection struct {
 	lastFrameAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
+	// stopWatchingPeer is nil without TLS.
+	stopWatchingPeer func() bool
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
@@ -55,6 +57,9 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 		return
 	}
 	c.frames = protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
+	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
+		c.stopWatchingPeer = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort)
+	}
 
 	// TLS may have read frames along with the preface, and no poller reports those.
 	var requests intake
@@ -131,6 +136,9 @@ func (c *connection) readFrames(requests *intake, now time.Time) (isOpen bool, v
 
 // finish ends a connection that no reader has.
 func (c *connection) finish(violation error) {
+	if c.stopWatchingPeer != nil {
+		c.stopWatchingPeer()
+	}
 	c.close()
 	if violation == nil {
 		c.closeSocket(nil)

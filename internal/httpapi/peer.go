@@ -22,6 +22,8 @@ type peer struct {
 	// caller is nil until a request needs the gateway.
 	caller   *lockservice.Caller
 	isClosed bool
+	// stopWatching is nil until a certificate has been presented.
+	stopWatching func() bool
 }
 
 type peerKey struct{}
@@ -39,12 +41,25 @@ func (s *Server) addPeer(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, peerKey{}, added)
 }
 
-func (s *Server) removeClosedPeer(conn net.Conn, state http.ConnState) {
-	if state != http.StateClosed {
-		return
+func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
+	switch found, exists := s.peers.Load(conn); {
+	case !exists:
+	case state == http.StateActive: // It follows the TLS handshake, and precedes the first handler.
+		found.(*peer).watchCertificate(s.options.Credentials)
+	case state == http.StateClosed:
+		s.peers.Delete(conn)
+		found.(*peer).close()
 	}
-	if removed, ok := s.peers.LoadAndDelete(conn); ok {
-		removed.(*peer).close()
+}
+
+// watchCertificate closes the connection once its certificate is no longer valid.
+func (p *peer) watchCertificate(credentials *pki.Credentials) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stream, usesTLS := p.conn.(*tls.Conn); usesTLS && p.stopWatching == nil {
+		if state := stream.ConnectionState(); len(state.PeerCertificates) > 0 {
+			p.stopWatching = credentials.WatchPeer(state, func() { _ = stream.NetConn().Close() })
+		}
 	}
 }
 
@@ -52,6 +67,9 @@ func (p *peer) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
+	if p.stopWatching != nil {
+		p.stopWatching()
+	}
 	if p.caller != nil {
 		p.caller.Close()
 	}

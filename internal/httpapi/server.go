@@ -79,7 +79,7 @@ func Start(options Options) (*Server, error) {
 		Handler:           limitTransfers(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext), transferTimeout),
 		BaseContext:       func(net.Listener) context.Context { return lifetime },
 		ConnContext:       s.addPeer,
-		ConnState:         s.removeClosedPeer,
+		ConnState:         s.handleConnectionState,
 		ReadHeaderTimeout: transferTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,

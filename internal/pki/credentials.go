@@ -2,25 +2,31 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// Credentials are a certificate, its key and the trusted authorities. Handshakes
-// read the files again, and keep the previous contents until the new ones are
-// complete and consistent. Credentials are safe for concurrent use.
+// Credentials are a certificate, its key, the trusted authorities and the revocation
+// list beside them. Handshakes read the files again, and keep the previous contents
+// until the new ones are complete and consistent. Credentials are safe for concurrent use.
 type Credentials struct {
 	caFile, certFile, keyFile string
 	// node, if set, is the node that the certificate must be valid for.
 	node        string
 	reloadMutex sync.Mutex
 	current     atomic.Pointer[keyMaterial]
+	revocations revocationList
+	// peers has a *trustedPeer for each certificate that was passed to WatchPeer.
+	peers sync.Map
 }
 
 // keyMaterial is one consistent version of the three files.
@@ -46,6 +52,7 @@ func LoadNodeCredentials(directory, node string) (*Credentials, error) {
 
 func loadCredentials(caFile, certFile, keyFile, node string) (*Credentials, error) {
 	credentials := &Credentials{caFile: caFile, certFile: certFile, keyFile: keyFile, node: node}
+	credentials.revocations.path = GetRevocationPath(filepath.Dir(caFile))
 	if err := credentials.Reload(); err != nil {
 		return nil, err
 	}
@@ -62,6 +69,9 @@ func (c *Credentials) Reload() error {
 // Expiry returns when the certificate in use expires.
 func (c *Credentials) Expiry() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
 
+// CountRevocations returns the number of revoked certificates.
+func (c *Credentials) CountRevocations() int { return len(c.revocations.getSerials()) }
+
 // ServerConfig returns a new configuration that requires a node or client
 // certificate. Setting ClientAuth to tls.RequestClientCert makes the certificate
 // optional; one that is presented is still verified.
@@ -76,7 +86,8 @@ func (c *Credentials) ServerConfig() *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return nil // ClientAuth decides.
 			}
-			return verifyChain(state.PeerCertificates, c.current.Load().authorities, x509.ExtKeyUsageClientAuth)
+			return cmp.Or(verifyChain(state.PeerCertificates, c.current.Load().authorities, x509.ExtKeyUsageClientAuth),
+				c.revocations.checkChain(state.PeerCertificates))
 		},
 	}
 }
@@ -90,7 +101,8 @@ func (c *Credentials) DialConfig(node string) *tls.Config {
 		// VerifyConnection replaces the built-in check, whose authorities are fixed.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities, node)
+			return cmp.Or(verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities, node),
+				c.revocations.checkChain(state.PeerCertificates))
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.current.Load().certificate, nil
@@ -109,6 +121,14 @@ func (c *Credentials) refreshMaterial() *keyMaterial {
 }
 
 func (c *Credentials) readFiles() error {
+	// Neither kind of file waits for a problem in the other.
+	if err := errors.Join(c.revocations.update(), c.readKeyMaterial()); err != nil {
+		return err
+	}
+	return c.revocations.checkChain([]*x509.Certificate{c.current.Load().certificate.Leaf})
+}
+
+func (c *Credentials) readKeyMaterial() error {
 	var contents [][]byte
 	for _, path := range []string{c.caFile, c.certFile, c.keyFile} {
 		data, err := os.ReadFile(path)

@@ -1,6 +1,6 @@
 // Package pki issues, loads and verifies the certificates for mutual TLS.
 //
-// A certificate directory holds ca.crt, ca.key, NAME.crt and NAME.key. The
+// A certificate directory holds ca.crt, ca.key, revoked.txt, NAME.crt and NAME.key. The
 // subject's common name is the node name or client identity. A node certificate
 // has the organizational unit "meridian-node" and the server authentication
 // usage; every other certificate that the authority signed is a client's.

@@ -71,6 +71,9 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	if err := s.startHTTP(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	if s.credentials != nil {
+		go s.monitorCredentials() // Stop does not wait for it, because it can block on the disk.
+	}
 	s.logger.Info("started", "region", node.Region, "peer_address", node.PeerListenAddress, "client_address", node.ClientAddress)
 	return s, nil
 }

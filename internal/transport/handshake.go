@@ -46,7 +46,7 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 		return err
 	}
 	if t.credentials != nil {
-		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(request.To)); err != nil {
+		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(request.To), t.credentials); err != nil {
 			return err
 		}
 	}
@@ -73,7 +73,7 @@ func (t *Transport) answerHello(stream *stream) (*peer, hello, error) {
 		return nil, hello{}, err
 	}
 	if t.credentials != nil {
-		if err := stream.startTLS(tls.Server, t.credentials.ServerConfig()); err != nil {
+		if err := stream.startTLS(tls.Server, t.credentials.ServerConfig(), t.credentials); err != nil {
 			return nil, hello{}, err
 		}
 	}

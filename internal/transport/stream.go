@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -58,6 +59,8 @@ type stream struct {
 	// afterRead, if set, runs each time bytes arrive.
 	afterRead      func()
 	releaseContext func() bool
+	// stopWatchingPeer is nil until a TLS handshake has completed.
+	stopWatchingPeer func() bool
 }
 
 // newStream returns a stream that closes when ctx ends.
@@ -80,11 +83,16 @@ func (s *stream) setContext(ctx context.Context) {
 	s.releaseContext = context.AfterFunc(ctx, func() { s.socket.Close() })
 }
 
-// startTLS adds TLS, with tls.Client or tls.Server as wrapSocket.
-func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+// startTLS adds TLS, with tls.Client or tls.Server as wrapSocket. The stream closes
+// once credentials no longer accept the certificate of the peer.
+func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, credentials *pki.Credentials) error {
 	config.DynamicRecordSizingDisabled = true
 	s.tls = wrapSocket(s.socket, config)
-	return s.tls.Handshake()
+	if err := s.tls.Handshake(); err != nil {
+		return err
+	}
+	s.stopWatchingPeer = credentials.WatchPeer(s.tls.ConnectionState(), func() { s.socket.Close() })
+	return nil
 }
 
 // enableReadAhead lets one system call read many TLS records or frames.
@@ -130,6 +138,9 @@ func (s *stream) addToBatch(data []byte) (err error) {
 
 // close omits the TLS closure alert, which could block. Framing detects truncation.
 func (s *stream) close() {
+	if s.stopWatchingPeer != nil {
+		s.stopWatchingPeer()
+	}
 	s.releaseContext()
 	s.socket.Close()
 }

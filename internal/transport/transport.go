@@ -27,10 +27,7 @@ const (
 	// maintenanceInterval is the period of the one timer that serves all links.
 	maintenanceInterval = 100 * time.Millisecond
 	// minWarningInterval limits the rate of warnings that traffic can cause.
-	minWarningInterval      = time.Second
-	credentialCheckInterval = time.Minute
-	// expiryWarningPeriod is how long before its expiry a certificate is reported.
-	expiryWarningPeriod = 14 * 24 * time.Hour
+	minWarningInterval = time.Second
 )
 
 // Options configures a Transport.
@@ -137,32 +134,17 @@ func (t *Transport) startGoroutine(function func()) (isStarted bool) {
 }
 
 func (t *Transport) runMaintenance() {
-	linkTicks, credentialTicks := time.Tick(maintenanceInterval), time.Tick(credentialCheckInterval)
+	linkTicks := time.Tick(maintenanceInterval)
 	for {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-credentialTicks:
-			t.startGoroutine(t.checkCredentials) // It may block on the disk.
 		case <-linkTicks:
 			now := time.Now()
 			for _, peer := range t.topology.Load().peers {
 				peer.maintainLinks(now)
 			}
 		}
-	}
-}
-
-// checkCredentials reports problems that established connections would conceal.
-func (t *Transport) checkCredentials() {
-	if t.credentials == nil {
-		return
-	}
-	if err := t.credentials.Reload(); err != nil {
-		t.logger.Warn("TLS files are unusable; the previous ones stay in use", "error", err)
-	}
-	if expiry := t.credentials.Expiry(); time.Until(expiry) < expiryWarningPeriod {
-		t.logger.Warn("the node certificate must be reissued", "expiry", expiry)
 	}
 }
 

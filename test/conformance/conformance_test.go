@@ -23,6 +23,7 @@ var scenarios = map[string]func(*fixture){
 	"MultiLockIsAtomic":             checkMultiLockIsAtomic,
 	"Election":                      checkElection,
 	"CloseFreesLocks":               checkCloseFreesLocks,
+	"RevokedGatewayIsRejected":      checkRevokedGatewayIsRejected,
 	"InvalidInput":                  checkInvalidInput,
 	"ForcedReleaseEndsGrant":        checkForcedReleaseEndsGrant,
 	"DeadlineCountsFromSendTime":    checkDeadlineCountsFromSendTime,

@@ -47,6 +47,8 @@ func TestSecurity(t *testing.T) {
 		holder.requireExit(exitLockLost)
 		c.acquireLock(usEast, "us-east/revoked")
 	})
+	c.runStep("reissued client certificate", testReissueRevokesClientCertificate)
+	c.runStep("revoked node certificate", testRevokedNodeIsExcluded)
 	c.runStep("authority rotation", testAuthorityRotation)
 	load.requireNoLockLost()
 }

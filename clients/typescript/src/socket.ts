@@ -1,5 +1,6 @@
 import { readFile } from "node:fs/promises";
 import type { Socket } from "node:net";
+import path from "node:path";
 import tls from "node:tls";
 import type { TlsFiles } from "./config.js";
 
@@ -12,13 +13,33 @@ export type SocketWrapper = (socket: Socket, host: string) => Socket;
 /** Reads files, and returns a function that adds TLS to a socket. */
 export async function loadSocketWrapper(files: TlsFiles | undefined): Promise<SocketWrapper> {
   if (!files) return (socket) => socket;
-  const [ca, cert, key] = await Promise.all([
+  const [ca, cert, key, revokedSerials] = await Promise.all([
     readFile(files.caFile),
     readFile(files.certFile),
     readFile(files.keyFile),
+    readRevokedSerials(path.join(path.dirname(files.caFile), "revoked.txt")),
   ]);
   const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3" });
-  return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity: checkNodeCertificate });
+  const checkServerIdentity = (host: string, certificate: tls.PeerCertificate) =>
+    revokedSerials.has(BigInt(`0x${certificate.serialNumber}`))
+      ? new Error(`the certificate of ${host} with serial number ${certificate.serialNumber} is revoked`)
+      : checkNodeCertificate(host, certificate);
+  return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity });
+}
+
+/** Reads a revocation list, which need not exist: a hexadecimal serial number on each line, and comments after "#". */
+async function readRevokedSerials(file: string): Promise<Set<bigint>> {
+  const text = await readFile(file, "utf8").catch((error: unknown) => {
+    if ((error as NodeJS.ErrnoException).code === "ENOENT") return "";
+    throw error;
+  });
+  const serials = new Set<bigint>();
+  for (const [index, line] of text.split("\n").entries()) {
+    const digits = line.replace(/#.*|:/g, "").trim();
+    if (!/^[0-9a-f]*$/i.test(digits)) throw new Error(`${file}: line ${index + 1} must be a hexadecimal serial number`);
+    if (digits) serials.add(BigInt(`0x${digits}`));
+  }
+  return serials;
 }
 
 /** Replaces the host name check. Node has already verified the chain. */

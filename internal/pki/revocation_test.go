@@ -1,0 +1,78 @@
+package pki
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func revokeByName(t *testing.T, directory, name string) {
+	serial, err := ReadSerial(directory, name)
+	require.NoError(t, err)
+	require.NoError(t, RevokeCertificate(directory, serial, name))
+}
+
+func TestRevocationIsFinalAndAffectsOneCertificate(t *testing.T) {
+	for _, name := range []string{"client", "node"} {
+		directory := createDirectory(t)
+		server, client := loadByName(t, directory, "node").ServerConfig(), loadByName(t, directory, "client").DialConfig("")
+		revokeByName(t, directory, name)
+		_, err := runHandshake(t, server, client)
+		require.ErrorContains(t, err, `"`+name+`" with serial number`)
+
+		require.NoError(t, os.Remove(GetRevocationPath(directory)))
+		_, err = runHandshake(t, server, client)
+		require.ErrorContains(t, err, "is revoked")
+
+		require.NoError(t, IssueNodeCertificate(directory, "node", nil, time.Hour))
+		require.NoError(t, IssueClientCertificate(directory, "client", time.Hour))
+		_, err = runHandshake(t, server, client)
+		require.NoError(t, err)
+	}
+}
+
+func TestEditedListAppliesDespiteOtherErrors(t *testing.T) {
+	directory := createDirectory(t)
+	server, client := loadByName(t, directory, "node"), loadByName(t, directory, "client")
+	serial, err := ReadSerial(directory, "client")
+	require.NoError(t, err)
+	text := "\uFEFF 00:" + strings.ToLower(serial) + "\r\n\r\n# comment\r\nsettlement"
+	require.NoError(t, os.WriteFile(GetRevocationPath(directory), []byte(text), 0o600))
+	require.NoError(t, os.Remove(GetKeyPath(directory, "node")))
+	require.ErrorContains(t, server.Reload(), `line 4: serial number "settlement" must be hexadecimal`)
+	_, err = runHandshake(t, server.ServerConfig(), client.DialConfig(""))
+	require.ErrorContains(t, err, "is revoked")
+}
+
+func TestRecheckClosesConnectionsThatAHandshakeWouldReject(t *testing.T) {
+	for expected, invalidatePeer := range map[string]func(t *testing.T, directory string){
+		"is revoked":  func(t *testing.T, directory string) { revokeByName(t, directory, "client") },
+		"has expired": func(*testing.T, string) { time.Sleep(2 * time.Hour) },
+		"unknown authority": func(t *testing.T, directory string) {
+			require.NoError(t, os.Rename(GetCertificatePath(createDirectory(t), AuthorityName), GetCertificatePath(directory, AuthorityName)))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			directory := createDirectory(t)
+			server := loadByName(t, directory, "node")
+			state, err := runHandshake(t, server.ServerConfig(), loadByName(t, directory, "client").DialConfig(""))
+			require.NoError(t, err)
+			closed := make(chan struct{})
+			server.WatchPeer(state, func() { close(closed) })
+			server.WatchPeer(state, func() { t.Error("a connection was closed after stop") })()
+			require.Empty(t, server.RecheckPeers())
+
+			invalidatePeer(t, directory)
+			require.NoError(t, server.Reload())
+			causes := server.RecheckPeers()
+			require.Len(t, causes, 1, expected)
+			require.ErrorContains(t, causes[0], expected)
+			<-closed
+			require.Empty(t, server.RecheckPeers())
+		})
+	}
+}
