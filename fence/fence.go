@@ -19,7 +19,8 @@ var (
 	// ErrStaleToken reports that a later holder has reached the resource. It is
 	// final: the caller has lost the lock, and must not retry with the same token.
 	ErrStaleToken = errors.New("stale fencing token")
-	// ErrInvalidArgument reports an empty lock name or a token that is not positive.
+	// ErrInvalidArgument reports an empty lock name, a token that is not positive, or a
+	// transaction that cannot be fenced.
 	ErrInvalidArgument = errors.New("invalid fencing argument")
 )
 

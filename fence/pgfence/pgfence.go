@@ -15,8 +15,10 @@ import (
 
 // raiseMark locks the row until the transaction ends. It writes the row even if
 // the token is unchanged: above READ COMMITTED, that is what fails a successor
-// whose snapshot predates this transaction's commit.
-const raiseMark = `INSERT INTO %s AS mark (lock_name, token) VALUES ($1, $2) ` + keepHigherMark + ` RETURNING token`
+// whose snapshot predates this transaction's commit. Its second result detects a
+// savepoint, in which a row gets another ID than the transaction's 32 low bits.
+const raiseMark = `INSERT INTO %s AS mark (lock_name, token) VALUES ($1, $2) ` + keepHigherMark + `
+	RETURNING token, xmin::text::bigint <> mod(txid_current(), 4294967296)`
 
 // unpreparedMode leaves no prepared statement on the server connection, which a
 // pooler in transaction mode shares among clients.
@@ -29,7 +31,7 @@ type Database interface {
 
 var readCommitted = pgx.TxOptions{IsoLevel: pgx.ReadCommitted}
 
-// Check fences tx. Call it first in the transaction, and not inside a savepoint.
+// Check fences tx. Call it first in the transaction; inside a savepoint it fails.
 // It waits for other fenced transactions on lock, raises the mark to token, and
 // blocks other holders until tx ends. If token is below the mark, it returns
 // fence.ErrStaleToken.
@@ -51,8 +53,12 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 		return err
 	}
 	var mark int64
-	if err := tx.QueryRow(ctx, fmt.Sprintf(raiseMark, table), unpreparedMode, lock, token).Scan(&mark); err != nil {
+	var isInSavepoint bool
+	if err := tx.QueryRow(ctx, fmt.Sprintf(raiseMark, table), unpreparedMode, lock, token).Scan(&mark, &isInSavepoint); err != nil {
 		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, token, err)
+	}
+	if isInSavepoint {
+		return fmt.Errorf("%w: tx must not be inside a savepoint, whose rollback would undo the check", fence.ErrInvalidArgument)
 	}
 	return fence.CompareToken(lock, token, mark)
 }

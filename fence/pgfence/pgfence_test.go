@@ -110,6 +110,7 @@ func TestFencing(t *testing.T) {
 			"stale holder waits for first use":  testStaleHolderWaitsForFirstUse,
 			"rollback restores the mark":        testRollbackRestoresMark,
 			"concurrent holders write in order": testConcurrentHoldersWriteInOrder,
+			"savepoint is rejected":             testSavepointIsRejected,
 			"arguments":                         testArguments,
 		} {
 			t.Run(string(level)+"/"+name, func(t *testing.T) { test(fixture{t, setup.url, pgx.TxOptions{IsoLevel: level}}) })
@@ -167,6 +168,16 @@ func testConcurrentHoldersWriteInOrder(f fixture) {
 	tokens := f.readTokens()
 	require.True(f, slices.IsSorted(tokens), "committed tokens: %v", tokens)
 	require.Contains(f, tokens, int64(connectionCount))
+}
+
+// A rollback to the savepoint would leave the rest of the transaction unfenced.
+func testSavepointIsRejected(f fixture) {
+	require.NoError(f, f.commitRow(f.openConnection(), 1))
+	for _, lock := range []string{f.Name(), f.Name() + "/new"} {
+		savepoint, err := f.beginTransaction().Begin(f.Context())
+		require.NoError(f, err)
+		require.ErrorIs(f, pgfence.Check(f.Context(), savepoint, lock, 1), fence.ErrInvalidArgument)
+	}
 }
 
 func testArguments(f fixture) {
