@@ -20,3 +20,18 @@ that is cut exactly between two certificates cannot be told from a complete one.
 
 `tls.Config` fixes its authorities, so verification is in `VerifyConnection`. `GetConfigForClient` was rejected: the
 configuration that it returns would omit the ALPN protocols that an HTTP server adds to the outer one.
+
+## Revoking one certificate
+
+After `--reissue`, the old certificate still took locks.
+
+| Option | Result |
+|---|---|
+| A signed CRL | Existing authorities lack the `cRLSign` usage. The list has the same trust as `ca.crt` beside it, so a signature adds nothing |
+| A key in the configuration file | Clients have no such file, and must reject a stolen node certificate too |
+| Extra PEM blocks in `ca.crt` | Distributed for free, but other TLS libraries read that file, and might fail on the blocks or trust them |
+| Serial numbers in `revoked.txt` | Chosen. Not fingerprints: anyone can change an ECDSA signature, and with it the fingerprint, and keep it valid |
+
+`--reissue` revokes by default, since forgetting `--keep-previous` costs reconnects, and forgetting to revoke leaves a stolen key
+working. Open connections register with their certificate, so the check each second costs one step per certificate, not per connection.
+Nodes do not pass the list to each other, so a node that was missed still accepts the certificate.

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/descriptors"
 	"github.com/cinderholt/meridian/internal/gateway"
@@ -73,7 +74,7 @@ func Start(options Options) (*Server, error) {
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	s := &Server{options: options, cancelRequests: cancel, errorWriter: connect.NewErrorWriter()}
 	if options.Gateway != nil {
-		s.service = lockservice.New(options.Gateway, configuration.Timing.MaxClockDrift)
+		s.service = lockservice.New(options.Gateway, func() clock.Drift { return options.GetConfig().Timing.MaxClockDrift })
 	}
 	s.server = &http.Server{
 		Handler:           limitTransfers(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext), transferTimeout),

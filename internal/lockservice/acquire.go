@@ -113,7 +113,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
 			// The caller sent its request before receivedAt, so its clock had advanced
 			// by at least Shrink(elapsed) at this transmission.
-			validity := s.drift.Shrink(elapsed) + clock.FromMilliseconds(response.ValidityMs)
+			validity := s.getDrift().Shrink(elapsed) + clock.FromMilliseconds(response.ValidityMs)
 			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))

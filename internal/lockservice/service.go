@@ -15,8 +15,8 @@ import (
 // Service is safe for concurrent use. The context of each call must come from
 // Caller.BindContext.
 type Service struct {
-	gateway *gateway.Gateway
-	drift   clock.Drift
+	gateway  *gateway.Gateway
+	getDrift func() clock.Drift
 	// lifetime ends at Close, and closes every connection.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -46,9 +46,9 @@ type Caller struct {
 
 type callerKey struct{}
 
-// New returns a Service for a cluster whose max_clock_drift is drift.
-func New(gateway *gateway.Gateway, drift clock.Drift) *Service {
-	s := &Service{gateway: gateway, drift: drift, identities: map[string]*identity{}}
+// New returns a Service. getDrift returns the max_clock_drift in effect.
+func New(gateway *gateway.Gateway, getDrift func() clock.Drift) *Service {
+	s := &Service{gateway: gateway, getDrift: getDrift, identities: map[string]*identity{}}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s
 }

@@ -248,6 +248,8 @@ type Envelope struct {
 	Lane     Lane                   `protobuf:"varint,5,opt,name=lane,proto3,enum=meridian.peer.Lane" json:"lane,omitempty"`
 	// The sender's Directory.log_id, if directory.IsLogScoped is true for the body.
 	GlobalLogId uint64 `protobuf:"fixed64,40,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
+	// The sender's configured max_clock_drift. 0 stands for 0.1.
+	MaxClockDrift float64 `protobuf:"fixed64,90,opt,name=max_clock_drift,json=maxClockDrift,proto3" json:"max_clock_drift,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Replication
@@ -345,6 +347,13 @@ func (x *Envelope) GetLane() Lane {
 func (x *Envelope) GetGlobalLogId() uint64 {
 	if x != nil {
 		return x.GlobalLogId
+	}
+	return 0
+}
+
+func (x *Envelope) GetMaxClockDrift() float64 {
+	if x != nil {
+		return x.MaxClockDrift
 	}
 	return 0
 }
@@ -2096,14 +2105,15 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xb7\r\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xdf\r\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
 	"\tfrom_role\x18\x03 \x01(\x0e2\x11.meridian.v1.RoleR\bfromRole\x12*\n" +
 	"\ato_role\x18\x04 \x01(\x0e2\x11.meridian.v1.RoleR\x06toRole\x12'\n" +
 	"\x04lane\x18\x05 \x01(\x0e2\x13.meridian.peer.LaneR\x04lane\x12\"\n" +
-	"\rglobal_log_id\x18( \x01(\x06R\vglobalLogId\x12E\n" +
+	"\rglobal_log_id\x18( \x01(\x06R\vglobalLogId\x12&\n" +
+	"\x0fmax_clock_drift\x18Z \x01(\x01R\rmaxClockDrift\x12E\n" +
 	"\vreplication\x18\x06 \x01(\v2!.meridian.peer.ReplicationMessageH\x00R\vreplication\x12,\n" +
 	"\x05batch\x18\a \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12<\n" +
 	"\vbatch_reply\x18\b \x01(\v2\x19.meridian.peer.BatchReplyH\x00R\n" +

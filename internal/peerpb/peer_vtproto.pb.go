@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -33,6 +34,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.ToRole = m.ToRole
 	r.Lane = m.Lane
 	r.GlobalLogId = m.GlobalLogId
+	r.MaxClockDrift = m.MaxClockDrift
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
@@ -726,6 +728,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.GlobalLogId != that.GlobalLogId {
+		return false
+	}
+	if this.MaxClockDrift != that.MaxClockDrift {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1955,6 +1960,14 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MaxClockDrift != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MaxClockDrift))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.GlobalLogId != 0 {
 		i -= 8
@@ -3862,6 +3875,9 @@ func (m *Envelope) SizeVT() (n int) {
 		n += vtmsg.SizeVT()
 	}
 	if m.GlobalLogId != 0 {
+		n += 10
+	}
+	if m.MaxClockDrift != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -5779,6 +5795,17 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Envelope_AdoptedView{AdoptedView: v}
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClockDrift", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MaxClockDrift = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9778,6 +9805,17 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Envelope_AdoptedView{AdoptedView: v}
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClockDrift", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MaxClockDrift = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,7 @@ type latencySource interface {
 func (s *Server) startHTTP() (err error) {
 	if s.node.HTTPAddress != "" {
 		s.http, err = httpapi.Start(httpapi.Options{
-			GetConfig: s.config.Load, Node: s.node, Credentials: s.credentials, Logger: s.logger, Gateway: s.gateway, TakeSample: s.takeSample,
+			GetConfig: s.drift.getEffectiveConfig, Node: s.node, Credentials: s.credentials, Logger: s.logger, Gateway: s.gateway, TakeSample: s.takeSample,
 		})
 	}
 	return err

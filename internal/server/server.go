@@ -37,6 +37,7 @@ type role struct {
 type Server struct {
 	node        *config.Node
 	config      atomic.Pointer[config.Config]
+	drift       *driftTracker
 	logger      *slog.Logger
 	credentials *pki.Credentials
 	transport   *transport.Transport
@@ -61,6 +62,7 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	}
 	s := &Server{node: node, logger: logger.With("node", name), roles: map[meridianv1.Role]*role{}}
 	s.config.Store(cfg)
+	s.drift = newDriftTracker(cfg, s.logger)
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
 	if err := s.openRoles(cfg); err != nil {
 		return nil, errors.Join(err, s.close())
@@ -105,7 +107,7 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	} {
 		if candidate.isEnabled {
 			enabled := &role{loop: actor.NewLoop(actor.LoopOptions{
-				Role: candidate.kind, Node: s.node.Name, Config: s.config.Load,
+				Role: candidate.kind, Node: s.node.Name, Config: s.drift.getEffectiveConfig,
 				Logger: s.logger.With("role", candidate.name), Send: s.sendEnvelope, Fail: s.cancel,
 			})}
 			s.roles[candidate.kind] = enabled
@@ -162,6 +164,7 @@ func (s *Server) openGateway(opened *role) (err error) {
 }
 
 func (s *Server) sendEnvelope(envelope *peerpb.Envelope) {
+	s.drift.writeSetting(envelope)
 	if envelope.To == s.node.Name {
 		s.deliverEnvelope(envelope)
 	} else {
@@ -170,6 +173,7 @@ func (s *Server) sendEnvelope(envelope *peerpb.Envelope) {
 }
 
 func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
+	s.drift.readSetting(envelope)
 	if recipient := s.roles[envelope.ToRole]; recipient != nil {
 		recipient.loop.Deliver(envelope)
 	}
@@ -183,6 +187,7 @@ func (s *Server) Reload(cfg *config.Config) error {
 		return fmt.Errorf("a change to cluster, generation, timing, tls or the entry of node %s needs a restart", s.node.Name)
 	}
 	s.config.Store(cfg)
+	s.drift.setConfig(cfg)
 	s.transport.SetConfig(cfg)
 	if s.gateway != nil {
 		s.gateway.SetConfig(cfg)

@@ -1,0 +1,14 @@
+package main
+
+// These guards are outside the simulated actors, so their packages' tests must fail.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"one-mark-table", "../fence/pgfence/table.go", "len(tables) > 1", "false"},
+		{"no-temporary-mark-table", "../fence/pgfence/table.go", " AND relpersistence <> 't'", ""},
+		{"replicated-mark", "../fence/pgfence/commit.go", `message.SeverityUnlocalized == "WARNING"`, "false"},
+		{"locked-uses-acquire-id", "lockstate/commands.go", "c.version >= lockedEndsIDVersion", "false"},
+		{"kill-on-watchdog-exit", "supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
+		{"revoked-certificate", "pki/revocation.go", "l.getSerials()[serial]", "false"},
+		{"highest-clock-drift", "server/drift.go", "max(effective.Timing.MaxClockDrift, setting)", "configured.Timing.MaxClockDrift"},
+	}...)
+}
