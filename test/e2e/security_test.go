@@ -167,6 +167,8 @@ func testIdentityLimits(t *testing.T, c *testCluster) {
 func testAuthorityRotation(t *testing.T, c *testCluster) {
 	cli, liveDirectory, newDirectory := c.newCLI(usEast), c.CertificateDirectory(), t.TempDir()
 	oldIdentityCLI := c.newIdentityCLI("reader")
+	oldWatchEnded, err := startHTTPWatch(t, c.copyCredentials("reader"), true)
+	require.NoError(t, err)
 	cli.runCommand("certs", "init", "--config", c.getNode(identityGateway).ConfigPath, "--cert-dir", newDirectory)
 	cli.runCommand("certs", "client", "--cert-dir", newDirectory, devcluster.ClientIdentity)
 
@@ -179,6 +181,7 @@ func testAuthorityRotation(t *testing.T, c *testCluster) {
 		}
 	}
 	require.NoError(t, os.WriteFile(authorityPath, newAuthority, 0o600))
+	receiveValue(t, oldWatchEnded)
 	cli.acquireAndRelease("us-east/rotation")
 	require.Contains(t, oldIdentityCLI.runFailingCommand(exitUnavailable, "get", "us-east/rotation"), "certificate")
 
