@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEventCount bounds the descriptors that one Wait returns.
-const maxEventCount = 256
+// MaxEventCount bounds the descriptors that one Wait returns.
+const MaxEventCount = 256
 
 // waitable is a descriptor that a goroutine waits for in Go's network poller. A
 // blocking system call would keep a processor from the other goroutines.

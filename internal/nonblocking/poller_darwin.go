@@ -10,7 +10,7 @@ import (
 // Wait; any may call the other methods.
 type Poller struct {
 	queue       waitable
-	events      [maxEventCount]unix.Kevent_t
+	events      [MaxEventCount]unix.Kevent_t
 	descriptors []int
 }
 

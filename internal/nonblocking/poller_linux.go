@@ -14,7 +14,7 @@ type Poller struct {
 	// only in Wait, so input that arrives at other times wakes no thread.
 	sockets     int
 	notifier    waitable
-	events      [maxEventCount]unix.EpollEvent
+	events      [MaxEventCount]unix.EpollEvent
 	descriptors []int
 }
 
@@ -59,7 +59,7 @@ func (p *Poller) Remove(descriptor int) error {
 func (p *Poller) Wait() (descriptors []int, err error) {
 	p.descriptors = p.descriptors[:0]
 	waitErr := p.notifier.raw.Read(func(notifier uintptr) (isDone bool) {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, 0, 0, 0)
 		if errno != 0 || count == 0 {
 			err = controlEpoll(int(notifier), unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN|unix.EPOLLONESHOT)
 			return err != nil

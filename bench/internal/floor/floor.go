@@ -36,11 +36,15 @@ const (
 	redialDelay      = 20 * time.Millisecond
 )
 
+func encodeFrame(size int) []byte {
+	encoded := make([]byte, headerSize+size)
+	binary.LittleEndian.PutUint32(encoded, uint32(size))
+	return encoded
+}
+
 // writeFrame sends size bytes of payload. The reader of connection reports a failure.
 func writeFrame(connection net.Conn, size int) {
-	frame := make([]byte, headerSize+size)
-	binary.LittleEndian.PutUint32(frame, uint32(size))
-	if _, err := connection.Write(frame); err != nil {
+	if _, err := connection.Write(encodeFrame(size)); err != nil {
 		connection.Close()
 	}
 }
@@ -78,20 +82,30 @@ func dialUntilConnected(ctx context.Context, address string) (net.Conn, error) {
 
 // serveFrames reads the frames of each connection that listener accepts, and
 // returns the first error of tasks once all have ended. ctx must be that of tasks.
-func serveFrames(ctx context.Context, tasks *errgroup.Group, listener net.Listener, bufferSize int, handleFrame func(sender net.Conn, size int)) error {
-	context.AfterFunc(ctx, func() { listener.Close() })
+func serveFrames(ctx context.Context, tasks *errgroup.Group, listener net.Listener, handleFrame func(frame)) error {
 	tasks.Go(func() error {
-		for {
-			accepted, err := listener.Accept()
-			if err != nil {
-				return err
-			}
+		return acceptConnections(ctx, listener, func(accepted net.Conn) error {
 			sender := nonblocking.WrapConn(accepted)
 			tasks.Go(func() error {
-				_ = readFrames(ctx, sender, bufferSize, func(size int) { handleFrame(sender, size) }) // A sender may disconnect.
+				_ = readFrames(ctx, sender, peerBufferSize, func(size int) { handleFrame(frame{sender, size}) }) // A sender may disconnect.
 				return nil
 			})
-		}
+			return nil
+		})
 	})
 	return tasks.Wait()
+}
+
+// acceptConnections closes listener when ctx ends.
+func acceptConnections(ctx context.Context, listener net.Listener, addConnection func(net.Conn) error) error {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		accepted, err := listener.Accept()
+		if err == nil {
+			err = addConnection(accepted)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }

@@ -5,8 +5,6 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // queue is an unbounded FIFO queue that is safe for concurrent use.
@@ -57,10 +55,6 @@ func (b *batcher[T]) consumeBatches(ctx context.Context, interval time.Duration,
 		if err := handleBatch(b.pending.pop(math.MaxInt)); err != nil {
 			return err
 		}
-		if interval > 0 {
-			// An idle Go runtime rounds its own timers up to a millisecond.
-			duration := unix.NsecToTimespec(int64(interval))
-			_ = unix.Nanosleep(&duration, nil) // EINTR only shortens one interval.
-		}
+		time.Sleep(interval)
 	}
 }

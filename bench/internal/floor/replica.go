@@ -31,7 +31,7 @@ func ServeFollower(ctx context.Context, listener net.Listener, directory string)
 	tasks.Go(func() error {
 		return syncEntries(ctx, directory, unsynced, func(entries []frame) { writeFrame(entries[0].sender, len(entries)) })
 	})
-	return serveFrames(ctx, tasks, listener, peerBufferSize, func(leader net.Conn, size int) { unsynced.addItem(frame{leader, size}) })
+	return serveFrames(ctx, tasks, listener, unsynced.addItem)
 }
 
 // ServeLeader joins the gateways' batches into at most one entry per interval. It
@@ -69,7 +69,7 @@ func ServeLeader(ctx context.Context, listener net.Listener, directory string, f
 			return nil
 		})
 	})
-	return serveFrames(ctx, tasks, listener, peerBufferSize, func(gateway net.Conn, size int) { unproposed.addItem(frame{gateway, size}) })
+	return serveFrames(ctx, tasks, listener, unproposed.addItem)
 }
 
 // quorumTracker answers the batches of each entry that a majority has synced.
