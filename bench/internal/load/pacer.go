@@ -18,8 +18,8 @@ const (
 	// maxOutstandingCycles bounds a worker's memory, release queues included, when
 	// the cluster does not keep up.
 	maxOutstandingCycles = 500_000
-	// arrivalRatePerPacer leaves a pacer time for releases.
-	arrivalRatePerPacer = 25_000
+	// arrivalRatePerPacer leaves a pacer time to write each try and its release to a socket.
+	arrivalRatePerPacer = 10_000
 	// minPacerSleep limits a pacer's wake-ups to 20,000 per second.
 	minPacerSleep = 50 * time.Microsecond
 	// maxPacerSleep bounds the time until a pacer notices the end of its context.
@@ -52,7 +52,7 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 	if r.traffic.BurstDuration > 0 {
 		peakRate *= r.traffic.BurstFactor
 	}
-	pacerCount := min(int(math.Ceil(peakRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)/2, 1))
+	pacerCount := min(int(math.Ceil(peakRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)*3/4, 1))
 	for range pacerCount {
 		p := &pacer{run: r, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
 			traffic: &r.traffic, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
