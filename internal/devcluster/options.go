@@ -21,7 +21,7 @@ type Options struct {
 	// Zero selects free ports that no concurrent cluster can select.
 	BasePort int
 
-	// The next four fields are fixed when the cluster is created. On a restart,
+	// The next five fields are fixed when the cluster is created. On a restart,
 	// each must be zero or unchanged.
 
 	// Regions defaults to ListDefaultRegions. A single region has no witnesses
@@ -35,6 +35,9 @@ type Options struct {
 	// SeparateGateways is the number of gateway processes in each region, named
 	// REGION-gateway-1 and so on. Zero embeds a gateway in each replica instead.
 	SeparateGateways int
+	// VotersPerRegion is 1 (the default) for a separate process REGION-voter, or 3
+	// for a voter in each of the replicas REGION-1 to REGION-3.
+	VotersPerRegion int
 
 	// Timing takes its zero fields from config.DefaultTiming.
 	Timing config.Timing

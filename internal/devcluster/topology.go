@@ -58,6 +58,8 @@ type topology struct {
 	ReplicaCount     int      `json:"replica_count"`
 	GroupsPerRegion  int      `json:"groups_per_region"`
 	SeparateGateways int      `json:"separate_gateways"`
+	// VotersPerRegion is 0 or 1 for one separate voter.
+	VotersPerRegion int `json:"voters_per_region,omitempty"`
 }
 
 // applyOptions returns t with the non-zero fields of options.
@@ -68,6 +70,7 @@ func (t topology) applyOptions(options Options) topology {
 	t.ReplicaCount = cmp.Or(options.ReplicaCount, t.ReplicaCount)
 	t.GroupsPerRegion = cmp.Or(options.GroupsPerRegion, t.GroupsPerRegion)
 	t.SeparateGateways = cmp.Or(options.SeparateGateways, t.SeparateGateways)
+	t.VotersPerRegion = cmp.Or(options.VotersPerRegion, t.VotersPerRegion)
 	return t
 }
 
@@ -75,6 +78,8 @@ func (t topology) validate() error {
 	switch {
 	case t.ReplicaCount != 3 && t.ReplicaCount != 5:
 		return fmt.Errorf("replica count (%d) must be 3 or 5", t.ReplicaCount)
+	case !slices.Contains([]int{0, 1, 3}, t.VotersPerRegion):
+		return fmt.Errorf("voters per region (%d) must be 1 or 3", t.VotersPerRegion)
 	case t.GroupsPerRegion < 0 || t.SeparateGateways < 0:
 		return fmt.Errorf("GroupsPerRegion (%d) and SeparateGateways (%d) must not be negative", t.GroupsPerRegion, t.SeparateGateways)
 	case slices.Contains(t.Regions, WitnessSite):
@@ -84,8 +89,8 @@ func (t topology) validate() error {
 }
 
 func (t topology) String() string {
-	return fmt.Sprintf("replicas=%d groups_per_region=%d separate_gateways=%d regions=%v",
-		t.ReplicaCount, t.GroupsPerRegion, t.SeparateGateways, t.Regions)
+	return fmt.Sprintf("replicas=%d voters=%d groups_per_region=%d separate_gateways=%d regions=%v",
+		t.ReplicaCount, max(t.VotersPerRegion, 1), t.GroupsPerRegion, t.SeparateGateways, t.Regions)
 }
 
 func (t topology) listGroups(region string) []string {
@@ -106,7 +111,13 @@ func (t topology) listRegionNodes(region string) []NodeSpec {
 	for index := range t.SeparateGateways {
 		specs = append(specs, NodeSpec{Name: fmt.Sprintf("%s-gateway-%d", region, index+1), Region: region, Gateway: true})
 	}
-	return append(specs, NodeSpec{Name: region + "-voter", Region: region, Voter: true})
+	if t.VotersPerRegion <= 1 {
+		return append(specs, NodeSpec{Name: region + "-voter", Region: region, Voter: true})
+	}
+	for index := range t.VotersPerRegion {
+		specs[index].Voter = true
+	}
+	return specs
 }
 
 func (t topology) listNodes() []NodeSpec {

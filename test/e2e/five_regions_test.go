@@ -159,6 +159,7 @@ func TestBothSidesOfSplitServeTheirOwnNamespaces(t *testing.T) {
 	}
 	smallSide := []string{usEast, euCentral}
 	require.NoError(t, c.Partition(smallSide...))
+	require.NoError(t, c.Restart(c.ctx, "eu-central-voter"))
 
 	// The commands have no --timeout, so only a refusal ends them.
 	var refused []*process

@@ -54,16 +54,23 @@ func TestRegionsServeWithoutGlobalQuorum(t *testing.T) {
 	cli := c.newCLI(usEast)
 	cli.runCommand("namespace", "create", "orders", "--policy", "majority")
 	majorityLoad := c.startLoad("orders", usEast)
-	anyPeerLoads := []*checkedLoad{c.startLoad(usEast, usEast, euCentral), c.startLoad(saEast, saEast)}
+	anyPeerLoads := []*checkedLoad{c.startLoad(usEast, usEast, saEast), c.startLoad(saEast, saEast)}
 
-	require.NoError(t, c.Kill(devcluster.WitnessSite, "sa-east-voter"))
+	voters := c.Config().ListVoters()
+	require.NoError(t, c.Kill(voters...))
+	for _, suffix := range []string{"-1", "-2", "-3"} {
+		c.restartReplicas(usEast+suffix, euCentral+suffix, saEast+suffix)
+	}
+	majorityLoad.requireNoLockLost()
+	require.NoError(t, c.Partition(euCentral))
 	c.requireLeasesRenewed(anyPeerLoads...)
 	require.False(t, majorityLoad.heldGrant.Valid())
 	cli.waitForWarning("no_global_leader")
 	cli.runFailingCommand(exitUnavailable, "get", majorityLoad.heldPath)
 	cli.runFailingCommand(exitUnavailable, "namespace", "create", "refused")
 
-	c.recoverNodes(devcluster.WitnessSite, "sa-east-voter")
+	c.Heal()
+	c.recoverNodes(voters...)
 	c.requireWritableTiers("accepted")
 	majorityLoad.waitForProgress()
 	c.requireLeasesRenewed(anyPeerLoads...)
