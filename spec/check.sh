@@ -59,7 +59,6 @@ acceptors CONFIRM_STORED          1 1 0
 acceptors REPLICA_CATCH_UP        1 1 0
 acceptors RESTART_PROMISE         1 1 0
 acceptors ACK_CURRENT_LOG         1 1 0
-acceptors 0                       1 0 1
 acceptors ACCEPTORS_IN_TERMS      1 0 1'
 
 large_cases='
@@ -72,6 +71,7 @@ delegation 0 2 1 5 1 0
 delegation 0 1 1 5 0 1
 delegation 0 2 1 5 0 1
 delegation 0 1 1 4 1 1
+acceptors 0 1 0 1
 acceptors 0 3 1 0'
 
 check_case() {

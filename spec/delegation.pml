@@ -95,6 +95,7 @@ Region regions[N];
 Group groups[2];
 byte carried_timer;             /* group 0's deadline from earlier lease epochs */
 byte transfer_promise;          /* ticks until a voter's promise for a transfer expires */
+byte has_voter_confirmed;       /* before the last transfer, which only a revocation allows */
 byte copied_move_id;            /* move for which the destination has a frozen table */
 byte is_copy_stale;             /* the source has served since it sent that table */
 byte surrendered_move_id;       /* report in flight */
@@ -244,12 +245,13 @@ inline commit_revoke() {
 inline commit_expire(successor) {
   d_step {
     CAN_APPEND && HEAD.revoked && INTERSECTS(CONFIRM_COUNT, HEAD.quorum) &&
-    REQUIRE(CONFIRM_BY_VOTER, transfer_promise == 0) &&
+    REQUIRE(CONFIRM_BY_VOTER, has_voter_confirmed || transfer_promise == 0) &&
     REQUIRE(BOTH_TERMS, INTERSECTS(CONFIRM_COUNT, HEAD.previous_quorum));
     append_entry();
     printf("entry %d: expire, with successor %d\n", commit_index, successor);
     HEAD.lease_epoch++;
     HEAD.revoked = 0;
+    has_voter_confirmed = 0;
     HEAD.previous_quorum = 0;
     clear_move();
     if
@@ -317,6 +319,7 @@ inline commit_transfer(guard) {
     HEAD.namespace_epoch++;
     printf("entry %d: transfer to group %d\n", commit_index, HEAD.owner);
     assert(copied_move_id > 0 && !is_copy_stale);
+    has_voter_confirmed = has_voter_confirmed || HEAD.revoked && transfer_promise == 0;
     transfer_promise = (HAS(guard) && HEAD.owner == 0 -> DURATION : transfer_promise);
     clear_move()
   }
