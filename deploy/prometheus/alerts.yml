@@ -36,7 +36,7 @@ groups:
             < max by (group, policy) (max_over_time(meridian_lease_remaining_seconds{role="replica"}[1h])) / 2
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} is not renewing its {{ $labels.policy }} lease. Check its links to the voters."
+          summary: "Group {{ $labels.group }} is not renewing its {{ $labels.policy }} lease. Check its links to the other regions."
 
       - alert: MeridianNamespaceNotServing
         expr: max by (namespace) (meridian_namespace_serving) == 0

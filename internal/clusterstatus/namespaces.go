@@ -8,6 +8,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
+// maxTransferMilliseconds is longer than a healthy global group takes to answer a surrender.
+const maxTransferMilliseconds = 2000
+
 func (b *builder) addNamespaces() {
 	// During a move two groups have a table. Only the owner's counts.
 	tables := map[string]*meridianv1.NamespaceStatus{}
@@ -57,6 +60,8 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		described.State = StateUnregistered
 	case !hasLease:
 		described.State = StateNoLease
+	case described.DestinationGroup != "" && table.GetSurrenderedMs() > maxTransferMilliseconds:
+		described.State = StateFrozen
 	case described.DestinationGroup != "":
 		described.State = StateMoving
 	case namespace.Move != nil:
@@ -86,6 +91,8 @@ func (n Namespace) DescribeState() string {
 		predicate = "is not yet adopted by group " + n.Group
 	case StateMoving:
 		predicate = "is moving to group " + n.DestinationGroup
+	case StateFrozen:
+		predicate = fmt.Sprintf("does not serve: group %s has surrendered it for a move to group %s, and has not learned the outcome", n.Group, n.DestinationGroup)
 	case StateDeleting:
 		predicate = "is being deleted"
 	case StateNoOwner:

@@ -88,6 +88,7 @@ const (
 	StateServing      NamespaceState = "serving"
 	StateActivating   NamespaceState = "activating"
 	StateMoving       NamespaceState = "moving"
+	StateFrozen       NamespaceState = "frozen"
 	StateDeleting     NamespaceState = "deleting"
 	StateNoOwner      NamespaceState = "no-owner"
 	StateRecovering   NamespaceState = "recovering"

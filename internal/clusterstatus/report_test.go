@@ -112,6 +112,9 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 		"learner":         {func(c *fakeCluster) { c.getReplica("b2").Consensus.State = "learner" }, StateServing, []string{"node_not_voting b2"}},
 		"move":            {func(c *fakeCluster) { c.directory.Namespaces[1].Move = &meridianv1.Move{DestinationGroup: "a"} }, StateMoving, nil},
 		"table is absent": {func(c *fakeCluster) { c.getReplica("b1").Namespaces = nil }, StateActivating, nil},
+		"undecided move": {func(c *fakeCluster) {
+			c.directory.Namespaces[1].Move, c.getReplica("b1").Namespaces[0].SurrenderedMs = &meridianv1.Move{DestinationGroup: "a"}, 5000
+		}, StateFrozen, []string{"move_undecided b"}},
 		"reinitialized group": {func(c *fakeCluster) {
 			c.directory.Groups[1].LogId, c.getReplica("b1").LogId, c.getReplica("b1").Leases = 1, 3, nil
 		}, StateUnregistered, []string{"group_reinitialized b"}},

@@ -101,10 +101,13 @@ func (b *builder) checkNamespaces() {
 			b.addWarning("group_reinitialized", namespace.Group,
 				fmt.Sprintf("group %s was initialized again, and serves nothing until other groups have taken over all of its namespaces", namespace.Group),
 				"keep a group in their failover regions running; for a pinned namespace, see `meridian attest destroyed --help`")
+		case StateFrozen:
+			b.addWarning("move_undecided", namespace.Name, namespace.DescribeState(),
+				fmt.Sprintf("reconnect group %s to a majority of the voters, which completes or aborts the move", namespace.Group))
 		case StateNoLease:
 			b.addWarning("lease_lapsed", namespace.Group+"/"+namespace.Policy,
 				fmt.Sprintf("the %s lease of group %s has lapsed, so its namespaces with that policy do not serve", namespace.Policy, namespace.Group),
-				"restore the group's links to the voters; meanwhile another region may take the namespaces over")
+				"restore the group's links to the other regions; meanwhile another region may take the namespaces over")
 		}
 	}
 }

@@ -21,6 +21,9 @@ const acceptorSetVersion = 2
 // acceptors, so that the cost of a renewal does not grow with the cluster.
 const maxAcceptorGroupCount = 3
 
+// minFaultTolerantSize is the fewest replicas that keep a majority without one of them.
+const minFaultTolerantSize = 3
+
 func getAcceptorID(voter *meridianv1.Voter) quorum.AcceptorID {
 	return quorum.AcceptorID{Node: voter.Node}
 }
@@ -47,9 +50,9 @@ func selectAcceptorSets(current *meridianv1.Directory) (sets []*meridianv1.Accep
 	return sets
 }
 
-// selectAcceptors returns the replicas of the region's group, or its voters if it
-// has none. Several groups supply equally many replicas, and a voter breaks the
-// tie between two, so that the region keeps a majority without any one group.
+// selectAcceptors returns the replicas of the region's group, or its voters if it has
+// none. Several groups of three or more supply equally many replicas, and a voter breaks
+// the tie between two, so that the region keeps a majority without any one group.
 func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []*meridianv1.Acceptor) {
 	var voters []*meridianv1.Acceptor
 	for _, voter := range current.Voters {
@@ -65,7 +68,7 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 		}
 	}
 	for _, group := range groups {
-		for _, node := range group.Members.Nodes[:slices.Min(sizes)] {
+		for _, node := range group.Members.Nodes[:min(len(group.Members.Nodes), max(slices.Min(sizes), minFaultTolerantSize))] {
 			acceptors = append(acceptors, &meridianv1.Acceptor{Node: node, Group: group.Name})
 		}
 	}

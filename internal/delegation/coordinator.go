@@ -20,7 +20,9 @@ type Coordinator struct {
 	destroyedVoters conditionTimer[string]
 	destroyedGroups conditionTimer[string]
 	renewingLeases  conditionTimer[LeaseID]
-	pendingMoves    conditionTimer[uint64]
+	pendingMoves    conditionTimer[moveKey]
+	// copyProgressAt has, by source group, the last progress of a table's first copy.
+	copyProgressAt  map[string]clock.Instant
 	completedRounds conditionTimer[uint64]
 	// outages has the latest takeover from each group.
 	outages map[string]outage
@@ -36,7 +38,8 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		destroyedVoters: conditionTimer[string]{},
 		destroyedGroups: conditionTimer[string]{},
 		renewingLeases:  conditionTimer[LeaseID]{},
-		pendingMoves:    conditionTimer[uint64]{},
+		pendingMoves:    conditionTimer[moveKey]{},
+		copyProgressAt:  map[string]clock.Instant{},
 		completedRounds: conditionTimer[uint64]{},
 		outages:         map[string]outage{},
 		moveAttempts:    map[string]moveAttempt{},

@@ -2,6 +2,7 @@ package delegation
 
 import (
 	"cmp"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -169,6 +170,9 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 }
 
 func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejection {
+	if rejection := t.startTokenRange(namespace); rejection != nil {
+		return rejection
+	}
 	destination := getDestinationLease(namespace)
 	if destination.Group != namespace.Group {
 		namespace.TableId, namespace.Imported = namespace.Move.Id, true
@@ -177,6 +181,8 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 		namespace.HomeGroup = destination.Group
 	}
 	namespace.Group, namespace.Policy, namespace.Move = destination.Group, destination.Policy, nil
-	t.transferredTo = &destination
-	return t.startTokenRange(namespace)
+	if !slices.Contains(t.transferredTo, destination) {
+		t.transferredTo = append(t.transferredTo, destination)
+	}
+	return nil
 }

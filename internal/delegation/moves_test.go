@@ -106,7 +106,7 @@ func TestCopyProgressPostponesTheAbort(t *testing.T) {
 	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
 	for range 5 {
 		f.runFor(moveTimeout / 2)
-		f.coordinator.ObserveCopyProgress(f.findNamespace("a").Move.Id)
+		f.coordinator.ObserveCopyProgress("a", f.now)
 	}
 	f.requireTransitionAfter(moveTimeout, func() bool { return f.findNamespace("a").Move == nil })
 }
@@ -141,8 +141,9 @@ func TestFailbackHoldDownDoublesAndResets(t *testing.T) {
 	require.Equal(t, 64*time.Minute, computeBackoff(time.Minute, 1000))
 }
 
-func TestDrainMovesAFewNamespacesAtATime(t *testing.T) {
+func TestDrainWithoutBatchesMovesAFewNamespacesAtATime(t *testing.T) {
 	f := newFixture(t)
+	f.state.Version = firstVersion
 	for i := range 9 {
 		f.requireAdminSuccess(fmt.Sprintf(`create_namespace {name: "n%d" region: "a"}`, i))
 	}
@@ -157,7 +158,7 @@ func TestDrainMovesAFewNamespacesAtATime(t *testing.T) {
 					count++
 				}
 			}
-			require.LessOrEqual(t, count, maxConcurrentMoves)
+			require.LessOrEqual(t, count, maxUnbatchedMoves)
 			if count > 0 {
 				batchSizes = append(batchSizes, count)
 			}

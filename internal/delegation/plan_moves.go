@@ -8,16 +8,18 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
-	// moveTimeout bounds a freeze, which blocks session renewals, so that a
-	// failed move does not outlast the default session TTL. It counts from the last
-	// progress of the copy that precedes the freeze.
+	// moveTimeout ends a move that has failed, and with it a freeze that its source
+	// cannot end, before the default session TTL. It counts from the last progress
+	// of any first copy at the source, which copies a few tables at a time.
 	moveTimeout = 6 * time.Second
-	// maxConcurrentMoves is the number of pending moves at which no further
-	// failback or drain starts.
-	maxConcurrentMoves = 4
+	// maxConcurrentMoves is the number of pending moves at which no further failback
+	// or drain starts. maxUnbatchedMoves replaces it at format version 1.
+	maxConcurrentMoves = 512
+	maxUnbatchedMoves  = 4
 	// moveRetryDelay follows the first aborted move of a namespace.
 	moveRetryDelay = 3 * time.Second
 	// maxBackoffShift caps the doubling of the retry delay and the hold-down.
@@ -27,10 +29,17 @@ const (
 	stableHoldDownCount = 10
 )
 
+// moveKey identifies a move. Moves that start in one entry share an ID.
+type moveKey struct {
+	namespace string
+	id        protocol.MoveID
+}
+
 // moveAttempt counts the moves of a namespace at one epoch, all of which but a
 // pending one were aborted.
 type moveAttempt struct {
-	epoch, moveID uint64
+	epoch         protocol.NamespaceEpoch
+	moveID        protocol.MoveID
 	count         uint32
 	lastPendingAt clock.Instant
 }
@@ -42,7 +51,7 @@ func computeBackoff(base time.Duration, failureCount uint32) time.Duration {
 
 func (p *planner) planNamespaces() {
 	maps.DeleteFunc(p.moveAttempts, func(name string, attempt moveAttempt) bool {
-		return directory.FindNamespace(p.state.Directory, name).GetEpoch() != attempt.epoch
+		return protocol.NamespaceEpoch(directory.FindNamespace(p.state.Directory, name).GetEpoch()) != attempt.epoch
 	})
 	owners := newPlacement(p.state, p.renewing)
 	if slices.ContainsFunc(p.state.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
@@ -57,9 +66,15 @@ func (p *planner) planNamespaces() {
 	}
 	p.pendingMoves.finishRound()
 
-	moveCount := len(p.pendingMoves)
+	moveCount, maxMoveCount := len(p.pendingMoves), maxConcurrentMoves
+	if p.state.Version < moveBatchVersion {
+		maxMoveCount = maxUnbatchedMoves
+	}
+	if moveCount > maxConcurrentMoves/2 {
+		return // The next batch of starts would be small.
+	}
 	for _, namespace := range p.state.Directory.Namespaces {
-		if moveCount >= maxConcurrentMoves {
+		if moveCount >= maxMoveCount {
 			return
 		}
 		if destination := p.selectDestination(namespace, owners); destination != "" {
@@ -70,22 +85,26 @@ func (p *planner) planNamespaces() {
 	}
 }
 
-// ObserveCopyProgress restarts the timeout of a move whose source has not frozen yet.
-func (c *Coordinator) ObserveCopyProgress(moveID uint64) { delete(c.pendingMoves, moveID) }
+// ObserveCopyProgress restarts the timeout of the moves from sourceGroup.
+func (c *Coordinator) ObserveCopyProgress(sourceGroup string, now clock.Instant) {
+	c.copyProgressAt[sourceGroup] = now
+}
 
 // superviseMove aborts a move that has timed out or lost its destination.
 func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placement) {
-	moveID := namespace.Move.Id
-	p.pendingMoves.observeKey(moveID, p.now)
+	moveID := protocol.MoveID(namespace.Move.Id)
+	key := moveKey{namespace.Name, moveID}
+	p.pendingMoves.observeKey(key, p.now)
 	attempt := p.moveAttempts[namespace.Name]
 	if attempt.moveID != moveID {
 		attempt.count++
 	}
-	p.moveAttempts[namespace.Name] = moveAttempt{epoch: namespace.Epoch, moveID: moveID, count: attempt.count, lastPendingAt: p.now}
+	p.moveAttempts[namespace.Name] = moveAttempt{epoch: protocol.NamespaceEpoch(namespace.Epoch), moveID: moveID, count: attempt.count, lastPendingAt: p.now}
 
 	hasLostDestination := p.HasCollectedReports(p.now) && !owners.isRenewing[getDestinationLease(namespace)]
-	if hasLostDestination || p.pendingMoves.hasHeld(moveID, moveTimeout, p.now) {
-		p.addCommand(&Command_AbortMove{&AbortMoveCommand{Namespace: namespace.Name, MoveId: moveID}})
+	hasTimedOut := p.pendingMoves.hasHeld(key, moveTimeout, p.now) && p.now.Sub(p.copyProgressAt[namespace.Group]) >= moveTimeout
+	if hasLostDestination || hasTimedOut {
+		p.addCommand(&Command_AbortMove{&AbortMoveCommand{Namespace: namespace.Name, MoveId: uint64(moveID)}})
 	}
 }
 

@@ -39,10 +39,10 @@ func (p *PromiseTable) Apply(index uint64, command *Command, now clock.Instant) 
 	result := previous.Apply(index, command)
 	p.state = result.State
 	p.SetDirectory(p.state.Directory, now)
-	if id := result.TransferredTo; id != nil {
+	for _, id := range result.TransferredTo {
 		// Guard TRANSFER_PROMISE: the holders' deadlines come from another lease.
 		// A pinned destination is promised too, since attestation can expire it.
-		p.PromiseLease(directory.LeaseID(*id), now)
+		p.PromiseLease(directory.LeaseID(id), now)
 	}
 	for id := range directory.IterateLeases(p.state.Directory) {
 		if id.FindIn(previous.Directory) == nil {

@@ -100,8 +100,10 @@ type Result struct {
 	State *State
 	// Rejection is nil if the command succeeded.
 	Rejection *Rejection
-	// TransferredTo is the lease that received a namespace with its holders, or nil.
-	TransferredTo *LeaseID
+	// TransferredTo has the leases that received a namespace with its holders.
+	TransferredTo []LeaseID
+	// Steps has the steps of a MoveBatchCommand that took effect.
+	Steps []*Command
 }
 
 // transition applies one command to a private copy of the state. A rejection
@@ -109,7 +111,8 @@ type Result struct {
 type transition struct {
 	*State
 	index         uint64
-	transferredTo *LeaseID
+	transferredTo []LeaseID
+	steps         []*Command
 	// clockToken is the command's wall clock as a token, or 0.
 	clockToken protocol.Token
 }
@@ -125,13 +128,14 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	}
 	t.concludeVerification()
 	t.updateTerms()
+	t.assertInvariants(s, command)
 	// Each term publishes its branch at once, so that a group that is ahead can object.
 	if t.Directory.EqualVT(s.Directory) && t.Directory.BranchId == t.BranchId {
 		t.Directory = s.Directory
 	} else {
 		directory.AdvancePosition(t.Directory, t.BranchId, index)
 	}
-	return Result{State: t.State, TransferredTo: t.transferredTo}
+	return Result{State: t.State, TransferredTo: t.transferredTo, Steps: t.steps}
 }
 
 func (t *transition) applyCommand(command *Command) *Rejection {
@@ -154,6 +158,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		t.assignUnownedNamespaces(action.Assign.GetRenewing())
 	case *Command_SetVoters:
 		return t.setVoters(action.SetVoters.GetVoters())
+	case *Command_MoveBatch:
+		t.applyMoveBatch(action.MoveBatch)
 	case *Command_SetMembers:
 		t.setMembers(action.SetMembers)
 	case *Command_ReinstateVoter:

@@ -29,16 +29,18 @@ type leader struct {
 	isTermStartProposed bool
 	wallClocks          wallClocks
 	// proposedAt is keyed by the encoded command.
-	proposedAt         map[string]clock.Instant
-	nextPlanAt         clock.Instant
-	nextHandoverAt     clock.Instant
-	nextAnnouncementAt clock.Instant
+	proposedAt     map[string]clock.Instant
+	nextPlanAt     clock.Instant
+	nextHandoverAt clock.Instant
+	announcedAt    clock.Instant
+	moves          moveBatcher
 }
 
 func newLeader(voter *Voter) *leader {
 	return &leader{
 		Voter: voter, coordinator: delegation.NewCoordinator(voter.reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{},
 		branchID: voter.environment.Random().Uint64() | 1, wallClocks: wallClocks{replies: map[string]*peerpb.WallClockReply{}},
+		moves: moveBatcher{queuedAt: map[string]clock.Instant{}},
 	}
 }
 
@@ -54,7 +56,7 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	l.proposeTermStart()
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
 	for _, command := range commands {
-		l.proposeCommand(command)
+		l.submitCommand(command)
 	}
 	isAnnouncing := l.announceLeadership(now)
 	return l.handOverIfWitness(now) || isStarting || isAnnouncing || len(commands) > 0
@@ -80,9 +82,9 @@ func (l *leader) hasProposalCapacity() bool { return len(l.proposedAt) < maxRece
 
 func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
 	if report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING {
-		l.coordinator.ObserveCopyProgress(report.MoveId)
+		l.coordinator.ObserveCopyProgress(report.Group, l.environment.Now())
 	} else if l.hasProposalCapacity() && l.promises.State().CheckNamespaceReport(report) == nil {
-		l.proposeCommand(&delegation.Command{Action: &delegation.Command_NamespaceReport{NamespaceReport: report}})
+		l.submitCommand(&delegation.Command{Action: &delegation.Command_NamespaceReport{NamespaceReport: report}})
 	}
 }
 

@@ -9,8 +9,12 @@ import (
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
-// announcementInterval is the longest time between the leader's announcements.
-const announcementInterval = 500 * time.Millisecond
+// The leader announces itself when it plans, at most once per interval. While a move is
+// pending, that is every planInterval, because its source waits for an announcement.
+const (
+	announcementInterval     = 500 * time.Millisecond
+	moveAnnouncementInterval = planInterval / 2
+)
 
 func (v *Voter) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
@@ -21,12 +25,12 @@ func (v *Voter) receiveAcceptorReport(envelope *peerpb.Envelope) {
 }
 
 // announceLeadership tells the replicas where to report. It waits for a quorum's
-// confirmation, so that a leader on the small side of a split attracts no reports.
+// confirmation, so that a leader on the small side of a split attracts no surrender.
 func (l *leader) announceLeadership(now clock.Instant) (started bool) {
-	if now < l.nextAnnouncementAt {
+	if age := now.Sub(l.announcedAt); age < moveAnnouncementInterval || age < announcementInterval && !l.promises.State().HasPendingMove() {
 		return false
 	}
-	l.nextAnnouncementAt = now.Add(announcementInterval)
+	l.announcedAt = now
 	l.member.ReadIndex(func(confirmed bool) {
 		if !confirmed || !l.member.IsLeader() {
 			return

@@ -26,6 +26,9 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	result := s.promises.Apply(index, command, now)
 	if s.Directory() != previous {
 		s.recordChange(command)
+		for _, step := range result.Steps {
+			s.recordChange(step)
+		}
 		s.logRecovery(previous)
 	}
 	if s.leader == nil {

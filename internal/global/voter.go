@@ -147,8 +147,10 @@ func (v *Voter) Flush() {
 		v.acceptor.SendReport(leader, nil, now)
 	}
 	// The second flush sends the proposals that follow from what the first applied.
-	if v.leader != nil && v.leader.proposeDueCommands() {
-		v.member.Flush()
+	if v.leader != nil {
+		if hasProposed := v.leader.proposeDueCommands(); v.leader.proposeMoveBatch() || hasProposed {
+			v.member.Flush()
+		}
 	}
 }
 

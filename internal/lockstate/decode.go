@@ -59,7 +59,7 @@ func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
 	if namespace == nil || s.tablesByName[name] != nil {
 		return nil, fmt.Errorf("table %q is repeated or has no namespace", name)
 	}
-	table.frozenMoveID = protocol.MoveID(start.FrozenMoveId)
+	table.freezeState = decodeFreezeState(start)
 	s.addTable(namespace, table)
 	return table, nil
 }

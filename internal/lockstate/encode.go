@@ -62,7 +62,7 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 	var starts []*statepb.TableStart
 	var captures []*TableCapture
 	for _, table := range s.tables {
-		starts = append(starts, &statepb.TableStart{Namespace: table.namespace.Name, FrozenMoveId: uint64(table.frozenMoveID)})
+		starts = append(starts, table.encodeStart())
 		captures = append(captures, table.Capture())
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.imports)) {

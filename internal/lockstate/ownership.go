@@ -9,7 +9,6 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -108,8 +107,7 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 	switch arriving := s.imports[namespace.Name]; {
 	case current != nil && current.namespace.TableId == namespace.TableId:
 		if current.IsFrozen() && current.frozenMoveID != protocol.MoveID(namespace.Move.GetId()) {
-			current.frozenMoveID = 0
-			current.renewAllPresences(now)
+			current.endFreeze(now)
 		}
 		return current
 	case !namespace.Imported:
@@ -146,12 +144,6 @@ func (t *Table) isOutOfTokens() bool {
 
 func (s *State) hasMoveEnded(name string, moveID uint64) bool {
 	return moveID <= s.view.Index && directory.FindNamespace(s.view, name).GetMove().GetId() != moveID
-}
-
-func (s *State) freezeTable(freeze *statepb.Freeze) {
-	if table := s.tablesByName[freeze.Namespace]; table != nil && table.namespace.Move.GetId() == freeze.MoveId {
-		table.frozenMoveID = protocol.MoveID(freeze.MoveId)
-	}
 }
 
 // importChunk returns the progress of the import, or nil if chunk is obsolete.

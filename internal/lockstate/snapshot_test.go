@@ -119,7 +119,7 @@ func TestMoveDeliversTheFrozenTable(t *testing.T) {
 		base := source.getTable().Capture()
 		importChanges(base, &TableCapture{}, 0)
 		source.applyRandomCommands(random, random.IntN(80))
-		source.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.Freeze{Namespace: testNamespace, MoveId: 5}}})
+		source.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}}})
 		require.Equal(t, statusRetry, source.read(buildRenewal(1, 1)).Status)
 		importChanges(source.getTable().Capture(), base, 1)
 		require.True(t, destination.importReply.Complete)

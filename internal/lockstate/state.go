@@ -135,6 +135,10 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_Freeze:
 		s.freezeTable(kind.Freeze)
+	case *statepb.Command_Surrender:
+		s.surrenderTable(kind.Surrender)
+	case *statepb.Command_Unfreeze:
+		s.unfreezeTable(kind.Unfreeze, context.Now)
 	case *statepb.Command_ImportChunk:
 		if reply := s.importChunk(kind.ImportChunk); reply != nil && context.Output != nil {
 			context.Output.SendImportReply(kind.ImportChunk.SourceNode, reply)

@@ -70,8 +70,8 @@ type waiterKey struct {
 
 // Table holds the sessions, locks and queues of one namespace.
 type Table struct {
-	namespace    *meridianv1.Namespace
-	frozenMoveID protocol.MoveID
+	namespace *meridianv1.Namespace
+	freezeState
 	// revision is the source of tokens and incarnations. It never decreases, and
 	// is at least the token floor of the namespace's epoch.
 	revision protocol.Token
@@ -122,8 +122,8 @@ func newTable() *Table {
 // Namespace returns the table's entry in the adopted directory.
 func (t *Table) Namespace() *meridianv1.Namespace { return t.namespace }
 
-// IsFrozen reports whether the table has stopped changing for its pending move.
-func (t *Table) IsFrozen() bool { return t.frozenMoveID != 0 }
+// Size returns the bytes that the table counts against its group's capacity.
+func (t *Table) Size() int { return t.size }
 
 // LockCount returns the number of locks that have a holder or waiters.
 func (t *Table) LockCount() int { return t.locks.getCount() }

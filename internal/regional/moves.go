@@ -1,7 +1,13 @@
 package regional
 
+// This file is the source's side of a planned move: copy the table, freeze it, send
+// what has changed, log the surrender, and report it to the global leader. Until the
+// surrender is logged, a source that loses its destination or the global leader
+// unfreezes and serves again. After it, only the global log can end the freeze, so
+// the source surrenders only while it hears from a confirmed global leader.
+
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -9,101 +15,195 @@ import (
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const reportInterval = 250 * time.Millisecond
+const (
+	reportInterval = 250 * time.Millisecond
+	// freezeTimeout is how long a table stays frozen without progress. Sessions cannot
+	// renew meanwhile, so it is well below the default session TTL.
+	freezeTimeout = 2 * time.Second
+	// maxAnnouncementAge is how long the global leader counts as reachable after an
+	// announcement. It sends one every 100 ms while a move is pending.
+	maxAnnouncementAge = 150 * time.Millisecond
+	// announcementVersion is the global format version from which every leader announces itself.
+	announcementVersion = 2
+	// maxStreamingSize is the total size of tables in transit at which no further
+	// copy starts, so that a frozen table's last changes wait behind little data.
+	maxStreamingSize = 4 << 20
+)
 
-// moveState is a leader's progress in surrendering namespaces. Only the freeze
-// is replicated, so a new leader starts each stream again.
+// moveKey identifies a move. Moves that start in one global log entry share an ID.
+type moveKey struct {
+	namespace string
+	id        protocol.MoveID
+}
+
+// moveState is a leader's progress in surrendering namespaces. Streams are not
+// replicated, so a new leader starts each one again.
 type moveState struct {
-	viewIndex         uint64
-	outgoing          []*outgoingMove
-	epochsRequestedAt clock.Instant
+	viewIndex protocol.DirectoryIndex
+	// outgoing has the values of byKey, in the order of the tables.
+	outgoing           []*outgoingMove
+	byKey              map[moveKey]*outgoingMove
+	progressReportedAt clock.Instant
+	epochsRequestedAt  clock.Instant
 }
 
 type outgoingMove struct {
+	key   moveKey
 	move  *meridianv1.Move
 	table *lockstate.Table
 	// stream is nil if the table stays in this group or is deleted.
-	stream         *exportStream
-	isFreezeQueued bool
-	reportedAt     clock.Instant
-	// reportedChunkCount chunks were acknowledged at progressReportedAt.
-	reportedChunkCount int
-	progressReportedAt clock.Instant
+	stream *exportStream
+	// chunkCount chunks were acknowledged at progressAt.
+	chunkCount int
+	progressAt clock.Instant
+	// isOutcomeQueued is true once a surrender or an unfreeze is queued.
+	isFreezeQueued, isOutcomeQueued bool
+	firstReportedAt, reportedAt     clock.Instant
+}
+
+func (m *outgoingMove) newStep() *statepb.MoveStep {
+	return &statepb.MoveStep{Namespace: m.key.namespace, MoveId: uint64(m.key.id)}
+}
+
+func (m *outgoingMove) isDelivered() bool { return m.stream == nil || m.stream.isComplete }
+
+// getStreamingSize returns the size of the table while it is in transit.
+func (m *outgoingMove) getStreamingSize() int {
+	if m.isDelivered() || m.stream.capture == nil || m.table.HasAbandonedMove() {
+		return 0
+	}
+	return m.table.Size()
 }
 
 func (r *Replica) advanceMoves() {
 	state := &r.leadership.moves
-	if index := r.state.View().Index; state.viewIndex != index {
+	if index := protocol.DirectoryIndex(r.state.View().Index); state.viewIndex != index {
 		state.viewIndex = index
 		r.refreshOutgoingMoves()
 	}
+	if len(state.outgoing) == 0 {
+		return
+	}
+	now, streamingSize := r.environment.Now(), 0
 	for _, outgoing := range state.outgoing {
-		r.advanceMove(outgoing, r.environment.Now())
+		streamingSize += outgoing.getStreamingSize()
+	}
+	for _, outgoing := range state.outgoing {
+		if outgoing.table.HasAbandonedMove() {
+			continue // The global leader aborts the move after its timeout.
+		}
+		if outgoing.stream != nil && outgoing.stream.capture == nil && !outgoing.table.IsFrozen() {
+			if streamingSize >= maxStreamingSize {
+				continue
+			}
+			streamingSize += outgoing.table.Size()
+		}
+		r.advanceMove(outgoing, now)
 	}
 }
 
 func (r *Replica) refreshOutgoingMoves() {
-	var current []*outgoingMove
-	frozenAt := map[uint64]clock.Instant{}
+	state := &r.leadership.moves
+	previous, frozenAt := state.byKey, map[moveKey]clock.Instant{}
+	state.outgoing, state.byKey = nil, map[moveKey]*outgoingMove{}
 	for _, table := range r.state.Tables() {
 		move := table.Namespace().Move
 		if move == nil {
 			continue
 		}
-		outgoing := r.findOutgoingMove(table.Namespace().Name, move.Id)
+		key := moveKey{table.Namespace().Name, protocol.MoveID(move.Id)}
+		outgoing := previous[key]
 		if outgoing == nil {
-			outgoing = &outgoingMove{move: move, table: table}
+			outgoing = &outgoingMove{key: key, move: move, table: table}
 			if move.DestinationGroup != "" && move.DestinationGroup != r.group {
 				outgoing.stream = &exportStream{}
 			}
 		}
-		current, frozenAt[move.Id] = append(current, outgoing), r.frozenAt[move.Id]
+		state.outgoing, state.byKey[key], frozenAt[key] = append(state.outgoing, outgoing), outgoing, r.frozenAt[key]
 	}
-	r.leadership.moves.outgoing, r.frozenAt = current, frozenAt
+	r.frozenAt = frozenAt
 }
 
 func (r *Replica) findOutgoingMove(namespace string, moveID uint64) *outgoingMove {
-	moves := r.leadership.moves.outgoing
-	index := slices.IndexFunc(moves, func(m *outgoingMove) bool { return m.move.Id == moveID && m.table.Namespace().Name == namespace })
-	if index < 0 {
-		return nil
-	}
-	return moves[index]
+	return r.leadership.moves.byKey[moveKey{namespace, protocol.MoveID(moveID)}]
 }
 
 func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 	table, stream := outgoing.table, outgoing.stream
 	if stream != nil {
 		r.advanceStream(outgoing, now)
+		r.reportCopyProgress(outgoing, now)
 	}
 	if !table.IsFrozen() {
 		// Waiting for the first copy keeps the freeze short, and shows that the
 		// destination is reachable.
-		if !outgoing.isFreezeQueued && (stream == nil || stream.isDelivered()) {
+		if !outgoing.isFreezeQueued && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) {
 			outgoing.isFreezeQueued = true
-			r.queueCommand(&statepb.Command{Kind: &statepb.Command_Freeze{
-				Freeze: &statepb.Freeze{Namespace: table.Namespace().Name, MoveId: outgoing.move.Id},
-			}})
-		}
-		if stream != nil && stream.acknowledgedCount > outgoing.reportedChunkCount && now.Sub(outgoing.progressReportedAt) >= reportInterval {
-			outgoing.reportedChunkCount, outgoing.progressReportedAt = stream.acknowledgedCount, now
-			r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING, table.Namespace())
+			r.queueCommand(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: outgoing.newStep()}})
 		}
 		return
 	}
 
-	if r.frozenAt[outgoing.move.Id] == 0 {
-		r.frozenAt[outgoing.move.Id] = now
+	frozenAt := cmp.Or(r.frozenAt[outgoing.key], now)
+	r.frozenAt[outgoing.key] = frozenAt
+	mayHaveHolders := table.LockCount() > 0 && now.Sub(frozenAt) <= r.getLongestSessionWait()
+	switch isDeletion := outgoing.move.DestinationGroup == ""; {
+	case table.MayUnfreeze(): // Guard SURRENDER_APPLIED.
+		r.queueOutcome(outgoing, now.Sub(max(frozenAt, outgoing.progressAt)) > freezeTimeout, now)
+	case outgoing.isDelivered() && (!isDeletion || !mayHaveHolders):
+		r.reportSurrender(outgoing, now)
 	}
-	isDeletion := outgoing.move.DestinationGroup == ""
-	mayHaveHolders := table.LockCount() > 0 && now.Sub(r.frozenAt[outgoing.move.Id]) <= r.getLongestSessionWait()
-	if stream != nil && !stream.isComplete || isDeletion && mayHaveHolders || now.Sub(outgoing.reportedAt) < reportInterval {
+}
+
+func (r *Replica) isGlobalLeaderReachable(now clock.Instant) bool {
+	return r.state.View().Version < announcementVersion || r.acceptor.globalLeader != "" && now.Sub(r.acceptor.announcedAt) <= maxAnnouncementAge
+}
+
+func (r *Replica) queueOutcome(outgoing *outgoingMove, hasTimedOut bool, now clock.Instant) {
+	switch {
+	case outgoing.isOutcomeQueued:
+	case outgoing.isDelivered() && r.isGlobalLeaderReachable(now):
+		outgoing.isOutcomeQueued = true
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_Surrender{Surrender: outgoing.newStep()}})
+	case hasTimedOut:
+		outgoing.isOutcomeQueued = true
+		r.environment.Logger().Warn("abandoning a move whose destination or global leader is unreachable", "namespace", outgoing.key.namespace)
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: outgoing.newStep()}})
+	}
+}
+
+// reportCopyProgress restarts the global leader's timeout for all of the group's
+// moves, including those that wait for their turn.
+func (r *Replica) reportCopyProgress(outgoing *outgoingMove, now clock.Instant) {
+	if outgoing.stream.acknowledgedCount == outgoing.chunkCount {
 		return
 	}
-	outgoing.reportedAt = now
-	r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, table.Namespace())
+	outgoing.chunkCount, outgoing.progressAt = outgoing.stream.acknowledgedCount, now
+	if state := &r.leadership.moves; !outgoing.table.IsFrozen() && now.Sub(state.progressReportedAt) >= reportInterval {
+		state.progressReportedAt = now
+		r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING, outgoing.table.Namespace())
+	}
+}
+
+func (r *Replica) reportSurrender(outgoing *outgoingMove, now clock.Instant) {
+	if now.Sub(outgoing.reportedAt) >= reportInterval {
+		outgoing.firstReportedAt, outgoing.reportedAt = cmp.Or(outgoing.firstReportedAt, now), now
+		r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, outgoing.table.Namespace())
+	}
+}
+
+// getSurrenderAge returns how long this leader has been reporting the surrender of table, or 0.
+func (r *Replica) getSurrenderAge(table *lockstate.Table, now clock.Instant) time.Duration {
+	if r.leadership == nil {
+		return 0
+	}
+	if outgoing := r.findOutgoingMove(table.Namespace().Name, table.Namespace().Move.GetId()); outgoing != nil && outgoing.firstReportedAt != 0 {
+		return now.Sub(outgoing.firstReportedAt)
+	}
+	return 0
 }
 
 func (r *Replica) requestEpochs(now clock.Instant) {
@@ -123,5 +223,10 @@ func (r *Replica) sendNamespaceReport(kind peerpb.NamespaceReportKind, namespace
 	report := &peerpb.NamespaceReport{
 		Kind: kind, Group: r.group, Namespace: namespace.Name, Epoch: namespace.Epoch, MoveId: namespace.Move.GetId(),
 	}
-	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report}})
+	envelope := &peerpb.Envelope{To: r.acceptor.globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report}}
+	if r.state.View().Version >= announcementVersion && envelope.To != "" {
+		r.environment.Send(envelope)
+	} else {
+		r.sendToVoters(envelope)
+	}
 }

@@ -42,9 +42,9 @@ type Replica struct {
 	leases      leaseTracker
 	acceptor    acceptorHost
 	outbox      *outbox
-	// frozenAt has, by move ID, when this replica first saw the table frozen. It
+	// frozenAt has, by move, when this replica first saw the table frozen. It
 	// outlives a term, so that repeated elections cannot postpone a deletion forever.
-	frozenAt map[uint64]clock.Instant
+	frozenAt map[moveKey]clock.Instant
 	// movesLogID is the global log that frozenAt and leadership.moves refer to.
 	movesLogID uint64
 	// leadership is nil unless the replica leads.

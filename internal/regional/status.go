@@ -58,7 +58,9 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		})
 	}
 	for _, table := range r.state.Tables() {
-		status.Namespaces = append(status.Namespaces, table.GetStatus(context))
+		described := table.GetStatus(context)
+		described.SurrenderedMs = clock.ToMilliseconds(r.getSurrenderAge(table, context.Now))
+		status.Namespaces = append(status.Namespaces, described)
 	}
 	return status
 }

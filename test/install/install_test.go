@@ -116,7 +116,7 @@ func TestExampleConfigurationHasFiveRegions(t *testing.T) {
 	require.NoError(t, err)
 	for _, name := range devcluster.ListDefaultRegions() {
 		require.Len(t, example.SelectNodes(func(node *config.Node) bool { return node.Group == name && node.IsGateway() }), 5)
-		require.Len(t, example.SelectNodes(func(node *config.Node) bool { return node.Region == name && node.Voter }), 1)
+		require.Len(t, example.SelectNodes(func(node *config.Node) bool { return node.Region == name && node.Voter }), 3)
 	}
 	require.Len(t, example.SelectNodes(func(node *config.Node) bool { return node.Witness }), 2)
 }

@@ -80,9 +80,11 @@ var safetyMutations = []mutation{
 	{"deletion-wait", "regional/moves.go", "table.LockCount() > 0 &&", "false &&"},
 	{"RENEWAL_SCOPE", "lockstate/state.go", "nil || table.IsFrozen()", "nil || table.IsFrozen() && c.request.Operation != meridianv1.Operation_OPERATION_RENEW"},
 	{"SURRENDER_FROZEN", "lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
+	{"SURRENDER_APPLIED", "regional/moves.go", "case table.MayUnfreeze():", "case table.MayUnfreeze(): if outgoing.isDelivered() { r.reportSurrender(outgoing, now) }"},
+	{"FREEZE_ONCE", "lockstate/freeze.go", "table.abandonedMoveID = protocol.MoveID(step.MoveId)", ""},
 	{"IMPORT_FULL_TTL", "lockstate/ownership.go", "arriving.table.renewAllPresences(now)", ""},
 	{"TRANSFER_MOVE_ID", "delegation/moves.go", "move == nil || move.Id != moveID", "move == nil"},
-	{"TRANSFER_PROMISE", "delegation/moves.go", "t.transferredTo = &destination", ""},
+	{"TRANSFER_PROMISE", "delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},
 	{"TRANSFER_UNREVOKED", "delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},
 	{"SNAPSHOT_PROMISE", "delegation/promises.go", "p.PromiseEveryLease(now) // Guard SNAPSHOT_PROMISE", "//"},
 	{"TABLE_ID", "lockstate/ownership.go", "current.namespace.TableId == namespace.TableId", "(!namespace.Imported || current.namespace.TableId == namespace.TableId)"},
@@ -98,6 +100,7 @@ var livenessMutations = []mutation{
 	{"adopted-commit", "replication/recovery/machine.go", "m.adoptCommitIndex(local)", ""},
 	{"forwarded-commit", "replication/recovery/machine.go", "m.getNewestCommitted(local),", "CommittedEntry{local.Applied, local.Term},"},
 	{"attestation-clears-floor", "replication/recovery/machine.go", "if m.IsRecovering(local) {", "if !m.isActive {"},
+	{"unfreeze", "regional/moves.go", "case hasTimedOut:", "case false:"},
 	{"deletion-under-elections", "regional/leadership.go", "r.state.StartLeading(now)", "r.state.StartLeading(now); clear(r.frozenAt)"},
 	{"expiry-under-elections", "lockstate/state.go", "maxUnstableTerms = 3", "maxUnstableTerms = 1 << 30"},
 }
@@ -105,6 +108,7 @@ var livenessMutations = []mutation{
 // unitTestMutations remove a guard against a message order that no scenario
 // produces. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
+	{"SURRENDER_FINAL", "lockstate/freeze.go", "table != nil && table.mayUnfreeze {", "table != nil {"},
 	{"adopted-commit-term", "replication/recovery.go", "action.Entry.CommitTerm", "0"},
 	{"rejoin-commit-term", "replication/recovery/rejoin.go", "m.reportedCommitted.CommitTerm", "0"},
 	{"rejoin-floor", "replication/recovery/rejoin.go", "Term: self.RejoinTerm, Index: membership.Index", ""},

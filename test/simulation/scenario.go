@@ -58,6 +58,8 @@ var Directed = []Scenario{
 	{"unstored-revocation", (*simulation).runUnstoredRevocation},
 
 	{"stale-source", (*simulation).runStaleSource},
+	{"split-during-move", (*simulation).runSplitDuringMove},
+	{"abandoned-move", (*simulation).runAbandonedMove},
 	{"delayed-surrender", (*simulation).runDelayedSurrender},
 	{"deletion-under-elections", (*simulation).runDeletionUnderElections},
 	{"lapsing-destination", (*simulation).runLapsingDestination},

@@ -98,3 +98,44 @@ func (s *simulation) runRevokedDestination() {
 	s.runFor(time.Second)
 	s.finishScript()
 }
+
+// moveUntilFreeze returns in the instant in which the source stops serving.
+func (s *simulation) moveUntilFreeze(region string) {
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: region})
+	s.waitForInstant("the source freezes", func() bool { return !s.findTableStatus(s.getScriptNamespace()).GetServing() })
+}
+
+// runSplitDuringMove puts a frozen source on the small side of a split, without its
+// destination. It must serve again, and its holder must keep the lock.
+func (s *simulation) runSplitDuringMove() {
+	const ttl = 2 * scriptDuration
+	s.configureScript(3, 1, 1)
+	s.witnessCount, s.timing.DelegationDuration = 2, ttl
+	s.startScript()
+	held, smallSide := s.holdLock("a", ttl), s.selectRegion("a")|s.selectRegion("c")
+	s.moveUntilFreeze("b")
+	s.separateNodes(smallSide, ^smallSide, allKinds)
+	s.runFor(2 * ttl)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runAbandonedMove lets the source unfreeze and grant the lock after the destination
+// has received the frozen table. Its next leader finds the move still pending.
+func (s *simulation) runAbandonedMove() {
+	s.configureScript(3, 1, 1)
+	s.startScript()
+	_, followers := s.splitMembers(s.groups[0])
+	s.moveUntilFreeze("b")
+	s.dropMessages(allNodes, s.selectRegion("a"), kindDirectory)
+	announcements, replies := s.dropMessages(newNodeSet(s.global.nodes...), allNodes, kindLeaderInfo), s.holdMessages(allNodes, allNodes, kindImportReply)
+	s.runFor(time.Second)
+	s.removeRules(replies)
+	s.holdLock("a", scriptDuration)
+	s.removeRules(announcements)
+	s.transferLeadership(s.groups[0], followers[0])
+	s.runFor(time.Second)
+	s.addContender("b")
+	s.runFor(time.Second)
+	s.finishScript()
+}

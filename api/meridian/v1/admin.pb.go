@@ -1618,13 +1618,16 @@ func (x *LeaseStatus) GetRemainingMs() uint32 {
 }
 
 type NamespaceStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Serving       bool                   `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
-	SessionCount  uint64                 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
-	LockCount     uint64                 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	WaiterCount   uint64                 `protobuf:"varint,6,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Epoch        uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Serving      bool                   `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
+	SessionCount uint64                 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	LockCount    uint64                 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	WaiterCount  uint64                 `protobuf:"varint,6,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
+	// How long the leader has been reporting its surrender of the namespace. It cannot
+	// serve until it learns whether the global group has completed or aborted the move.
+	SurrenderedMs uint32 `protobuf:"varint,20,opt,name=surrendered_ms,json=surrenderedMs,proto3" json:"surrendered_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1697,6 +1700,13 @@ func (x *NamespaceStatus) GetLockCount() uint64 {
 func (x *NamespaceStatus) GetWaiterCount() uint64 {
 	if x != nil {
 		return x.WaiterCount
+	}
+	return 0
+}
+
+func (x *NamespaceStatus) GetSurrenderedMs() uint32 {
+	if x != nil {
+		return x.SurrenderedMs
 	}
 	return 0
 }
@@ -1894,7 +1904,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xbc\x01\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xe3\x01\n" +
 	"\x0fNamespaceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1902,7 +1912,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12\x1d\n" +
 	"\n" +
 	"lock_count\x18\x05 \x01(\x04R\tlockCount\x12!\n" +
-	"\fwaiter_count\x18\x06 \x01(\x04R\vwaiterCount\"\x95\x01\n" +
+	"\fwaiter_count\x18\x06 \x01(\x04R\vwaiterCount\x12%\n" +
+	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\"\x95\x01\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +

@@ -611,6 +611,7 @@ func (m *NamespaceStatus) CloneVT() *NamespaceStatus {
 	r.SessionCount = m.SessionCount
 	r.LockCount = m.LockCount
 	r.WaiterCount = m.WaiterCount
+	r.SurrenderedMs = m.SurrenderedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1650,6 +1651,9 @@ func (this *NamespaceStatus) EqualVT(that *NamespaceStatus) bool {
 		return false
 	}
 	if this.WaiterCount != that.WaiterCount {
+		return false
+	}
+	if this.SurrenderedMs != that.SurrenderedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3243,6 +3247,13 @@ func (m *NamespaceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurrenderedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurrenderedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WaiterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaiterCount))
 		i--
@@ -4043,6 +4054,9 @@ func (m *NamespaceStatus) SizeVT() (n int) {
 	}
 	if m.WaiterCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaiterCount))
+	}
+	if m.SurrenderedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurrenderedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7785,6 +7799,25 @@ func (m *NamespaceStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaiterCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurrenderedMs", wireType)
+			}
+			m.SurrenderedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurrenderedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11846,6 +11879,25 @@ func (m *NamespaceStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaiterCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurrenderedMs", wireType)
+			}
+			m.SurrenderedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurrenderedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -152,6 +152,8 @@ type Command struct {
 	//	*Command_TermEvent
 	//	*Command_SetLogId
 	//	*Command_StartHistory
+	//	*Command_Surrender
+	//	*Command_Unfreeze
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -239,7 +241,7 @@ func (x *Command) GetReclaim() uint32 {
 	return 0
 }
 
-func (x *Command) GetFreeze() *Freeze {
+func (x *Command) GetFreeze() *MoveStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Freeze); ok {
 			return x.Freeze
@@ -284,6 +286,24 @@ func (x *Command) GetStartHistory() uint64 {
 	return 0
 }
 
+func (x *Command) GetSurrender() *MoveStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Surrender); ok {
+			return x.Surrender
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUnfreeze() *MoveStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Unfreeze); ok {
+			return x.Unfreeze
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -313,7 +333,7 @@ type Command_Reclaim struct {
 }
 
 type Command_Freeze struct {
-	Freeze *Freeze `protobuf:"bytes,6,opt,name=freeze,proto3,oneof"`
+	Freeze *MoveStep `protobuf:"bytes,6,opt,name=freeze,proto3,oneof"`
 }
 
 type Command_ImportChunk struct {
@@ -335,6 +355,15 @@ type Command_StartHistory struct {
 	StartHistory uint64 `protobuf:"fixed64,10,opt,name=start_history,json=startHistory,proto3,oneof"`
 }
 
+type Command_Surrender struct {
+	// The two ends of a freeze. From version 3.
+	Surrender *MoveStep `protobuf:"bytes,20,opt,name=surrender,proto3,oneof"`
+}
+
+type Command_Unfreeze struct {
+	Unfreeze *MoveStep `protobuf:"bytes,21,opt,name=unfreeze,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Adopt) isCommand_Kind() {}
@@ -354,6 +383,10 @@ func (*Command_TermEvent) isCommand_Kind() {}
 func (*Command_SetLogId) isCommand_Kind() {}
 
 func (*Command_StartHistory) isCommand_Kind() {}
+
+func (*Command_Surrender) isCommand_Kind() {}
+
+func (*Command_Unfreeze) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +456,7 @@ func (x *SessionList) GetIncarnations() []uint64 {
 	return nil
 }
 
-type Freeze struct {
+type MoveStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	MoveId        uint64                 `protobuf:"varint,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
@@ -431,20 +464,20 @@ type Freeze struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Freeze) Reset() {
-	*x = Freeze{}
+func (x *MoveStep) Reset() {
+	*x = MoveStep{}
 	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Freeze) String() string {
+func (x *MoveStep) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Freeze) ProtoMessage() {}
+func (*MoveStep) ProtoMessage() {}
 
-func (x *Freeze) ProtoReflect() protoreflect.Message {
+func (x *MoveStep) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -456,19 +489,19 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
-func (*Freeze) Descriptor() ([]byte, []int) {
+// Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
+func (*MoveStep) Descriptor() ([]byte, []int) {
 	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Freeze) GetNamespace() string {
+func (x *MoveStep) GetNamespace() string {
 	if x != nil {
 		return x.Namespace
 	}
 	return ""
 }
 
-func (x *Freeze) GetMoveId() uint64 {
+func (x *MoveStep) GetMoveId() uint64 {
 	if x != nil {
 		return x.MoveId
 	}
@@ -661,8 +694,12 @@ type TableStart struct {
 	FrozenMoveId uint64                 `protobuf:"varint,2,opt,name=frozen_move_id,json=frozenMoveId,proto3" json:"frozen_move_id,omitempty"`
 	// Set for a table that is being imported.
 	ImportProgress *peerpb.ImportReply `protobuf:"bytes,3,opt,name=import_progress,json=importProgress,proto3" json:"import_progress,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The table is frozen, but not surrendered. From version 3.
+	MayUnfreeze bool `protobuf:"varint,20,opt,name=may_unfreeze,json=mayUnfreeze,proto3" json:"may_unfreeze,omitempty"`
+	// The last move during which the table was unfrozen. From version 3.
+	AbandonedMoveId uint64 `protobuf:"varint,21,opt,name=abandoned_move_id,json=abandonedMoveId,proto3" json:"abandoned_move_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableStart) Reset() {
@@ -714,6 +751,20 @@ func (x *TableStart) GetImportProgress() *peerpb.ImportReply {
 		return x.ImportProgress
 	}
 	return nil
+}
+
+func (x *TableStart) GetMayUnfreeze() bool {
+	if x != nil {
+		return x.MayUnfreeze
+	}
+	return false
+}
+
+func (x *TableStart) GetAbandonedMoveId() uint64 {
+	if x != nil {
+		return x.AbandonedMoveId
+	}
+	return 0
 }
 
 type Session struct {
@@ -1097,7 +1148,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x87\x04\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x83\x05\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
@@ -1105,23 +1156,25 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"disconnect\x18\x04 \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\n" +
 	"disconnect\x12\x1a\n" +
-	"\areclaim\x18\x05 \x01(\rH\x00R\areclaim\x124\n" +
-	"\x06freeze\x18\x06 \x01(\v2\x1a.meridian.lockstate.FreezeH\x00R\x06freeze\x12?\n" +
+	"\areclaim\x18\x05 \x01(\rH\x00R\areclaim\x126\n" +
+	"\x06freeze\x18\x06 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\x06freeze\x12?\n" +
 	"\fimport_chunk\x18\a \x01(\v2\x1a.meridian.peer.ImportChunkH\x00R\vimportChunk\x12>\n" +
 	"\n" +
 	"term_event\x18\b \x01(\x0e2\x1d.meridian.lockstate.TermEventH\x00R\ttermEvent\x12\x1e\n" +
 	"\n" +
 	"set_log_id\x18\t \x01(\x06H\x00R\bsetLogId\x12%\n" +
 	"\rstart_history\x18\n" +
-	" \x01(\x06H\x00R\fstartHistoryB\x06\n" +
+	" \x01(\x06H\x00R\fstartHistory\x12<\n" +
+	"\tsurrender\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\tsurrender\x12:\n" +
+	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreezeB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vsession_ids\x18\x03 \x03(\x06R\n" +
 	"sessionIds\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"?\n" +
-	"\x06Freeze\x12\x1c\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"A\n" +
+	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x9d\x03\n" +
 	"\x06Record\x122\n" +
@@ -1140,12 +1193,14 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x13unstable_term_count\x18\x03 \x01(\rR\x11unstableTermCount\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\x06R\thistoryId\"\x95\x01\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\"\xe4\x01\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
-	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\"\x8f\x03\n" +
+	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
+	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\x8f\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1209,7 +1264,7 @@ var file_internal_lockstate_statepb_state_proto_goTypes = []any{
 	(*Entry)(nil),              // 1: meridian.lockstate.Entry
 	(*Command)(nil),            // 2: meridian.lockstate.Command
 	(*SessionList)(nil),        // 3: meridian.lockstate.SessionList
-	(*Freeze)(nil),             // 4: meridian.lockstate.Freeze
+	(*MoveStep)(nil),           // 4: meridian.lockstate.MoveStep
 	(*Record)(nil),             // 5: meridian.lockstate.Record
 	(*Header)(nil),             // 6: meridian.lockstate.Header
 	(*TableStart)(nil),         // 7: meridian.lockstate.TableStart
@@ -1228,22 +1283,24 @@ var file_internal_lockstate_statepb_state_proto_depIdxs = []int32{
 	13, // 2: meridian.lockstate.Command.adopt:type_name -> meridian.v1.Directory
 	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	4,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.Freeze
+	4,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
 	14, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	6,  // 8: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	7,  // 9: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	8,  // 10: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	9,  // 11: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	10, // 12: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	11, // 13: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	13, // 14: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	15, // 15: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
+	4,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	6,  // 10: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	7,  // 11: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	8,  // 12: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	9,  // 13: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	10, // 14: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	11, // 15: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	13, // 16: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	15, // 17: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_lockstate_statepb_state_proto_init() }
@@ -1262,6 +1319,8 @@ func file_internal_lockstate_statepb_state_proto_init() {
 		(*Command_TermEvent)(nil),
 		(*Command_SetLogId)(nil),
 		(*Command_StartHistory)(nil),
+		(*Command_Surrender)(nil),
+		(*Command_Unfreeze)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -175,6 +175,24 @@ func (m *Command_StartHistory) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_Surrender) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_Surrender)(nil)
+	}
+	r := new(Command_Surrender)
+	r.Surrender = m.Surrender.CloneVT()
+	return r
+}
+
+func (m *Command_Unfreeze) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_Unfreeze)(nil)
+	}
+	r := new(Command_Unfreeze)
+	r.Unfreeze = m.Unfreeze.CloneVT()
+	return r
+}
+
 func (m *SessionList) CloneVT() *SessionList {
 	if m == nil {
 		return (*SessionList)(nil)
@@ -203,11 +221,11 @@ func (m *SessionList) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Freeze) CloneVT() *Freeze {
+func (m *MoveStep) CloneVT() *MoveStep {
 	if m == nil {
-		return (*Freeze)(nil)
+		return (*MoveStep)(nil)
 	}
-	r := new(Freeze)
+	r := new(MoveStep)
 	r.Namespace = m.Namespace
 	r.MoveId = m.MoveId
 	if len(m.unknownFields) > 0 {
@@ -217,7 +235,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	return r
 }
 
-func (m *Freeze) CloneMessageVT() proto.Message {
+func (m *MoveStep) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -279,6 +297,8 @@ func (m *TableStart) CloneVT() *TableStart {
 	r := new(TableStart)
 	r.Namespace = m.Namespace
 	r.FrozenMoveId = m.FrozenMoveId
+	r.MayUnfreeze = m.MayUnfreeze
+	r.AbandonedMoveId = m.AbandonedMoveId
 	if rhs := m.ImportProgress; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *peerpb.ImportReply }); ok {
 			r.ImportProgress = vtpb.CloneVT()
@@ -628,10 +648,10 @@ func (this *Command_Freeze) EqualVT(thatIface isCommand_Kind) bool {
 	}
 	if p, q := this.Freeze, that.Freeze; p != q {
 		if p == nil {
-			p = &Freeze{}
+			p = &MoveStep{}
 		}
 		if q == nil {
-			q = &Freeze{}
+			q = &MoveStep{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -722,6 +742,56 @@ func (this *Command_StartHistory) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_Surrender) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_Surrender)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Surrender, that.Surrender; p != q {
+		if p == nil {
+			p = &MoveStep{}
+		}
+		if q == nil {
+			q = &MoveStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_Unfreeze) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_Unfreeze)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Unfreeze, that.Unfreeze; p != q {
+		if p == nil {
+			p = &MoveStep{}
+		}
+		if q == nil {
+			q = &MoveStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SessionList) EqualVT(that *SessionList) bool {
 	if this == that {
 		return true
@@ -762,7 +832,7 @@ func (this *SessionList) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Freeze) EqualVT(that *Freeze) bool {
+func (this *MoveStep) EqualVT(that *MoveStep) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -777,8 +847,8 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Freeze) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Freeze)
+func (this *MoveStep) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MoveStep)
 	if !ok {
 		return false
 	}
@@ -878,6 +948,12 @@ func (this *TableStart) EqualVT(that *TableStart) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ImportProgress, that.ImportProgress) {
+		return false
+	}
+	if this.MayUnfreeze != that.MayUnfreeze {
+		return false
+	}
+	if this.AbandonedMoveId != that.AbandonedMoveId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1371,6 +1447,60 @@ func (m *Command_StartHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x51
 	return len(dAtA) - i, nil
 }
+func (m *Command_Surrender) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Surrender) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Surrender != nil {
+		size, err := m.Surrender.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_Unfreeze) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Unfreeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Unfreeze != nil {
+		size, err := m.Unfreeze.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SessionList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1445,7 +1575,7 @@ func (m *SessionList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Freeze) MarshalVT() (dAtA []byte, err error) {
+func (m *MoveStep) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1458,12 +1588,12 @@ func (m *Freeze) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Freeze) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MoveStep) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MoveStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1702,6 +1832,25 @@ func (m *TableStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AbandonedMoveId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedMoveId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.MayUnfreeze {
+		i--
+		if m.MayUnfreeze {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ImportProgress != nil {
 		if vtmsg, ok := interface{}(m.ImportProgress).(interface {
@@ -2233,6 +2382,34 @@ func (m *Command_StartHistory) SizeVT() (n int) {
 	n += 9
 	return n
 }
+func (m *Command_Surrender) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Surrender != nil {
+		l = m.Surrender.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Command_Unfreeze) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Unfreeze != nil {
+		l = m.Unfreeze.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *SessionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2260,7 +2437,7 @@ func (m *SessionList) SizeVT() (n int) {
 	return n
 }
 
-func (m *Freeze) SizeVT() (n int) {
+func (m *MoveStep) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2372,6 +2549,12 @@ func (m *TableStart) SizeVT() (n int) {
 			l = proto.Size(m.ImportProgress)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayUnfreeze {
+		n += 3
+	}
+	if m.AbandonedMoveId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonedMoveId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2910,7 +3093,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Freeze{}
+				v := &MoveStep{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -3016,6 +3199,88 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Command_StartHistory{StartHistory: v}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surrender", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_Surrender); ok {
+				if err := oneof.Surrender.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MoveStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_Surrender{Surrender: v}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfreeze", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_Unfreeze); ok {
+				if err := oneof.Unfreeze.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MoveStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_Unfreeze{Unfreeze: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3268,7 +3533,7 @@ func (m *SessionList) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Freeze) UnmarshalVT(dAtA []byte) error {
+func (m *MoveStep) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3291,10 +3556,10 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Freeze: wiretype end group for non-group")
+			return fmt.Errorf("proto: MoveStep: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Freeze: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MoveStep: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3956,6 +4221,45 @@ func (m *TableStart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayUnfreeze", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayUnfreeze = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedMoveId", wireType)
+			}
+			m.AbandonedMoveId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedMoveId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5237,7 +5541,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Freeze{}
+				v := &MoveStep{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5343,6 +5647,88 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Kind = &Command_StartHistory{StartHistory: v}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surrender", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_Surrender); ok {
+				if err := oneof.Surrender.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MoveStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_Surrender{Surrender: v}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfreeze", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_Unfreeze); ok {
+				if err := oneof.Unfreeze.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MoveStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_Unfreeze{Unfreeze: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5599,7 +5985,7 @@ func (m *SessionList) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *MoveStep) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5622,10 +6008,10 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Freeze: wiretype end group for non-group")
+			return fmt.Errorf("proto: MoveStep: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Freeze: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MoveStep: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6299,6 +6685,45 @@ func (m *TableStart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayUnfreeze", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayUnfreeze = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedMoveId", wireType)
+			}
+			m.AbandonedMoveId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedMoveId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
