@@ -8,14 +8,10 @@ import (
 	"github.com/cinderholt/meridian/internal/clock"
 )
 
-const (
-	// expiryMargin is how long before its deadline an attachment is due to end,
-	// to absorb timer latency. It may end up to twice as early, so that nearby
-	// deadlines share one pass over the attachments.
-	expiryMargin = 10 * time.Millisecond
-	// attachmentIdleTimeout is how long an unused attachment is renewed.
-	attachmentIdleTimeout = time.Minute
-)
+// expiryMargin is how long before its deadline an attachment is due to end, to
+// absorb timer latency. It may end up to twice as early, so that nearby deadlines
+// share one pass over the attachments.
+const expiryMargin = 10 * time.Millisecond
 
 // attachment is a session's presence in one namespace.
 type attachment struct {
@@ -53,6 +49,9 @@ type sessionCommand interface {
 }
 
 func (a *attachment) isConfirmed() bool { return a.incarnation != 0 }
+
+// isIdle reports that a neither holds nor awaits a lock, and so needs no renewal.
+func (a *attachment) isIdle() bool { return a.commands.length+a.grants.length == 0 }
 
 func (c *Core) newAttachment(session *Session, namespace string) *attachment {
 	a := &attachment{
@@ -145,12 +144,11 @@ func (c *Core) scheduleMaintenance(a *attachment) {
 	}
 }
 
-// maintainAttachments ends the attachments that are expired or idle, and renews
+// maintainAttachments ends the attachments that are expired or unused, and renews
 // those that are due.
 func (c *Core) maintainAttachments() {
 	for _, a := range c.attachments {
-		isIdle := a.commands.length+a.grants.length == 0 && c.now.Sub(a.lastCommandAt) >= attachmentIdleTimeout
-		if !a.isEnded && (isIdle || a.deadline <= c.now.Add(2*expiryMargin)) {
+		if !a.isEnded && (c.isTooOldToReuse(a) || a.deadline <= c.now.Add(2*expiryMargin)) {
 			c.endAttachment(a, errDeadlinePassed)
 		}
 	}

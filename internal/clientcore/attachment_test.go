@@ -195,15 +195,24 @@ func TestUnansweredRenewalsAreDropped(t *testing.T) {
 	h.LessOrEqual(len(h.core.renewals), renewalsPerTTL)
 }
 
-func TestIdleAttachmentIsDropped(t *testing.T) {
+func TestIdleAttachmentIsDroppedWithoutRenewal(t *testing.T) {
 	h := newHarness(t)
 	h.answerRequest(h.requestLock().request, meridianv1.Status_STATUS_LOCKED)
-	for range attachmentIdleTimeout / (testTTL / renewalsPerTTL) {
-		h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 1)
-	}
-	h.advanceTime(testTTL / renewalsPerTTL)
+	h.advanceTime(2 * testTTL / renewalsPerTTL)
+	h.Empty(h.renewals)
 	h.Equal(clock.Never, h.core.NextDeadline())
 	h.NotNil(h.requestLock().request.Attach)
+}
+
+func TestReusedAttachmentIsRenewedAgain(t *testing.T) {
+	h := newHarness(t)
+	first := h.requestLock().request
+	h.answerRequest(first, meridianv1.Status_STATUS_LOCKED)
+	h.advanceTime(h.core.NextDeadline().Sub(h.core.Now()))
+	h.Empty(h.renewals)
+	h.Equal(first.SessionId, h.queueWaiter().request.SessionId)
+	h.advanceTime(testTTL / renewalsPerTTL)
+	h.Len(h.renewals, 1)
 }
 
 func TestDelayedAnswersFromAnEarlierIncarnationEndNoGrant(t *testing.T) {

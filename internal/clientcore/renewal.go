@@ -31,6 +31,15 @@ type renewal struct {
 	attachments []*attachment
 }
 
+func (a *attachment) getRenewalInterval() time.Duration { return a.session.ttl / renewalsPerTTL }
+
+// isTooOldToReuse reports that a is idle and has had no command for a renewal
+// interval. It is tested at least once per interval, so an attachment that is reused
+// has missed at most one renewal, and its next command has time to be answered.
+func (c *Core) isTooOldToReuse(a *attachment) bool {
+	return a.isIdle() && c.now.Sub(a.lastCommandAt) >= a.getRenewalInterval()
+}
+
 // scheduleRenewal makes a's next renewal happen no later than renewAt.
 func (c *Core) scheduleRenewal(a *attachment, renewAt clock.Instant) {
 	if a.isConfirmed() && !a.isEnded && a.closure == nil {
@@ -43,7 +52,7 @@ func (c *Core) scheduleRenewal(a *attachment, renewAt clock.Instant) {
 // the client's phase so that attachments with one TTL renew together. It returns
 // an earlier time if a third of the remaining validity is shorter.
 func (c *Core) getNextRenewalTime(a *attachment) clock.Instant {
-	interval := a.session.ttl / renewalsPerTTL
+	interval := a.getRenewalInterval()
 	start := c.now.Add(renewalWindow)
 	periodic := start.Add(interval - (time.Duration(start)+c.renewalPhase)%interval)
 	return min(periodic, c.now.Add(max(a.deadline.Sub(c.now)/3, minRenewalInterval)))
@@ -56,7 +65,9 @@ func (c *Core) sendDueRenewals() {
 	for _, a := range c.attachments {
 		if a.renewAt <= c.now.Add(renewalWindow) {
 			a.renewAt = c.getNextRenewalTime(a)
-			due = append(due, a)
+			if !a.isIdle() {
+				due = append(due, a)
+			}
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *attachment) int { return strings.Compare(a.namespace, b.namespace) })

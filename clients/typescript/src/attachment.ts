@@ -9,8 +9,6 @@ import { type RequestFields, type Response, Status } from "./wire.js";
 const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
 /** Timers stop while the system is suspended, so none is set for longer than this. */
 const MAX_TIMER_DELAY_MS = 250;
-/** How long an unused attachment is renewed. */
-const IDLE_TIMEOUT_MS = 60_000;
 const RENEWALS_PER_TTL = 5;
 const MIN_RENEWAL_INTERVAL_MS = 50;
 /** Shared by the process, so that attachments with one TTL renew in one request. */
@@ -206,12 +204,13 @@ export class Attachment {
 
   #runMaintenance(): void {
     const now = readClock();
-    if (this.dependents.size === 0 && now - this.#lastCommandAt >= IDLE_TIMEOUT_MS)
-      this.#expire("the session was idle");
+    // An idle attachment is not renewed. It ends while its next command would still have time to be answered.
+    const isIdle = this.dependents.size === 0;
+    if (isIdle && now - this.#lastCommandAt >= this.options.ttlMs / RENEWALS_PER_TTL) this.#expire("the session was idle");
     if (this.checkDeadline() === 0) return;
     if (now >= this.#renewAt) {
       this.#renewAt = now + this.#getRenewalDelay(now);
-      this.options.onRenewalDue();
+      if (!isIdle) this.options.onRenewalDue();
     }
     this.#scheduleMaintenance();
   }
