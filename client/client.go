@@ -75,6 +75,7 @@ func Connect(ctx context.Context, config Config, options ...CallOption) (*Client
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	c := &Client{dialer: dialer, core: clientcore.New(clock.Now(), rand.New(rand.NewChaCha8(seed)))}
+	c.core.SetWallTime(time.Now())
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.closeOnce = sync.OnceValue(c.shutDown)
 

@@ -75,7 +75,7 @@ func (c *Core) newAttachment(session *Session, namespace string) *attachment {
 // addressRequest sets the session fields of a command that is being sent.
 func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
 	request.SessionId, request.Incarnation, request.Attach = a.id, a.incarnation, a.attach
-	a.lastCommandAt = c.now
+	a.lastCommandAt, c.lastCommandAt = c.now, c.now
 	if a.deadline == clock.Never {
 		a.deadline = c.now.Add(a.session.ttl)
 		c.scheduleMaintenance(a)

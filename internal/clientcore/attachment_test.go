@@ -142,14 +142,27 @@ func TestRenewalsAreBatchedByNamespace(t *testing.T) {
 		h.answerRequest(h.startAcquisition(&Acquisition{Namespace: namespace, Name: "a"}).request, statusOK)
 		h.advanceTime(30 * time.Millisecond)
 	}
-	h.awaitRenewals()
-	for range 50 {
+	for index := range 50 {
 		previous, renewals := h.core.Now(), h.awaitRenewals()
-		h.Equal(testTTL/5, h.core.Now().Sub(previous))
+		if index > 2 { // The phase shifts once, when the client becomes quiet.
+			h.Equal(testTTL/5, h.core.Now().Sub(previous))
+		}
 		h.Len(renewals, 2)
 		h.Len(renewals[1].SessionIds, 2)
 		h.answerRenewal(renewals[0], testValidityMs, 1)
 		h.answerRenewal(renewals[1], testValidityMs, 1, 1)
+	}
+}
+
+func TestQuietClientAlignsRenewalsOnTheWallClock(t *testing.T) {
+	h := newHarness(t)
+	start, wallStart := h.core.Now(), time.Unix(1_800_000_000, 12_345_678)
+	h.core.SetWallTime(wallStart)
+	h.acquireGrant()
+	for index := range 5 {
+		h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 1)
+		sentAt := wallStart.Add(h.core.Now().Sub(start))
+		h.Equal(index >= 2, sentAt.Equal(sentAt.Truncate(100*time.Millisecond)), "renewal %d at %s", index, sentAt)
 	}
 }
 

@@ -57,6 +57,10 @@ type Core struct {
 	// maintenanceAt is no later than any attachment's next renewal or expiry.
 	maintenanceAt clock.Instant
 	renewalPhase  time.Duration
+	// wallOffset is the wall clock less now.
+	wallOffset time.Duration
+	// lastCommandAt is when any attachment last sent a command.
+	lastCommandAt clock.Instant
 	// renewals has the unanswered RENEW requests, by ID.
 	renewals map[uint64]renewal
 }

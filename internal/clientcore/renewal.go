@@ -19,6 +19,9 @@ const (
 	minRenewalInterval = 50 * time.Millisecond
 	// renewalWindow is how early a renewal is sent to share a request with others.
 	renewalWindow = 10 * time.Millisecond
+	// alignedTimesPerInterval is the number of instants in a renewal interval at which
+	// quiet clients renew. Fewer save more CPU, and make larger bursts (journal/renewal-cost.md).
+	alignedTimesPerInterval = 20
 )
 
 // renewal is an unanswered RENEW. It is never sent again: later renewals overlap
@@ -29,6 +32,12 @@ type renewal struct {
 	// the renewal then bounds Core.renewals.
 	expiresAt   clock.Instant
 	attachments []*attachment
+}
+
+// SetWallTime tells the core that the wall clock shows wallTime at Now. That only
+// aligns renewals with those of other clients, and affects no deadline.
+func (c *Core) SetWallTime(wallTime time.Time) {
+	c.wallOffset = time.Duration(wallTime.UnixNano()) - time.Duration(c.now)
 }
 
 func (a *attachment) getRenewalInterval() time.Duration { return a.session.ttl / renewalsPerTTL }
@@ -51,10 +60,18 @@ func (c *Core) scheduleRenewal(a *attachment, renewAt clock.Instant) {
 // getNextRenewalTime returns the next multiple of a's renewal interval, offset by
 // the client's phase so that attachments with one TTL renew together. It returns
 // an earlier time if a third of the remaining validity is shorter.
+//
+// A quiet client, which has sent no command for an interval, rounds that multiple
+// up on the wall clock. Many clients' renewals then share one wake-up of a gateway.
+// A busy client's gateway is awake anyway, and a burst would only delay its commands.
 func (c *Core) getNextRenewalTime(a *attachment) clock.Instant {
 	interval := a.getRenewalInterval()
 	start := c.now.Add(renewalWindow)
 	periodic := start.Add(interval - (time.Duration(start)+c.renewalPhase)%interval)
+	if c.now.Sub(c.lastCommandAt) >= interval {
+		step := interval / alignedTimesPerInterval
+		periodic = periodic.Add((step - (time.Duration(periodic)+c.wallOffset)%step) % step)
+	}
 	return min(periodic, c.now.Add(max(a.deadline.Sub(c.now)/3, minRenewalInterval)))
 }
 

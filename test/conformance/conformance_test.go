@@ -49,6 +49,7 @@ var scenarios = map[string]func(*fixture){
 	"SlowGatewayIsKept":             checkSlowGatewayIsKept,
 	"ConnectWaitsWithBackoff":       checkConnectWaitsWithBackoff,
 	"OtherAuthorityEndsCalls":       checkOtherAuthorityEndsCalls,
+	"IdleAttachmentIsNotRenewed":    checkIdleAttachmentIsNotRenewed,
 	"OutageIsReported":              checkOutageIsReported,
 	"SlowResponseIsUsed":            checkSlowResponseIsUsed,
 	"UnansweredRequestIsSentAgain":  checkUnansweredRequestIsSentAgain,

@@ -10,6 +10,7 @@ const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
 /** Timers stop while the system is suspended, so none is set for longer than this. */
 const MAX_TIMER_DELAY_MS = 250;
 const RENEWALS_PER_TTL = 5;
+const ALIGNED_TIMES_PER_INTERVAL = 20;
 const MIN_RENEWAL_INTERVAL_MS = 50;
 /** Shared by the process, so that attachments with one TTL renew in one request. */
 const RENEWAL_PHASE = Math.random();
@@ -39,6 +40,7 @@ export interface AttachmentOptions {
 
 /** A session's presence in one namespace. It implements the deadline rules of docs/protocol.md. */
 export class Attachment {
+  static #lastCommandOfProcessAt = 0;
   readonly id = randomBytes(8).readBigUInt64BE() || 1n;
   /** 0 until a response confirms the attachment. */
   incarnation = 0n;
@@ -146,7 +148,7 @@ export class Attachment {
 
   #addressRequest(request: RequestFields): RequestFields {
     const { namespace, ttlMs, label } = this.options;
-    this.#lastCommandAt = readClock();
+    this.#lastCommandAt = Attachment.#lastCommandOfProcessAt = readClock();
     if (this.#endsAt === Infinity) this.#endsAt = this.#lastCommandAt + ttlMs - EXPIRY_MARGIN_MS;
     const attach = this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label } : undefined;
     return Object.assign(request, { namespace, sessionId: this.id, incarnation: this.incarnation, attach });
@@ -189,10 +191,17 @@ export class Attachment {
     if (count > this.#notificationCount) this.#notificationCount = count;
   }
 
-  /** Returns the time until the next periodic renewal, or a third of the remaining validity if that is shorter. */
+  /**
+   * Returns the time until the next periodic renewal, or a third of the remaining validity if that is shorter. A quiet
+   * process rounds the former up on the wall clock, so that many clients' renewals share one wake-up of a gateway.
+   */
   #getRenewalDelay(now: number): number {
     const intervalMs = this.options.ttlMs / RENEWALS_PER_TTL;
-    const periodicMs = intervalMs - ((now + RENEWAL_PHASE * intervalMs) % intervalMs);
+    let periodicMs = intervalMs - ((now + RENEWAL_PHASE * intervalMs) % intervalMs);
+    if (now - Attachment.#lastCommandOfProcessAt >= intervalMs) {
+      const stepMs = intervalMs / ALIGNED_TIMES_PER_INTERVAL;
+      periodicMs += stepMs - ((Date.now() + periodicMs) % stepMs);
+    }
     return Math.min(periodicMs, Math.max((this.#endsAt - now) / 3, MIN_RENEWAL_INTERVAL_MS));
   }
 
@@ -206,7 +215,8 @@ export class Attachment {
     const now = readClock();
     // An idle attachment is not renewed. It ends while its next command would still have time to be answered.
     const isIdle = this.dependents.size === 0;
-    if (isIdle && now - this.#lastCommandAt >= this.options.ttlMs / RENEWALS_PER_TTL) this.#expire("the session was idle");
+    if (isIdle && now - this.#lastCommandAt >= this.options.ttlMs / RENEWALS_PER_TTL)
+      this.#expire("the session was idle");
     if (this.checkDeadline() === 0) return;
     if (now >= this.#renewAt) {
       this.#renewAt = now + this.#getRenewalDelay(now);
