@@ -7,7 +7,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/quorum"
 )
 
@@ -93,30 +92,6 @@ func (t *transition) resetLapseCount(name string) *Rejection {
 	group, rejection := t.resolveGroup(name)
 	if rejection == nil {
 		group.LapseCount = 0
-	}
-	return rejection
-}
-
-// CheckLogRegistration rejects a registration that is stale or cannot take
-// effect yet. A new log knows nothing of its predecessor's grants and tokens, so
-// the group's namespaces must first be taken over, with the proof of expiry.
-func (s *State) CheckLogRegistration(registration *peerpb.LogRegistration) *Rejection {
-	group, rejection := s.resolveGroup(registration.GetGroup())
-	switch {
-	case rejection != nil:
-		return rejection
-	case group.LogId != registration.ReplacedLogId:
-		return rejectPrecondition("group %q has log %016x, expected %016x", group.Name, group.LogId, registration.ReplacedLogId)
-	case group.LogId != 0 && slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool { return s.isLeaseUsed(LeaseID{group.Name, policy}) }):
-		return rejectPrecondition("log %016x of group %q still has namespaces", group.LogId, group.Name)
-	}
-	return nil
-}
-
-func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejection {
-	rejection := t.CheckLogRegistration(registration)
-	if rejection == nil {
-		directory.FindGroup(t.Directory, registration.Group).LogId = registration.LogId
 	}
 	return rejection
 }

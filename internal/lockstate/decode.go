@@ -27,6 +27,7 @@ func Restore(snapshot []byte, now clock.Instant) (*State, error) {
 				return err
 			}
 			hasHeader, s.unstableTermCount, s.logID = true, record.Header.UnstableTermCount, record.Header.LogId
+			s.historyID, s.historySeenAt = record.Header.HistoryId, now
 			return s.setView(record.Header.View)
 		case record.TableStart != nil:
 			table, err = s.startTable(record.TableStart)

@@ -58,7 +58,7 @@ func (t *Table) Capture() *TableCapture {
 
 // CaptureSnapshot returns a function that writes the current state, from any thread.
 func (s *State) CaptureSnapshot() func(io.Writer) error {
-	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID}
+	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID, HistoryId: s.historyID}
 	var starts []*statepb.TableStart
 	var captures []*TableCapture
 	for _, table := range s.tables {

@@ -32,10 +32,11 @@ type State struct {
 	tablesByName      map[string]*Table
 	imports           map[string]*tableImport
 	unstableTermCount uint32
-	logID             uint64
+	logID, historyID  uint64
 	capacity          groupCapacity
 
 	// The fields below are local to this replica.
+	historySeenAt  clock.Instant
 	mayNeedReclaim bool
 	window         [prefetchWindow]decodedRequest
 	prefetchSum    uint32
@@ -61,6 +62,13 @@ func (s *State) View() *meridianv1.Directory { return s.view }
 
 // LogID returns the identity of the group's log, or 0 before it has one.
 func (s *State) LogID() uint64 { return s.logID }
+
+// HistoryID changes each time that the log may have lost committed entries. It is
+// 0 until then.
+func (s *State) HistoryID() uint64 { return s.historyID }
+
+// HistorySeenAt returns an instant that is no earlier than the commit of HistoryID.
+func (s *State) HistorySeenAt() clock.Instant { return s.historySeenAt }
 
 // Tables returns the tables of the group's namespaces, sorted by name.
 func (s *State) Tables() []*Table { return s.tables }
@@ -145,6 +153,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		}
 	case *statepb.Command_SetLogId:
 		s.logID = cmp.Or(s.logID, kind.SetLogId)
+	case *statepb.Command_StartHistory:
+		s.historyID, s.historySeenAt = kind.StartHistory, context.Now
 	case *statepb.Command_TermEvent:
 		s.applyTermEvent(kind.TermEvent, context.Now)
 	default:

@@ -10,9 +10,11 @@ import (
 // isRegistered reports whether the directory names this log. If a group's
 // replicas are wiped and initialized again, their new log would otherwise serve
 // the group's namespaces from empty tables, at epochs that already have holders.
+// The same holds for a log that may have lost entries (history.go).
 // An unregistered log neither serves, renews, imports nor surrenders anything.
 func (r *Replica) isRegistered() bool {
-	return r.state.LogID() != 0 && r.state.Group().GetLogId() == r.state.LogID()
+	return r.state.LogID() != 0 && r.state.Group().GetLogId() == r.state.LogID() &&
+		r.state.Group().GetHistoryId() == r.state.HistoryID() && (r.leadership == nil || r.member.IsHistoryProven())
 }
 
 func (r *Replica) registerLog(now clock.Instant) {
@@ -21,7 +23,13 @@ func (r *Replica) registerLog(now clock.Instant) {
 		return
 	}
 	r.leadership.registrationSentAt = now
-	registration := &peerpb.LogRegistration{Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId}
+	if !r.replaceUnprovenHistory() {
+		return
+	}
+	registration := &peerpb.LogRegistration{
+		Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId,
+		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),
+	}
 	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
 }
 
