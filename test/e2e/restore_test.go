@@ -92,10 +92,16 @@ func TestInitWithoutBackupOutlastsTheOldCluster(t *testing.T) {
 	oldGrant := c.acquireLock(holderGateway, path)
 	watch := cli.startCommand("watch", path, "--json")
 	watch.waitForToken(oldGrant.Token())
+	waiter := c.startAcquire(c.newSession(otherGateway), path)
+	c.waitForWaiterCount(path, 1)
 
 	require.NoError(t, c.Kill(holderGateway))
 	c.initializeAgain(restartedNodes)
-	watch.waitForToken(c.requireSuccessor(otherGateway, path, oldGrant).Token())
+	c.waitForUnavailable(otherGateway, path, "has lost its sessions")
+	grant := receiveValue(t, waiter).requireGrant(t)
+	require.False(t, oldGrant.Valid(), "%s has two holders", path)
+	require.Greater(t, grant.Token(), oldGrant.Token())
+	watch.waitForToken(grant.Token())
 }
 
 func TestVotersAreInitializedAgainWhileReplicasRun(t *testing.T) {
