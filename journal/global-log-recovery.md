@@ -17,7 +17,8 @@ A random log ID tells two logs apart, but does not order them.
 
 A log that is restored from disk images keeps its ID, and reuses indexes. Comparing a group's index with the restored log's last one
 is not enough: an image can end in uncommitted entries that a lost leader had replaced. So each term draws a branch ID, and a directory lists its
-last 32 branches. That costs one entry and one directory push per global election.
+last 32 branches. That costs one entry and one directory push per global election. At first a term published its branch only with its first
+change. The real-process test then showed a rollback going unnoticed for as long as the directory did not change.
 
 ## Voters that cannot prove their disks current
 
@@ -46,6 +47,4 @@ The history checker could no longer read epochs from tokens. It now requires tha
 
 ## Not covered
 
-- A voter that restarts between committing an image's uncommitted entries and its leader's first entry answers polls with that state
-  until it hears a leader.
-- Under format version 1 a rollback of the voters is not handled, since voters of the earlier release cannot apply the new entries.
+Under format version 1 a rollback of the voters is not handled, since voters of the earlier release cannot apply the new entries.

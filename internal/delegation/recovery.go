@@ -30,8 +30,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// HasLogID is false from init until the first leader has drawn the log's ID.
-func (s *State) HasLogID() bool { return s.Directory.Recovery == nil || s.Directory.Recovery.Id != 0 }
+// hasLogID is false from init until the first leader has drawn the log's ID.
+func (s *State) hasLogID() bool { return s.Directory.Recovery == nil || s.Directory.Recovery.Id != 0 }
 
 // HasStartedTerm reports whether the leader of term has had its chance to start a
 // recovery. Until then, the state may end in entries that a lost leader had replaced.
@@ -61,7 +61,7 @@ func (s *State) rejectDuringRecovery() *Rejection {
 func (t *transition) startTerm(command *StartTermCommand) {
 	t.LeaderTerm, t.BranchId = command.Term, command.BranchId
 	switch {
-	case !t.HasLogID():
+	case !t.hasLogID():
 		t.startLog()
 	case command.Unproven: // Guard VERIFY_HISTORY.
 		t.startRound(true)

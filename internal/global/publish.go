@@ -8,18 +8,16 @@ import (
 
 // publicationState has the directory that other nodes may receive from this voter.
 type publicationState struct {
-	// directory is what the voter had committed when it started, and then follows the
-	// applied state whenever the leader's term has started.
+	// directory never ends in entries that a leader has committed for its predecessors
+	// before starting its own term. After a rollback, a lost leader may have replaced them.
 	directory, pushed *meridianv1.Directory
-	hasSeenLeader     bool
 }
 
 // publishDirectory pushes a changed directory to the replicas and gateways of
 // this region or, from the leader, of every region. Receivers poll to repair loss.
 func (v *Voter) publishDirectory() {
 	publication := &v.publication
-	publication.hasSeenLeader = publication.hasSeenLeader || v.member.Leader() != ""
-	if v.hasStartedTerm() || !publication.hasSeenLeader && v.Directory() != nil && v.promises.State().HasLogID() {
+	if v.promises.State().HasStartedTerm(v.member.Term()) {
 		publication.directory = v.Directory()
 	}
 	if !v.hasStartedTerm() || publication.directory == publication.pushed {

@@ -11,7 +11,7 @@ import (
 
 // hasStartedTerm reports whether the applied state includes the first command of a known leader.
 func (v *Voter) hasStartedTerm() bool {
-	return v.Directory() != nil && v.member.Leader() != "" && v.promises.State().HasStartedTerm(uint64(v.member.Term()))
+	return v.Directory() != nil && v.member.Leader() != "" && v.promises.State().HasStartedTerm(v.member.Term())
 }
 
 // mayCatchUp is false while the log may lack a revocation that this voter has confirmed.
@@ -21,7 +21,7 @@ func (v *Voter) mayCatchUp() bool {
 
 // proposeTermStart reports whether the leader's first command is in the log.
 func (l *leader) proposeTermStart() bool {
-	state, term := l.promises.State(), uint64(l.member.Term())
+	state, term := l.promises.State(), l.member.Term()
 	if state.Version < directory.LatestVersion {
 		l.member.MarkHistoryHandled() // The log cannot express a recovery yet.
 	}

@@ -13,7 +13,7 @@ import (
 func TestRestartedVoterAcknowledgesNothingUntilEveryGroupHasReported(t *testing.T) {
 	c := startCluster(t)
 	leader := c.findLeader().voter.leader
-	start := &delegation.StartTermCommand{Term: uint64(leader.member.Term()), BranchId: 1, Unproven: true}
+	start := &delegation.StartTermCommand{Term: leader.member.Term(), BranchId: 1, Unproven: true}
 	leader.proposeCommand(&delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}})
 	c.runFor(time.Second)
 	c.nodes["witness-1"].startVoter(c.nodes["witness-1"].fs.Clone())

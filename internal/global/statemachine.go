@@ -31,6 +31,9 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 		}
 		s.logRecovery(previous)
 	}
+	if command.GetStartTerm() != nil {
+		s.publication.directory = s.Directory()
+	}
 	if s.leader == nil {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 func TestStaleDirectoriesAndFalseAttestations(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
 	c.runStep("RunningNodesCannotBeAttested", testRunningNodesCannotBeAttested)
+	c.runStep("RebootOfEveryVoterLosesNoLock", testRebootOfEveryVoterLosesNoLock)
 	c.runStep("WatchSurvivesRegionRestart", testWatchSurvivesRegionRestart)
 	c.runStep("IsolatedRegionReportsNoAbsence", testIsolatedRegionReportsNoAbsence)
 	c.runStep("AttestedRegionThatReturnsIsReported", testAttestedRegionThatReturnsIsReported)
@@ -21,6 +22,21 @@ func testRunningNodesCannotBeAttested(t *testing.T, c *testCluster) {
 	for flag, subject := range map[string]string{"--region": saEast, "--group": saEast, "--voter": "sa-east-voter"} {
 		require.Contains(t, cli.runFailingCommand(exitConflict, "attest", "destroyed", flag, subject, "--confirm", subject), "is running")
 	}
+}
+
+func testRebootOfEveryVoterLosesNoLock(t *testing.T, c *testCluster) {
+	load, voters := c.startLoad(usEast, usEast), c.Config().ListVoters()
+	require.NoError(t, c.Kill(voters...))
+	require.NoError(t, c.EmulateReboot(voters...))
+	c.recoverNodes(voters...)
+	c.newCLI(usEast).waitUntilHealthy()
+	load.requireNoLockLost()
+	var logs []byte
+	for _, voter := range voters {
+		logs = append(logs, readFile(t, c.getNode(voter).LogPath)...)
+	}
+	require.Contains(t, string(logs), "the global log has recovered")
+	require.NotContains(t, string(logs), "for earlier grants to expire")
 }
 
 func testWatchSurvivesRegionRestart(t *testing.T, c *testCluster) {
