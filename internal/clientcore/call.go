@@ -19,7 +19,7 @@ const (
 	// the time in which a gateway answers or refuses any request. A retransmission
 	// discards the response to the earlier copy, so with a shorter timeout no call
 	// would finish on a slow link (journal/lossy-links.md).
-	responseTimeout = 12 * time.Second
+	responseTimeout = protocol.ResponseTimeout
 	// unavailableTimeout is how long a call waits for a connection, or restarts on
 	// attachments that expire, before it gets ErrUnavailable.
 	unavailableTimeout = 3 * time.Second

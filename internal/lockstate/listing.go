@@ -12,12 +12,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// maxScannedSlots bounds the time that one page keeps the replica busy.
-	maxScannedSlots = 1 << 15
-	maxPageBytes    = protocol.MaxFrameSize / 2
-)
-
 // listRecords scans a slab in slot order, which needs no sorted index on the
 // write path. Slots are local to a replica, so a page token names its scope.
 func (t *Table) listRecords(c *call) {
@@ -76,13 +70,13 @@ func scanPage[Record comparable, Item protocol.Message](
 	records pages[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
 ) (items []Item, next uint32) {
 	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
-	size, end := 0, start+maxScannedSlots
+	size, end := 0, start+protocol.MaxScannedRecords
 	for index, record := range records.iterate(slot[Record](start), slot[Record](end)) {
 		item, matches := describe(index, record)
 		if !matches {
 			continue
 		}
-		if len(items) == maxCount || size > maxPageBytes {
+		if len(items) == maxCount || size > protocol.MaxPageBytes {
 			return items, uint32(index)
 		}
 		items, size = append(items, item), size+item.SizeVT()

@@ -20,6 +20,10 @@ const (
 	MaxLocksPerSession = 1 << 20
 	MaxNamespaceCount  = 4096
 	MaxPageSize        = 1000
+	// A page takes no further item once it has MaxPageBytes, or after a scan of
+	// MaxScannedRecords. That bounds the time for which it occupies a leader.
+	MaxPageBytes      = 128 << 10
+	MaxScannedRecords = 1 << 14
 	// MaxAcquireIDRanges bounds one session's record for Request.single_use.
 	MaxAcquireIDRanges = 1024
 	// MaxRequestID bounds the ID of a session command.
@@ -42,6 +46,12 @@ const WatchSubscriptionTTL = 10 * time.Second
 func GetLeaseRenewalInterval(duration time.Duration) time.Duration {
 	return min(time.Second, duration/8)
 }
+
+// ResponseTimeout is how long a client waits for a response before it sends the request again.
+const ResponseTimeout = 12 * time.Second
+
+// MaxDataLaneSize is the size of a node's queue of log entries, batches and replies for one peer.
+const MaxDataLaneSize = 64 << 20
 
 // AdminCallTimeout is the longest that a gateway takes to answer an admin request.
 const AdminCallTimeout = 8 * time.Second

@@ -1,25 +1,23 @@
 package regional
 
 import (
+	"time"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
-// These bound the bytes of each kind of batch that wait at a leader. The kinds have
-// separate queues, so writes and reads cannot displace renewals.
-const (
-	// sharedQueueSize is open to all gateways. It exceeds the sum of the local
-	// gateways' write windows, so they leave room for the other regions.
-	sharedQueueSize = 24 << 20
-	// maxQueuedSize adds 32 MiB that the gateways of other regions cannot use.
-	maxQueuedSize = sharedQueueSize + 32<<20
-)
+// maxReadSlice is how long a leader answers one queue's reads before it handles its other
+// input, so that no amount of them delays heartbeats, renewals or writes.
+const maxReadSlice = time.Millisecond
 
-// readQueue holds batches that need a confirmation of leadership.
+// readQueue holds batches that need a confirmation of leadership. Each kind has its own,
+// so reads cannot displace renewals.
 type readQueue struct {
-	waiting []*peerpb.Batch
-	// size includes the batches whose confirmation is in progress.
+	waiting, confirmed []*peerpb.Batch
+	// size adds the batches whose confirmation is in progress.
 	size int
 }
 
@@ -27,6 +25,9 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch, lane peerpb.Lane) {
 	leader := r.leadership
 	if leader == nil {
 		r.refuseBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)
+		return
+	}
+	if !r.screenBatch(batch) {
 		return
 	}
 	queue := &leader.reads
@@ -48,11 +49,11 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch, lane peerpb.Lane) {
 }
 
 func (r *Replica) canQueueBatch(batch *peerpb.Batch, queuedSize int) bool {
-	if queuedSize < sharedQueueSize {
+	if queuedSize < flowcontrol.RemoteQueueLimit {
 		return true
 	}
 	gateway := r.environment.Config().FindNode(batch.Gateway)
-	return gateway != nil && gateway.Region == r.environment.Node().Region && queuedSize < maxQueuedSize
+	return gateway != nil && gateway.Region == r.environment.Node().Region && queuedSize < flowcontrol.LocalQueueLimit
 }
 
 func (r *Replica) queueBatch(batch *peerpb.Batch) {
@@ -86,16 +87,34 @@ func (r *Replica) confirmReads(queue *readQueue, lane peerpb.Lane) bool {
 			queue.waiting = append(batches, queue.waiting...) //nolint:gocritic // Keeps the order of arrival.
 			return
 		}
-		context := r.refreshContext()
-		for _, batch := range batches {
-			queue.size -= len(batch.Segments)
-			if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW && r.state.LogsRenewals() {
-				r.queueBatch(batch)
-			} else {
-				r.state.AnswerReads(context, batch)
-			}
+		if len(queue.confirmed) > 0 { // Another slice is already scheduled.
+			queue.confirmed = append(queue.confirmed, batches...)
+			return
 		}
-		r.outbox.flush(lane)
+		queue.confirmed = batches
+		r.answerConfirmedReads(queue, lane)
 	})
 	return true
+}
+
+// answerConfirmedReads answers batches for maxReadSlice, and schedules another slice for the rest.
+func (r *Replica) answerConfirmedReads(queue *readQueue, lane peerpb.Lane) {
+	leader, context := r.leadership, r.refreshContext()
+	for isDue := true; isDue; isDue = len(queue.confirmed) > 0 && r.environment.Now().Sub(context.Now) < maxReadSlice {
+		batch := queue.confirmed[0]
+		queue.confirmed[0], queue.confirmed, queue.size = nil, queue.confirmed[1:], queue.size-len(batch.Segments)
+		if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW && r.state.LogsRenewals() {
+			r.queueBatch(batch)
+		} else {
+			r.state.AnswerReads(context, batch)
+		}
+	}
+	r.outbox.flush(lane)
+	if len(queue.confirmed) > 0 {
+		r.environment.RunInBackground(func() error { return nil }, func(error) {
+			if r.leadership == leader {
+				r.answerConfirmedReads(queue, lane)
+			}
+		})
+	}
 }

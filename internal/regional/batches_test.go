@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
@@ -19,26 +21,23 @@ type refusalRecorder struct {
 
 func (e *refusalRecorder) Node() *config.Node     { return &e.config.Nodes[0] }
 func (e *refusalRecorder) Config() *config.Config { return &e.config }
+func (e *refusalRecorder) Now() clock.Instant     { return 0 }
 func (e *refusalRecorder) Send(*peerpb.Envelope)  { e.refusalCount++ }
 
 func TestRemoteGatewaysCannotDisplaceLocalBatches(t *testing.T) {
-	const (
-		batchSize = 256 << 10
-		// localWindowSum is what a region's gateways send at most, releases included.
-		localWindowSum = 18 << 20
-	)
+	const batchSize = flowcontrol.MaxBatchCost
 	segments := make([]byte, batchSize)
 	for kind := range peerpb.BatchKind_BATCH_KIND_RENEW + 1 {
 		environment := &refusalRecorder{config: config.Config{Nodes: []config.Node{{Name: "local", Region: "east"}, {Name: "remote", Region: "west"}}}}
 		replica := &Replica{environment: environment, leadership: &leadership{}}
 		fillQueue := func(gateway string) (acceptedSize int) {
 			for environment.refusalCount = 0; environment.refusalCount == 0; acceptedSize += batchSize {
-				require.LessOrEqual(t, acceptedSize, maxQueuedSize)
+				require.LessOrEqual(t, acceptedSize, flowcontrol.LocalQueueLimit)
 				replica.Receive(&peerpb.Envelope{Body: &peerpb.Envelope_Batch{Batch: &peerpb.Batch{Kind: kind, Gateway: gateway, Segments: segments}}})
 			}
 			return acceptedSize - batchSize
 		}
-		require.Greater(t, fillQueue("remote"), localWindowSum, kind)
-		require.Greater(t, fillQueue("local"), localWindowSum, kind)
+		require.Equal(t, flowcontrol.RemoteQueueLimit, fillQueue("remote"), kind)
+		require.Equal(t, flowcontrol.LocalQueueLimit-flowcontrol.RemoteQueueLimit, fillQueue("local"), kind)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
@@ -121,7 +122,7 @@ func (r *Replica) sendImportChunk(node string, chunk *peerpb.ImportChunk) {
 func (r *Replica) receiveImportChunk(from string, chunk *peerpb.ImportChunk) {
 	switch leader := r.member.Leader(); {
 	case r.leadership != nil:
-		if r.isRegistered() && r.leadership.pendingSize < sharedQueueSize {
+		if r.isRegistered() && r.leadership.pendingSize < flowcontrol.RemoteQueueLimit {
 			r.queueCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 		}
 	case leader != "" && from == chunk.SourceNode:

@@ -6,6 +6,7 @@ import (
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
@@ -37,6 +38,8 @@ type leadership struct {
 	reads, renewals     readQueue
 	// renewalCopies arrived on the bulk lane of a slow link, and are answered on it.
 	renewalCopies readQueue
+	links         map[string]*gatewayLink
+	demand        flowcontrol.DemandTracker
 
 	// encodedEntry is the buffer of the last proposal.
 	encodedEntry        []byte

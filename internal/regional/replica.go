@@ -111,7 +111,7 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_Batch:
 		r.receiveBatch(body.Batch, envelope.Lane)
 	case *peerpb.Envelope_LeaderQuery:
-		r.sendLeaderInfo(envelope.From, body.LeaderQuery.SentAt)
+		r.receiveLeaderQuery(envelope.From, body.LeaderQuery)
 	case *peerpb.Envelope_Directory:
 		r.directory.Accept(body.Directory)
 	case *peerpb.Envelope_DirectoryConfirmation:
@@ -202,11 +202,6 @@ func (r *Replica) refreshContext() *lockstate.Context {
 		}
 	}
 	return context
-}
-
-func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
-	info := &peerpb.LeaderInfo{Group: r.group, Leader: r.member.Leader(), Term: r.member.Term(), SentAt: sentAt}
-	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
 }
 
 // sendToVoters sends the body of message to every voter, since any may lead.

@@ -131,7 +131,7 @@ func (a *adminRelay) rankVoters() []string {
 		}
 		for _, group := range a.router.groups {
 			if group.region == region && group.leader != "" {
-				return group.roundTrip
+				return group.flow.RoundTrip()
 			}
 		}
 		return math.MaxInt64

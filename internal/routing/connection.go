@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -55,7 +56,7 @@ type Connection struct {
 	waiting [2]map[attachment]struct{}
 	watches map[uint64]*watch
 
-	overflow overflowMeter
+	meter flowcontrol.Meter
 }
 
 type attachment struct {

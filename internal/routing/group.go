@@ -7,27 +7,19 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
+// A local group is congested while its last batch took congestedLatency or more. The
+// region's gateways then share regionCongestedBatches unanswered batches of that kind,
+// with at least minCongestedBatches for each.
 const (
-	maxBatchCost = 256 << 10
-
-	// A local group is congested while its last batch took congestedLatency or
-	// more. The region's gateways then share regionCongestedBatches unanswered batches
-	// of that kind, with at least minCongestedBatches for each.
 	congestedLatency       = 5 * time.Millisecond
 	regionCongestedBatches = 24
 	minCongestedBatches    = 2
-
-	// On a link with packet loss, each lost packet stalls its connection for a round
-	// trip. Batches of renewals, and searches for a leader, are therefore limited to
-	// about controlMessagesPerRoundTrip each, with a delay of at most maxPacingInterval.
-	controlMessagesPerRoundTrip = 8
-	maxPacingInterval           = 250 * time.Millisecond
-
-	batchKindCount = int(peerpb.BatchKind_BATCH_KIND_RENEW) + 1
 )
 
 // group holds the requests for one regional group. Groups share no queue and no
@@ -36,7 +28,8 @@ type group struct {
 	router *Router
 	name   string
 	region string
-	queues [batchKindCount]batchQueue
+	flow   *flowcontrol.Controller
+	queues [flowcontrol.KindCount]batchQueue
 	// batches is in order of creation. Each tick removes the finished ones.
 	batches []*batch
 	leaderState
@@ -45,33 +38,35 @@ type group struct {
 // batchQueue builds the next batch of one kind.
 type batchQueue struct {
 	segments []byte
-	// The last segment starts at lastOffset and belongs to lastConnection.
+	// The last segment starts at lastOffset and belongs to lastConnection and lastIdentity.
 	lastOffset     int
 	lastConnection protocol.ConnectionID
-	// openCost is the cost of segments. pendingCost adds the unanswered batches.
-	openCost        int
-	pendingCost     int
+	lastIdentity   protocol.IdentityID
+	// open describes segments.
+	open            batchContent
 	unansweredCount int
 	isCongested     bool
-	// requestCount is the number of requests in segments.
-	requestCount int
-	latencies    LatencyHistogram
+	latencies       LatencyHistogram
 	// sealedAt is when the last batch was created.
 	sealedAt          clock.Instant
 	highestAnsweredID uint64
-	// peakLatency is a decaying maximum over the batches that were sent once.
-	peakLatency time.Duration
-	window      adaptiveWindow
+}
+
+// batchContent sums the runs of a batch.
+type batchContent struct {
+	usage        flowcontrol.Usage
+	requestCount int
+	// backlogDelay is the longest time that one of them waited for a window.
+	backlogDelay time.Duration
 }
 
 type batch struct {
 	group *group
 	// message is nil once the batch is finished.
-	message      *peerpb.Batch
-	cost         int
-	requestCount int
-	createdAt    clock.Instant
-	sentAt       clock.Instant
+	message *peerpb.Batch
+	batchContent
+	createdAt clock.Instant
+	sentAt    clock.Instant
 	// Every batch with an ID above lastIDAtSend was created after sentAt.
 	lastIDAtSend    uint64
 	isRetransmitted bool
@@ -79,29 +74,30 @@ type batch struct {
 
 func newGroup(router *Router, entry *meridianv1.Group) *group {
 	g := &group{router: router, name: entry.Name, region: entry.Region}
-	g.heardAt = router.now
+	g.heardAt, g.flow = router.now, flowcontrol.NewController(!g.isLocal())
+	g.flow.Tick(router.now)
 	g.queryReplicas()
 	return g
 }
 
 func (g *group) isLocal() bool { return g.region == g.router.region }
 
-func (g *group) appendSegment(kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
+// appendRun adds a run that the flow controller has admitted to the next batch.
+func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
 	queue := &g.queues[kind]
-	if queue.openCost+cost+protocol.SegmentHeaderSize > maxBatchCost {
+	if queue.open.usage[flowcontrol.Sparse]+queue.open.usage[flowcontrol.Bulk]+run.Cost > flowcontrol.MaxBatchCost {
 		g.sealBatch(kind)
 	}
-	if len(queue.segments) > 0 && queue.lastConnection == segment.Connection {
-		queue.segments = append(queue.segments, segment.Items...)
+	if len(queue.segments) > 0 && queue.lastConnection == run.Connection && queue.lastIdentity == run.Identity {
+		queue.segments = append(queue.segments, run.Items...)
 		protocol.ExtendSegment(queue.segments[queue.lastOffset:])
 	} else {
-		queue.lastOffset, queue.lastConnection = len(queue.segments), segment.Connection
-		queue.segments = protocol.AppendSegment(queue.segments, segment)
-		cost += protocol.SegmentHeaderSize
+		queue.lastOffset, queue.lastConnection, queue.lastIdentity = len(queue.segments), run.Connection, run.Identity
+		queue.segments = protocol.AppendSegment(queue.segments, run.Segment)
 	}
-	queue.openCost += cost
-	queue.pendingCost += cost
-	queue.requestCount += requestCount
+	queue.open.usage[run.Class] += run.Cost
+	queue.open.requestCount += run.RequestCount
+	queue.open.backlogDelay = max(queue.open.backlogDelay, g.router.now.Sub(run.ArrivedAt))
 }
 
 // flushBatch seals the open segments, or leaves them for a congested group's next
@@ -114,12 +110,12 @@ func (g *group) flushBatch(kind peerpb.BatchKind) {
 	}
 }
 
-// getPacingInterval returns the minimum time between control messages of one type.
-func (g *group) getPacingInterval() time.Duration {
-	if g.isLocal() {
-		return 0
+func (r *Router) countLocalGateways() int {
+	if current := r.environment.Config(); current != r.windowConfig {
+		gateways := current.SelectNodes(func(node *config.Node) bool { return node.IsGateway() && node.Region == r.region })
+		r.windowConfig, r.localGatewayCount = current, max(len(gateways), 1)
 	}
-	return min(g.roundTrip/controlMessagesPerRoundTrip, maxPacingInterval)
+	return r.localGatewayCount
 }
 
 // sealDueBatches runs once per tick. The leader answers renewals once per tick too,
@@ -127,7 +123,7 @@ func (g *group) getPacingInterval() time.Duration {
 func (g *group) sealDueBatches() {
 	g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
 	g.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
-	if g.router.environment.Now().Sub(g.queues[peerpb.BatchKind_BATCH_KIND_RENEW].sealedAt) >= g.getPacingInterval() {
+	if g.router.environment.Now().Sub(g.queues[peerpb.BatchKind_BATCH_KIND_RENEW].sealedAt) >= g.flow.GetControlInterval() {
 		g.sealBatch(peerpb.BatchKind_BATCH_KIND_RENEW)
 	}
 }
@@ -142,13 +138,15 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 // leader is known.
 func (g *group) createBatch(kind peerpb.BatchKind) {
 	queue, router := &g.queues[kind], g.router
-	sealed := &batch{group: g, cost: queue.openCost, requestCount: queue.requestCount, createdAt: router.environment.Now(), message: &peerpb.Batch{
-		Id:       router.allocateID(),
-		Kind:     kind,
-		Gateway:  router.environment.Node().Name,
-		Segments: slices.Clone(queue.segments),
+	sealed := &batch{group: g, batchContent: queue.open, createdAt: router.environment.Now(), message: &peerpb.Batch{
+		Id:        router.allocateID(),
+		Kind:      kind,
+		Gateway:   router.environment.Node().Name,
+		Segments:  slices.Clone(queue.segments),
+		LinkEpoch: g.linkEpoch,
+		HasBulk:   queue.open.usage[flowcontrol.Bulk] > 0,
 	}}
-	queue.segments, queue.openCost, queue.requestCount = queue.segments[:0], 0, 0
+	queue.segments, queue.open = queue.segments[:0], batchContent{}
 	queue.sealedAt = sealed.createdAt
 	queue.unansweredCount++
 	g.batches = append(g.batches, sealed)
@@ -165,12 +163,16 @@ func (g *group) sendBatch(batch *batch) {
 		batch.isRetransmitted = true
 	}
 	batch.sentAt, batch.lastIDAtSend = g.router.now, g.router.lastID
+	if batch.message.LinkEpoch != g.linkEpoch {
+		batch.message = batch.message.CloneVT() // The transport may still share the original.
+		batch.message.LinkEpoch = g.linkEpoch
+	}
 	if batch.message.Kind != peerpb.BatchKind_BATCH_KIND_RENEW {
 		g.sendOnLane(batch, peerpb.Lane_LANE_DATA)
 		return
 	}
 	g.sendOnLane(batch, peerpb.Lane_LANE_CONTROL)
-	if g.roundTrip >= slowLatency && !g.isLocal() {
+	if g.flow.IsSlow() {
 		// Two losses can stall a connection for most of a TTL, but rarely two connections at once.
 		g.sendOnLane(batch, peerpb.Lane_LANE_BULK)
 	}
@@ -185,27 +187,37 @@ func (g *group) sendOnLane(batch *batch, lane peerpb.Lane) {
 	})
 }
 
-// sendAllBatches sends the unanswered batches to a new leader, in their original
-// order. The state machine discards the commands that it has already applied.
-func (g *group) sendAllBatches() {
+// sendBatches sends the unanswered batches of the selected kinds again, in their
+// original order. The state machine discards the commands that it has already applied.
+func (g *group) sendBatches(isSelected func(peerpb.BatchKind) bool) {
 	for _, batch := range g.batches {
-		if batch.message != nil {
+		if batch.message != nil && isSelected(batch.message.Kind) {
 			g.sendBatch(batch)
 		}
 	}
+}
+
+// getOldestBatchID returns an ID below which every batch is finished.
+func (g *group) getOldestBatchID() uint64 {
+	for _, batch := range g.batches {
+		if batch.message != nil {
+			return batch.message.Id
+		}
+	}
+	return g.router.lastID + 1
 }
 
 func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOutcome) {
 	switch {
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
 		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
-		queue.latencies.addRequests(latency, batch.requestCount)
+		queue.latencies.addRequests(batch.backlogDelay+latency, batch.requestCount)
 		queue.isCongested = latency >= congestedLatency && g.isLocal()
 		queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
-		if !batch.isRetransmitted {
-			queue.peakLatency = max(queue.peakLatency, latency)
+		if batch.isRetransmitted {
+			latency = 0
 		}
-		queue.window.recordDelivery(batch.cost)
+		g.flow.RecordAnswer(batch.message.Kind, batch.usage, latency)
 		g.finishBatch(batch)
 		if from == g.leader {
 			g.heardAt = max(g.heardAt, g.router.now)
@@ -215,8 +227,6 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER:
 		g.clearLeader()
 	case batch.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE:
-		queue := &g.queues[batch.message.Kind]
-		queue.window.recordOverload(queue.pendingCost)
 		g.refuseBatch(batch, g.describeRejectedWrite)
 	default:
 		g.refuseBatch(batch, g.describeOverload)
@@ -224,7 +234,7 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 }
 
 func (g *group) finishBatch(batch *batch) {
-	g.queues[batch.message.Kind].pendingCost -= batch.cost
+	g.flow.ReleaseUsage(batch.message.Kind, batch.usage)
 	g.queues[batch.message.Kind].unansweredCount--
 	delete(g.router.batches, batch.message.Id)
 	batch.message = nil
@@ -252,9 +262,10 @@ func (g *group) refuseAllBatches() {
 // refusePendingRequests answers the requests of the kinds that isRefused selects
 // with UNAVAILABLE.
 func (g *group) refusePendingRequests() {
-	for kind := range peerpb.BatchKind(batchKindCount) {
+	for kind := range flowcontrol.KindCount {
 		if g.isRefused(kind) {
 			g.sealBatch(kind)
+			g.expireBacklog(kind, clock.Never, g.describeUnreachable)
 		}
 	}
 	for _, batch := range g.batches {
@@ -281,7 +292,7 @@ func (g *group) describeRejectedWrite(namespace string) *meridianv1.Response {
 
 // describeFullWindow names the link if that is why the window for kind is small.
 func (g *group) describeFullWindow(kind peerpb.BatchKind, namespace string) *meridianv1.Response {
-	if g.isLocal() || !g.queues[kind].window.isSlow {
+	if !g.flow.IsLinkLimited(kind) {
 		return g.describeOverload(namespace)
 	}
 	return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,

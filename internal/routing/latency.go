@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
@@ -15,7 +16,8 @@ var LatencyBounds = [...]time.Duration{
 }
 
 // LatencyHistogram counts the requests of one kind that one group has answered.
-// A request's latency is that of its batch, from sealing to the leader's reply.
+// A request's latency is that of its batch: the longest wait in the backlog, plus the
+// time from sealing to the leader's reply.
 type LatencyHistogram struct {
 	Group  string
 	Region string
@@ -35,7 +37,7 @@ func (h *LatencyHistogram) addRequests(latency time.Duration, requestCount int) 
 func (r *Router) ListLatencies() []LatencyHistogram {
 	var histograms []LatencyHistogram
 	for _, group := range r.groups {
-		for kind := peerpb.BatchKind_BATCH_KIND_WRITE; int(kind) < batchKindCount; kind++ {
+		for kind := peerpb.BatchKind_BATCH_KIND_WRITE; kind < flowcontrol.KindCount; kind++ {
 			histogram := group.queues[kind].latencies
 			histogram.Group, histogram.Region, histogram.Kind = group.name, group.region, kind
 			histograms = append(histograms, histogram)

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
 
@@ -29,14 +30,15 @@ type leaderState struct {
 	term          uint64
 	isUnreachable bool
 	// silentLeader is the last leader of an unreachable group, until it has been
-	// silent for maxBatchAge. It still gets renewals: two losses of one packet can
+	// silent for the request timeout. It still gets renewals: two losses of one packet can
 	// cause such a silence, and a refusal would discard the response that follows.
 	silentLeader string
 	heardAt      clock.Instant
 	queriedAt    clock.Instant
 	// clearedAt is when the leader of term last denied that it leads.
 	clearedAt clock.Instant
-	roundTrip time.Duration
+	// linkEpoch is the latest LeaderInfo.link_epoch of term.
+	linkEpoch int64
 }
 
 // getRecipient returns the replica that gets batches of kind, or "".
@@ -68,10 +70,15 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	}
 	g.heardAt = g.router.environment.Now()
 	if sentAt != 0 && sentAt <= g.heardAt {
-		g.roundTrip = g.heardAt.Sub(sentAt)
+		g.flow.AddRoundTrip(g.heardAt.Sub(sentAt))
 	}
+	g.flow.SetDemand(flowcontrol.Demand{IsShared: info.IsShared, BulkGatewayCount: int(info.BulkGatewayCount)})
 	if from != g.leader || info.Term != g.term {
+		g.linkEpoch = info.LinkEpoch
 		g.setLeader(from, info.Term)
+	} else if info.LinkEpoch > g.linkEpoch {
+		g.linkEpoch = info.LinkEpoch
+		g.sendBatches(func(kind peerpb.BatchKind) bool { return kind == peerpb.BatchKind_BATCH_KIND_WRITE })
 	}
 }
 
@@ -83,7 +90,7 @@ func (g *group) setLeader(leader string, term uint64) {
 	g.leader, g.silentLeader, g.term, g.isUnreachable = leader, "", term, false
 	g.router.counters.leaderChangeCount++
 	if !hasAllBatches {
-		g.sendAllBatches()
+		g.sendBatches(func(peerpb.BatchKind) bool { return true })
 	}
 	g.router.recoverEvents(g.ownsNamespace)
 }
@@ -103,7 +110,7 @@ func (g *group) checkLeader() {
 		g.refusePendingRequests()
 		g.router.watches.refreshSubscriptions(g.ownsNamespace)
 	}
-	if g.silentLeader != "" && silence >= maxBatchAge {
+	if g.silentLeader != "" && silence >= flowcontrol.RequestTimeout {
 		g.refuseAllBatches()
 	}
 	switch {
@@ -112,7 +119,7 @@ func (g *group) checkLeader() {
 			g.queryReplicas()
 		}
 	case g.leader == "" || silence >= min(leaderSilenceTimeout, timeout/2):
-		if sinceQuery >= max(searchInterval, g.getPacingInterval()) {
+		if sinceQuery >= max(searchInterval, g.flow.GetControlInterval()) {
 			g.queryReplicas()
 		}
 	case sinceQuery >= leaderQueryInterval:
@@ -124,7 +131,7 @@ func (g *group) queryReplicas() { g.sendQueries(g.router.environment.Config().Li
 
 func (g *group) sendQueries(replicas ...string) {
 	g.queriedAt = g.router.environment.Now()
-	body := &peerpb.Envelope_LeaderQuery{LeaderQuery: &peerpb.LeaderQuery{SentAt: int64(g.queriedAt)}}
+	body := &peerpb.Envelope_LeaderQuery{LeaderQuery: &peerpb.LeaderQuery{SentAt: int64(g.queriedAt), OldestBatchId: g.getOldestBatchID()}}
 	for _, replica := range replicas {
 		g.router.environment.Send(&peerpb.Envelope{To: replica, ToRole: meridianv1.Role_ROLE_REPLICA, Body: body})
 	}

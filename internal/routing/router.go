@@ -12,6 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -44,6 +45,8 @@ type Router struct {
 	drain         drain
 	counters      counters
 	counterSource func(counters map[string]uint64)
+	// meter covers the requests that belong to no open connection.
+	meter flowcontrol.Meter
 	// refusals is scratch space for response items.
 	refusals []byte
 }
@@ -100,12 +103,17 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 		return
 	}
 	// The directory's copy of the name saves an allocation.
-	name := r.routes[string(namespace)].namespace.GetName()
+	route := r.routes[string(namespace)]
+	name := route.namespace.GetName()
 	if name == "" {
 		name = string(namespace)
 	}
 	for _, update := range sessionUpdates {
 		connection.updateSession(name, update)
+	}
+	if route.group != nil { // As forward would, without its map lookups.
+		route.group.admitRun(run.kind, &connection.meter, connection.newSegment(items), run.cost, run.requestCount)
+		return
 	}
 	r.forward(name, run.kind, connection.newSegment(items), run.cost, run.requestCount)
 }
@@ -154,8 +162,10 @@ func (r *Router) Tick() {
 	r.follower.Tick()
 	r.expireUnrouted()
 	for _, group := range r.groups {
+		group.flow.Tick(r.now)
 		group.checkLeader()
 		group.checkBatches()
+		group.checkBacklogs()
 		group.sealDueBatches()
 	}
 	r.watches.tick()
@@ -167,6 +177,7 @@ func (r *Router) Tick() {
 func (r *Router) Flush() {
 	r.watches.sendReads()
 	for _, group := range r.groups {
+		group.drainBacklogs()
 		group.flushBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
 		group.flushBatch(peerpb.BatchKind_BATCH_KIND_READ)
 	}

@@ -12,9 +12,13 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
+
+// floodSize is a number of acquires that exceeds the windows and the backlog.
+const floodSize = 350_000
 
 func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 	f := newFixture(t)
@@ -38,7 +42,7 @@ func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 
 	f.answerBatches(batches, nil)
 	require.Equal(t, []uint64{1, 5, 4, 2, 3, 6}, listIDs(client.takeResponses()))
-	f.advanceClock(maxBatchAge)
+	f.advanceClock(flowcontrol.RequestTimeout)
 	require.Empty(t, f.takeBatches())
 	require.Empty(t, client.takeResponses())
 }
@@ -132,27 +136,26 @@ func TestUnreachableGroupIsRefusedAndRecovers(t *testing.T) {
 func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
-	const requestCount = 100_000
-	client.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, requestCount)...)
-	batches, refusals := f.takeBatches(), client.takeResponses()
-	size := 0
-	for _, batch := range batches {
-		require.LessOrEqual(t, len(batch.GetBatch().Segments), maxBatchCost)
-		size += len(batch.GetBatch().Segments)
-	}
-	require.InDelta(t, localWindow, size, 100+lightCostPerTick)
-	require.Equal(t, requestCount, len(f.decodeBatches(batches))+len(refusals))
+	client.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, floodSize)...)
+	refusalCount := len(client.takeResponses())
+	require.Positive(t, refusalCount)
 
 	release := newAcquire("east")
 	release.Operation, release.Token = meridianv1.Operation_OPERATION_RELEASE, 1
 	client.send(newAcquire("east"), release, newRenewal("east"), newAcquire("west"))
 	require.Positive(t, client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "overloaded").RetryAfterMs)
 	f.advanceClock(actor.TickInterval)
-	require.Len(t, f.decodeBatches(f.takeBatches()), 3)
+	forwardedCount := 0
+	for batches := f.takeBatches(); len(batches) > 0; batches = f.takeBatches() {
+		forwardedCount += len(f.decodeBatches(batches))
+		for _, batch := range batches {
+			require.LessOrEqual(t, len(batch.GetBatch().Segments), flowcontrol.MaxBatchCost)
+			f.sendOutcome(batch, peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
+		}
+	}
+	require.Equal(t, floodSize+3, forwardedCount+refusalCount)
 
-	f.sendOutcome(batches[0], peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
 	client.send(newAcquire("east"))
-	f.advanceClock(actor.TickInterval)
 	require.Empty(t, client.takeResponses())
 	f.sendOutcome(f.takeBatches()[0], peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "overloaded")
@@ -180,7 +183,7 @@ func TestBusyConnectionDoesNotStarveLightOne(t *testing.T) {
 	f := newFixture(t)
 	busy, light := f.connect(), f.connect()
 	for range 3 {
-		busy.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, 100_000)...)
+		busy.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, floodSize)...)
 		require.NotEmpty(t, busy.takeResponses())
 		light.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, 10)...)
 		require.Empty(t, light.takeResponses())
@@ -296,8 +299,8 @@ func BenchmarkForwardRequests(b *testing.B) {
 func BenchmarkShedRequests(b *testing.B) {
 	const requestsPerFrame = 128
 	f := newFixture(b)
-	f.connect().send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, 100_000)...)
-	connection := f.router.NewConnection(ConnectionOptions{Deliver: func([]byte) {}})
+	f.connect().send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, floodSize)...)
+	connection := f.router.NewConnection(ConnectionOptions{Identity: testIdentity, Deliver: func([]byte) {}})
 	var submission Submission
 	_, _ = submission.AddFrame(connection, buildBenchmarkFrame(requestsPerFrame))
 	for b.Loop() {

@@ -10,6 +10,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -31,13 +32,13 @@ func TestDelayedBatchIsSentOnceAndFinallyRefused(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
 	client.send(newAcquire("west"))
-	f.advanceClock(maxBatchAge - actor.TickInterval)
+	f.advanceClock(flowcontrol.RequestTimeout - actor.TickInterval)
 	require.Equal(t, []uint64{1}, f.takeRequestIDs())
 	require.Empty(t, client.takeResponses())
 	f.advanceClock(actor.TickInterval)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "west")
 
-	f.advanceClock(maxBatchAge)
+	f.advanceClock(flowcontrol.RequestTimeout)
 	require.Empty(t, f.takeBatches(), "an unanswered probe needs no further probe")
 	require.Empty(t, f.router.batches)
 }
@@ -48,14 +49,14 @@ func TestLostBatchIsRetransmittedOncePerLaterAnswer(t *testing.T) {
 	f.takeBatches()
 	f.advanceClock(probeInterval)
 	f.answerBatches(f.takeBatches(), nil)
-	f.advanceClock(batchTimeout - probeInterval - actor.TickInterval)
+	f.advanceClock(flowcontrol.MinRetransmissionTimeout - probeInterval - actor.TickInterval)
 	probes := f.takeBatches()
 	require.Empty(t, f.decodeBatches(probes))
 	f.advanceClock(actor.TickInterval)
 	require.Equal(t, []uint64{1}, f.takeRequestIDs())
 
 	f.answerBatches(probes, nil) // These precede the second copy.
-	f.advanceClock(batchTimeout)
+	f.advanceClock(flowcontrol.MinRetransmissionTimeout)
 	probes = f.takeBatches()
 	require.Empty(t, f.decodeBatches(probes))
 	f.answerBatches(probes[len(probes)-1:], nil)
@@ -99,7 +100,7 @@ func TestWindowFollowsTheDeliveryRate(t *testing.T) {
 		for credit += capacityPerTick; credit > 0; link = link[1:] {
 			require.NotEmpty(t, link, "the link must stay busy")
 			if tick >= warmupTickCount {
-				require.Less(t, f.now.Sub(sendTimes[link[0]]), lightWindowFactor*deliveryPeriod)
+				require.Less(t, f.now.Sub(sendTimes[link[0]]), 4*time.Second)
 			}
 			credit -= len(f.decodeBatches(link[:1]))
 			f.answerBatches(link[:1], nil)
@@ -119,23 +120,6 @@ func TestWindowFollowsTheDeliveryRate(t *testing.T) {
 	require.Empty(t, client.takeResponses(), "a recovered link has the full window")
 }
 
-func TestOverloadedRemoteLeaderReducesTheWindow(t *testing.T) {
-	f := newFixture(t)
-	client := f.connect()
-	client.send(newRemoteAcquires(100_000)...)
-	batches := f.takeBatches()
-	f.sendOutcome(batches[0], peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
-	client.takeResponses()
-	client.send(newAcquire("west"), newRemoteRelease())
-	client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "overloaded")
-
-	f.answerBatches(append(batches, f.takeBatches()...), nil)
-	f.advanceClock(10 * time.Second)
-	client.takeResponses()
-	client.send(newRemoteAcquires(100_000)...)
-	require.Empty(t, client.takeResponses())
-}
-
 func TestSilentLeaderStillGetsRenewals(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
@@ -150,9 +134,9 @@ func TestSilentLeaderStillGetsRenewals(t *testing.T) {
 	f.answerBatches(f.takeBatches(), nil)
 	require.Equal(t, []uint64{1, 2}, listIDs(client.takeResponses()), "each renewal is sent once")
 
-	f.advanceClock(maxBatchAge / 2)
+	f.advanceClock(flowcontrol.RequestTimeout / 2)
 	client.send(newRenewal("west"))
-	f.advanceClock(maxBatchAge / 2)
+	f.advanceClock(flowcontrol.RequestTimeout / 2)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "unreachable")
 	client.send(newRenewal("west"))
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "unreachable")
@@ -178,7 +162,7 @@ func TestRenewalsOnASlowLinkArePacedAndUseTwoLanes(t *testing.T) {
 		client.send(newRenewal("west"))
 		f.advanceClock(actor.TickInterval)
 	}
-	f.advanceClock(maxPacingInterval)
+	f.advanceClock(flowcontrol.MaxControlInterval)
 
 	batchesByLane := map[peerpb.Lane][]*peerpb.Envelope{}
 	for _, batch := range f.takeBatches() {
@@ -197,7 +181,7 @@ func TestOneLostBatchDoesNotShrinkTheWindowOfAFastLink(t *testing.T) {
 	f.takeBatches()
 	client.send(newAcquire("west"))
 	f.answerBatches(f.takeBatches(), nil)
-	f.advanceClock(slowLatency + actor.TickInterval)
+	f.advanceClock(time.Second + actor.TickInterval)
 	client.takeResponses()
 	client.send(newRemoteAcquires(10_000)...)
 	require.Zero(t, len(client.takeResponses()))

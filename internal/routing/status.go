@@ -50,7 +50,7 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus {
 			Region:      group.region,
 			Leader:      group.leader,
 			Reachable:   group.leader != "",
-			RoundTripUs: uint32(group.roundTrip.Microseconds()),
+			RoundTripUs: uint32(group.flow.RoundTrip().Microseconds()),
 		})
 	}
 	for _, node := range r.environment.Config().Nodes {

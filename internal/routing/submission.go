@@ -6,24 +6,14 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// maxRunCost keeps runs well below maxBatchCost, because a run is not divided.
-	maxRunCost = 32 << 10
-	// listCost is charged for a LIST in addition to its size, because its
-	// response is thousands of times as large.
-	listCost = 32 << 10
-	// stateCost is charged likewise for a GET, as a tenth of its largest value. A
-	// full window of reads then has at most 22 MiB of states or 32 MiB of pages as
-	// its responses, which share a lane's queue of 64 MiB with Raft appends.
-	stateCost = protocol.MaxValueSize / 10
-	// maxPaddingSize bounds a request's unknown and repeated fields, which would
-	// be forwarded and logged with it.
-	maxPaddingSize = 128
-)
+// maxPaddingSize bounds a request's unknown and repeated fields, which would be
+// forwarded and logged with it.
+const maxPaddingSize = 128
 
 // kindLocal marks a run of requests that the router handles itself.
 const kindLocal peerpb.BatchKind = -1
@@ -106,7 +96,7 @@ func (s *Submission) AddAdmittedRequest(connection *Connection, request *meridia
 	s.data = append(s.data, item...)
 	last.itemsSize += len(item)
 	last.requestCount++
-	last.cost += getCost(request, item)
+	last.cost += flowcontrol.GetRequestCost(request.Operation, len(item))
 
 	isWaiting := request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && request.Wait
 	if isWaiting || request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
@@ -124,7 +114,7 @@ func (s *Submission) canExtendRun(connection *Connection, kind peerpb.BatchKind,
 	}
 	last := &s.runs[len(s.runs)-1]
 	itemsStart := len(s.data) - last.itemsSize
-	return last.connection == connection && last.kind == kind && last.cost < maxRunCost &&
+	return last.connection == connection && last.kind == kind && last.cost < flowcontrol.Quantum &&
 		string(s.data[itemsStart-last.namespaceSize:itemsStart]) == namespace
 }
 
@@ -197,17 +187,5 @@ func getBatchKind(operation meridianv1.Operation) peerpb.BatchKind {
 		return peerpb.BatchKind_BATCH_KIND_READ
 	default:
 		return kindLocal
-	}
-}
-
-// getCost returns the share of a group's window that a request uses, in bytes.
-func getCost(request *meridianv1.Request, item []byte) int {
-	switch request.Operation {
-	case meridianv1.Operation_OPERATION_LIST:
-		return len(item) + listCost
-	case meridianv1.Operation_OPERATION_GET:
-		return len(item) + stateCost
-	default:
-		return len(item)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // messageOverhead approximates the memory of a message beyond its encoded size.
@@ -19,7 +20,7 @@ type queueLimits struct {
 
 var queueLimitsByLane = [laneCount]queueLimits{
 	peerpb.Lane_LANE_CONTROL: {maxSize: 16 << 20, maxAge: 3 * time.Second},
-	peerpb.Lane_LANE_DATA:    {maxSize: 64 << 20, maxAge: 3 * time.Second},
+	peerpb.Lane_LANE_DATA:    {maxSize: protocol.MaxDataLaneSize, maxAge: 3 * time.Second},
 	peerpb.Lane_LANE_BULK:    {maxSize: 256 << 20, maxAge: 20 * time.Second},
 }
 

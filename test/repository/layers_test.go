@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/clientcore", "internal/config", "internal/storage"},
 	{"internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},
-	{"internal/directory", "internal/quorum", "internal/replication"},
+	{"internal/directory", "internal/flowcontrol", "internal/quorum", "internal/replication"},
 	{"internal/acceptor"},
 	{"internal/clusterstatus", "internal/delegation", "internal/lockstate"},
 	{"internal/global", "internal/regional", "internal/routing"},
@@ -40,7 +40,7 @@ var layers = [][]string{
 // deterministicTrees run in the simulator, so they must not import operatingSystemPackages.
 var (
 	deterministicTrees = []string{
-		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/global", "internal/lockstate",
+		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/flowcontrol", "internal/global", "internal/lockstate",
 		"internal/quorum", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
 	}
 	operatingSystemPackages = []string{

@@ -55,7 +55,7 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 	t.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount,
 		Timing: scenario.timing, SeparateGateways: scenario.separateGateways,
-		ConfigureProcess: t.configureServer,
+		ConfigureProcess: t.configureServer, EditConfig: addFloodIdentity,
 	})
 	if err != nil {
 		return err

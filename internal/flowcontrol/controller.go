@@ -1,0 +1,256 @@
+// Package flowcontrol decides when a gateway sends each request to a group's leader, so
+// that one client's flood waits at its gateway and not in front of other clients.
+//
+// Every request has a cost, for the leader's work and for the response. The few requests
+// of an ordinary client are sparse, and all others are bulk. Each class has a window,
+// which bounds its unanswered cost. Requests that do not fit wait in a backlog, which is
+// fair among identities and then among connections. The bulk window is large while one
+// identity has the group to itself, and small while the group is shared. Writes, reads
+// and renewals have separate windows and backlogs, so none can delay another.
+//
+// The package does no I/O. A gateway has one Controller for each group, and a leader has
+// one DemandTracker, whose result it sends to the gateways.
+package flowcontrol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// KindCount is the length of an array that is indexed by batch kind.
+const KindCount = peerpb.BatchKind_BATCH_KIND_RENEW + 1
+
+// Class selects a window and its backlog.
+type Class uint8
+
+// The classes, in the order in which they are sent.
+const (
+	Sparse Class = iota
+	Bulk
+	classCount
+)
+
+// Run is a sequence of one connection's requests that is scheduled as a unit.
+type Run struct {
+	protocol.Segment
+	Cost, RequestCount int
+	// Controller.Admit sets Class and ArrivedAt.
+	Class     Class
+	ArrivedAt clock.Instant
+}
+
+func (r *Run) getSize() int { return protocol.SegmentHeaderSize + len(r.Items) }
+
+// Usage is the cost that some requests take from the window of each class.
+type Usage [classCount]int
+
+// Meter sums one connection's cost in the current tick, over all groups.
+type Meter struct {
+	tickedAt clock.Instant
+	cost     int
+}
+
+// Controller schedules one gateway's requests for one group.
+type Controller struct {
+	Estimator
+	demand   Demand
+	tickedAt clock.Instant
+	kinds    [KindCount]kindState
+}
+
+type kindState struct {
+	unanswered Usage
+	// Invariant: a connection has runs in at most one of backlogs.
+	backlogs [classCount]backlog
+	// identityCosts sums, for this tick, the sparse runs that exceeded connectionAllowance.
+	identityCosts map[protocol.IdentityID]int
+	// pacedUntil is when the bulk runs that were sent are paid for at the shared rate.
+	pacedUntil clock.Instant
+	// deliveredCost sums the answered batches, with exponential decay.
+	deliveredCost int
+}
+
+// NewController returns a controller for a group, which isRemote if it is in another region.
+func NewController(isRemote bool) *Controller {
+	c := &Controller{Estimator: Estimator{isRemote: isRemote}}
+	for kind := range c.kinds {
+		c.kinds[kind].identityCosts = map[protocol.IdentityID]int{}
+	}
+	return c
+}
+
+// SetDemand takes the leader's latest report.
+func (c *Controller) SetDemand(demand Demand) { c.demand = demand }
+
+// Tick must be called every actor.TickInterval.
+func (c *Controller) Tick(now clock.Instant) {
+	c.tickedAt = now
+	c.tick()
+	for kind := range c.kinds {
+		state := &c.kinds[kind]
+		state.deliveredCost -= state.deliveredCost / int(deliveryPeriod/actor.TickInterval)
+		clear(state.identityCosts)
+	}
+}
+
+// Admit classifies run, and reports whether it is to be sent at once. If so, it now uses
+// its window. If not, the caller passes it to Enqueue.
+func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
+	state := &c.kinds[kind]
+	run.Class, run.ArrivedAt = c.classifyRun(state, run, meter), c.tickedAt
+	isPaced := run.Class == Bulk && c.demand.IsShared
+	if isPaced || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
+		return false
+	}
+	state.unanswered[run.Class] += run.Cost
+	return true
+}
+
+func (c *Controller) classifyRun(state *kindState, run *Run, meter *Meter) Class {
+	if meter.tickedAt != c.tickedAt {
+		*meter = Meter{tickedAt: c.tickedAt}
+	}
+	switch _, bulkSize := state.backlogs[Bulk].getSizes(&run.Segment); {
+	case bulkSize > 0 || run.Cost > identityAllowance:
+		return Bulk
+	case meter.cost < connectionAllowance:
+		meter.cost += run.Cost
+	case state.identityCosts[run.Identity] < identityAllowance:
+		state.identityCosts[run.Identity] += run.Cost
+	default:
+		return Bulk
+	}
+	return Sparse
+}
+
+// GetBacklogSize returns the bytes that the connection of segment has waiting.
+func (c *Controller) GetBacklogSize(kind peerpb.BatchKind, segment *protocol.Segment) (size int) {
+	for class := range classCount {
+		_, connectionSize := c.kinds[kind].backlogs[class].getSizes(segment)
+		size += connectionSize
+	}
+	return size
+}
+
+// HasBacklog reports whether any run of kind waits.
+func (c *Controller) HasBacklog(kind peerpb.BatchKind) bool {
+	return !c.kinds[kind].backlogs[Sparse].isEmpty() || !c.kinds[kind].backlogs[Bulk].isEmpty()
+}
+
+// Enqueue adds a copy of run to its backlog, or reports that it must be rejected.
+// hasPriority says that its requests keep a session alive or free resources.
+func (c *Controller) Enqueue(kind peerpb.BatchKind, run Run, hasPriority bool) bool {
+	backlogs := &c.kinds[kind].backlogs
+	identitySize, connectionSize := backlogs[run.Class].getSizes(&run.Segment)
+	limit := maxBacklogSize
+	if c.IsLinkLimited(kind) {
+		// The window already takes seconds to drain, so a prompt rejection is more useful than a long wait.
+		limit = min(limit, max(c.getFreeCost(kind, run.Class), 0)+c.getLinkWindow(kind)/slowBacklogDivisor)
+	}
+	if hasPriority {
+		limit = 3 * maxBacklogSize
+	} else if connectionSize < Quantum {
+		limit *= 2
+	}
+	if identitySize >= limit {
+		return false
+	}
+	if _, sparseSize := backlogs[Sparse].getSizes(&run.Segment); run.Class == Bulk && sparseSize > 0 {
+		for _, earlier := range backlogs[Sparse].removeRuns(func(r *Run) bool { return r.Identity == run.Identity && r.Connection == run.Connection }) {
+			earlier.Class = Bulk
+			backlogs[Bulk].pushRun(earlier)
+		}
+	}
+	run.Items = slices.Clone(run.Items)
+	backlogs[run.Class].pushRun(run)
+	return true
+}
+
+// Dequeue returns the next waiting run that is to be sent at the time now. It then uses its window.
+func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run, isDue bool) {
+	state := &c.kinds[kind]
+	for class := range classCount {
+		isPaced := class == Bulk && c.demand.IsShared
+		if state.backlogs[class].isEmpty() || c.getFreeCost(kind, class) <= 0 || isPaced && state.pacedUntil > now {
+			continue
+		}
+		run = state.backlogs[class].popRun()
+		state.unanswered[class] += run.Cost
+		if isPaced {
+			// Most of a remote window is meant to be on the link. Without pacing it would reach the leader at once.
+			const maxBurst = time.Second * sharedQueueCost / sharedRate
+			state.pacedUntil = max(state.pacedUntil, now.Add(-maxBurst)).Add(time.Second * time.Duration(run.Cost*c.countBulkGateways()) / sharedRate)
+		}
+		return run, true
+	}
+	return Run{}, false
+}
+
+// RemoveExpiredRuns removes and returns the runs that have waited too long at the time now.
+// clock.Never selects all of them.
+func (c *Controller) RemoveExpiredRuns(kind peerpb.BatchKind, now clock.Instant) (expired []Run) {
+	for class := range classCount {
+		expired = append(expired, c.kinds[kind].backlogs[class].removeRuns(func(run *Run) bool { return now.Sub(run.ArrivedAt) >= maxBacklogDelay })...)
+	}
+	return expired
+}
+
+// RecordAnswer takes a batch that the leader has answered. latency is 0 if it is
+// ambiguous, because the batch was sent more than once.
+func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency time.Duration) {
+	c.kinds[kind].deliveredCost += usage[Sparse] + usage[Bulk]
+	c.peak = max(c.peak, latency)
+}
+
+// ReleaseUsage frees the windows of a batch that was answered or has failed.
+func (c *Controller) ReleaseUsage(kind peerpb.BatchKind, usage Usage) {
+	for class, cost := range usage {
+		c.kinds[kind].unanswered[class] -= cost
+	}
+}
+
+// HasUnansweredRequests reports whether any request of kind uses a window.
+func (c *Controller) HasUnansweredRequests(kind peerpb.BatchKind) bool {
+	return c.kinds[kind].unanswered != Usage{}
+}
+
+// IsLinkLimited reports whether a slow link reduces the windows of kind. Those of renewals are never reduced.
+func (c *Controller) IsLinkLimited(kind peerpb.BatchKind) bool {
+	return kind != peerpb.BatchKind_BATCH_KIND_RENEW && c.IsSlow()
+}
+
+func (c *Controller) getLinkWindow(kind peerpb.BatchKind) int {
+	return max(c.kinds[kind].deliveredCost, minLinkWindow)
+}
+
+// getFreeCost returns the unused part of a window. While that is positive, a run of any cost fits.
+func (c *Controller) getFreeCost(kind peerpb.BatchKind, class Class) int {
+	window, unanswered := sparseWindow, &c.kinds[kind].unanswered
+	if class == Bulk {
+		window = c.getBulkWindow(kind)
+	}
+	if c.IsLinkLimited(kind) {
+		return min(window-unanswered[class], c.getLinkWindow(kind)-unanswered[Sparse]-unanswered[Bulk])
+	}
+	return window - unanswered[class]
+}
+
+func (c *Controller) countBulkGateways() int { return max(c.demand.BulkGatewayCount, 1) }
+
+// getBulkWindow returns this gateway's part of the leader's queue and of the bandwidth-delay product.
+func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
+	queueCost, rate, maxWindow := exclusiveQueueCost, float64(exclusiveRate), maxBulkWindow
+	if c.demand.IsShared {
+		queueCost, rate = sharedQueueCost, sharedRate
+	}
+	if kind == peerpb.BatchKind_BATCH_KIND_READ {
+		maxWindow = maxBulkReadWindow
+	}
+	groupWindow := min(queueCost+int(rate*c.minRoundTrip.Seconds()), maxGroupWindow)
+	return min(groupWindow/c.countBulkGateways(), maxWindow)
+}

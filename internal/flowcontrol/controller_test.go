@@ -1,0 +1,187 @@
+package flowcontrol
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const write = peerpb.BatchKind_BATCH_KIND_WRITE
+
+// fixture drives a controller as a router does.
+type fixture struct {
+	*Controller
+	now    clock.Instant
+	meters map[protocol.ConnectionID]*Meter
+	// sent holds the unanswered runs.
+	sent []Run
+}
+
+func newFixture(roundTrip time.Duration, demand Demand) *fixture {
+	f := &fixture{Controller: NewController(roundTrip > 0), now: clock.Instant(time.Hour), meters: map[protocol.ConnectionID]*Meter{}}
+	f.AddRoundTrip(roundTrip)
+	f.SetDemand(demand)
+	f.Tick(f.now)
+	return f
+}
+
+func newRun(identity protocol.IdentityID, connection protocol.ConnectionID, cost int) Run {
+	return Run{Segment: protocol.Segment{Identity: identity, Connection: connection, Items: make([]byte, min(cost, Quantum))}, Cost: cost}
+}
+
+func (f *fixture) submitRun(run Run) (isAccepted bool) {
+	if f.meters[run.Connection] == nil {
+		f.meters[run.Connection] = &Meter{}
+	}
+	if f.Admit(write, &run, f.meters[run.Connection]) {
+		f.sent = append(f.sent, run)
+		return true
+	}
+	defer f.drainBacklog()
+	return f.Enqueue(write, run, false)
+}
+
+func (f *fixture) submitUntilRejected(run Run) {
+	for isAccepted := true; isAccepted; {
+		isAccepted = f.submitRun(run)
+	}
+}
+
+func (f *fixture) drainBacklog() {
+	for run, isDue := f.Dequeue(write, f.now); isDue; run, isDue = f.Dequeue(write, f.now) {
+		f.sent = append(f.sent, run)
+	}
+}
+
+// answerRuns answers and returns all unanswered runs after latency.
+func (f *fixture) answerRuns(latency time.Duration) []Run {
+	answered := f.sent
+	f.sent, f.now = nil, f.now.Add(latency)
+	f.ReleaseUsage(write, sumUsage(answered))
+	f.drainBacklog()
+	return answered
+}
+
+func sumUsage(runs []Run) (usage Usage) {
+	for _, run := range runs {
+		usage[run.Class] += run.Cost
+	}
+	return usage
+}
+
+func TestFloodWaitsAtTheGatewayWhileOthersPass(t *testing.T) {
+	f := newFixture(0, Demand{IsShared: true})
+	f.submitUntilRejected(newRun(1, 1, Quantum))
+	require.LessOrEqual(t, sumUsage(f.sent)[Bulk], sharedQueueCost+Quantum)
+	require.LessOrEqual(t, sumUsage(f.sent)[Sparse], identityAllowance+2*Quantum)
+
+	f.sent = nil
+	f.submitRun(newRun(2, 2, 60))
+	f.submitRun(newRun(1, 3, 60))
+	require.Len(t, f.sent, 2, "neither another identity nor another connection waits")
+	require.True(t, f.Enqueue(write, Run{Segment: newRun(1, 1, 60).Segment, Class: Bulk}, true), "the flooding connection can release")
+}
+
+func TestCostIsSharedAmongIdentitiesAndThenConnections(t *testing.T) {
+	f := newFixture(0, Demand{IsShared: true})
+	for range 300 {
+		for connection := range protocol.ConnectionID(3) {
+			require.True(t, f.submitRun(newRun(1, connection, Quantum)))
+		}
+		require.True(t, f.submitRun(newRun(2, 3, pageCost)))
+	}
+	costs, total := map[protocol.ConnectionID]int{}, 0
+	for total < 5<<20 {
+		for _, run := range f.answerRuns(time.Millisecond) {
+			costs[run.Connection] += run.Cost
+			total += run.Cost
+		}
+	}
+	for connection, expected := range []int{total / 6, total / 6, total / 6, total / 2} {
+		require.InEpsilon(t, expected, costs[protocol.ConnectionID(connection)], 0.05)
+	}
+}
+
+func TestIdentityWithManySparseConnectionsCannotStarveAnother(t *testing.T) {
+	f := newFixture(0, Demand{IsShared: true})
+	for connection := range protocol.ConnectionID(5000) {
+		f.submitRun(newRun(1, connection, 1000))
+	}
+	require.True(t, f.submitRun(newRun(2, 5000, 60)))
+	f.answerRuns(time.Millisecond)
+	require.Contains(t, f.sent[:Quantum/1000+1], Run{Segment: newRun(2, 5000, 60).Segment, Cost: 60, ArrivedAt: f.tickedAt})
+}
+
+func TestGatewaysDivideTheBulkWindow(t *testing.T) {
+	const gatewayCount = 6
+	f := newFixture(250*time.Millisecond, Demand{BulkGatewayCount: gatewayCount})
+	f.submitUntilRejected(newRun(1, 1, Quantum))
+	require.InDelta(t, maxGroupWindow/gatewayCount, sumUsage(f.sent)[Bulk], Quantum)
+}
+
+func TestRemoteFloodOfASharedGroupIsPaced(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	f := newFixture(roundTrip, Demand{IsShared: true})
+	for elapsed := time.Duration(0); elapsed < 2*roundTrip; elapsed += time.Millisecond {
+		f.submitUntilRejected(newRun(1, 1, Quantum))
+		require.InDelta(t, sharedQueueCost+sharedRate*min(elapsed, roundTrip).Seconds(), sumUsage(f.sent)[Bulk], 2*Quantum)
+		f.now = f.now.Add(time.Millisecond)
+	}
+}
+
+// Each run's RequestCount is its position on its connection.
+func TestEveryAcceptedRunLeavesOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f := newFixture(time.Duration(seed%3)*700*time.Millisecond, Demand{IsShared: seed%2 == 0})
+		var acceptedCounts, removedCounts [400]int
+		checkRuns := func(runs []Run) {
+			for _, run := range runs {
+				require.Equal(t, removedCounts[run.Connection], run.RequestCount, "seed %d", seed)
+				removedCounts[run.Connection]++
+			}
+		}
+		for range 10 {
+			for range random.IntN(2000) {
+				connection := protocol.ConnectionID(random.IntN(len(acceptedCounts)))
+				run := newRun(protocol.IdentityID(connection%3), connection, 1+random.IntN(Quantum))
+				if run.RequestCount = acceptedCounts[connection]; f.submitRun(run) {
+					acceptedCounts[connection]++
+				}
+			}
+			latency := time.Duration(random.Int64N(int64(maxBacklogDelay)))
+			checkRuns(f.sent)
+			checkRuns(f.RemoveExpiredRuns(write, f.now.Add(latency)))
+			f.answerRuns(latency)
+			f.Tick(f.now)
+		}
+		checkRuns(f.sent)
+		checkRuns(f.RemoveExpiredRuns(write, f.now.Add(maxBacklogDelay)))
+		f.answerRuns(actor.TickInterval)
+		require.Equal(t, acceptedCounts, removedCounts, "seed %d", seed)
+		require.False(t, f.HasUnansweredRequests(write) || f.HasBacklog(write), "seed %d", seed)
+	}
+}
+
+func TestDemandFollowsIdentitiesAndBulkGateways(t *testing.T) {
+	var tracker DemandTracker
+	now := clock.Instant(time.Hour)
+	addBatch := func(gateway string, identity protocol.IdentityID, hasBulk bool) Demand {
+		tracker.AddBatch(&peerpb.Batch{Gateway: gateway, HasBulk: hasBulk, Segments: protocol.AppendSegment(nil, protocol.Segment{Identity: identity})}, now)
+		return tracker.GetDemand(now)
+	}
+	require.Equal(t, Demand{BulkGatewayCount: 1}, addBatch("a", 1, true))
+	require.Equal(t, Demand{BulkGatewayCount: 2}, addBatch("b", 0, true))
+	require.Equal(t, Demand{IsShared: true, BulkGatewayCount: 2}, addBatch("c", 2, false))
+	now = now.Add(bulkTimeout)
+	require.Equal(t, Demand{IsShared: true, BulkGatewayCount: 1}, addBatch("a", 1, true))
+	now = now.Add(identityTimeout - bulkTimeout)
+	require.Equal(t, Demand{}, addBatch("a", 1, false))
+}

@@ -1,0 +1,104 @@
+package flowcontrol
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// The unit of cost is one byte of a write, which takes a leader about 8 ns.
+// TestLimitsAreConsistent asserts the relations between the limits in this file, and
+// journal/flow-control.md has the measurements behind them.
+const (
+	// responseBytesPerCost converts a response's size, because it is neither logged nor replicated.
+	responseBytesPerCost = 8
+	// stateCost covers the largest state of a lock.
+	stateCost = protocol.MaxValueSize / responseBytesPerCost
+	// pageCost covers the largest page of a listing, and the scan that fills it.
+	pageCost = protocol.MaxPageBytes/responseBytesPerCost + 3*protocol.MaxScannedRecords
+	// deliveryCost is a gateway's work for one response, besides its bytes.
+	deliveryCost = 64
+
+	// Quantum is the cost that a backlogged identity or connection sends in its turn.
+	// A Run is not divided, so it takes no further request once it has this cost.
+	Quantum = 4 << 10
+	// MaxBatchCost bounds the time that a leader spends on one batch.
+	MaxBatchCost = 256 << 10
+)
+
+// The limits of one gateway, for one group and batch kind.
+const (
+	// A run is sparse while its connection has sent less than connectionAllowance in
+	// this tick, or its identity's other runs have cost less than identityAllowance.
+	connectionAllowance = 2 << 10
+	identityAllowance   = 16 << 10
+	// sparseWindow bounds the cost of the unanswered sparse runs.
+	sparseWindow = 512 << 10
+
+	// maxBacklogSize bounds the bytes that one identity has in the backlog. A connection
+	// with less than Quantum there may use twice as much, and requests with priority three times.
+	maxBacklogSize = 4 << 20
+	// maxBacklogDelay is when a request in the backlog is rejected.
+	maxBacklogDelay = 5 * time.Second
+
+	maxBulkWindow = 8 << 20
+	// maxBulkReadWindow is lower, because the responses must fit in the leader's send queue.
+	maxBulkReadWindow = 4 << 20
+
+	// NotificationAllowance is the cost of the watch updates that an identity gets in one tick.
+	NotificationAllowance = 256 << 10
+)
+
+// The limits of one group, for one batch kind. The gateways with bulk traffic divide them equally.
+const (
+	// While one identity uses the group, the bulk window is exclusiveQueueCost, which
+	// saturates the leader, plus what exclusiveRate puts on the link.
+	exclusiveQueueCost = 3 << 20
+	exclusiveRate      = 128 << 20
+	// While several do, it keeps the leader's queue below 1 ms, and bulk traffic is paced
+	// at sharedRate, in cost per second.
+	sharedQueueCost = 48 << 10
+	sharedRate      = 32 << 20
+	maxGroupWindow  = 16 << 20
+
+	// RemoteQueueLimit is the size of a leader's queue, in bytes, from which it rejects the
+	// batches of other regions' gateways. From LocalQueueLimit it rejects all.
+	RemoteQueueLimit = 24 << 20
+	LocalQueueLimit  = RemoteQueueLimit + 32<<20
+)
+
+const (
+	// slowDelay is four of the longest healthy round trips.
+	slowDelay = time.Second
+	// On a slow link, both classes together are limited to what it delivered in about the
+	// last deliveryPeriod, but at least minLinkWindow. An identity may have one part in
+	// slowBacklogDivisor of that waiting.
+	deliveryPeriod     = 3200 * time.Millisecond
+	minLinkWindow      = 48 << 10
+	slowBacklogDivisor = 8
+
+	// MinRetransmissionTimeout exceeds a 2 s delay spike, during which later batches
+	// may pass through a relay.
+	MinRetransmissionTimeout = 3 * time.Second
+	// RequestTimeout is when a gateway fails an unanswered request. It includes the time
+	// in the backlog. Clients wait longer before they send a request again.
+	RequestTimeout = 10 * time.Second
+)
+
+// GetRequestCost returns the cost of a request of size bytes, with its largest response.
+func GetRequestCost(operation meridianv1.Operation, size int) int {
+	switch operation {
+	case meridianv1.Operation_OPERATION_LIST:
+		return size + pageCost
+	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_WATCH, meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		return size + stateCost
+	default:
+		return size
+	}
+}
+
+// GetNotificationCost returns the cost of sending state to one watch.
+func GetNotificationCost(state *meridianv1.LockState) int {
+	return deliveryCost + (len(state.GetName())+len(state.GetValue()))/responseBytesPerCost
+}

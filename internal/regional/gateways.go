@@ -1,0 +1,91 @@
+package regional
+
+// A gateway fails the requests for a leader that it cannot reach, and their callers give
+// up. But the batches may still be in a socket, which delivers them when the link heals.
+// An acquire among them would take its lock for a session that nobody renews, and block
+// it for a TTL. That is safe, but avoidable. A leader discards a write batch if
+//   - the gateway has reported that it no longer waits for that batch, or
+//   - the batch was sent before a silence in which the gateway may have given up. Such a
+//     silence starts a new link epoch, and the gateway then sends again the batches that
+//     it still waits for.
+
+import (
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+// maxBatchIDDistance separates the processes of one gateway, whose IDs count from a random value.
+const maxBatchIDDistance = 1 << 40
+
+// gatewayLink is what a leader knows about one gateway.
+type gatewayLink struct {
+	heardAt clock.Instant
+	// epoch is when the term started or the last long silence ended.
+	epoch         clock.Instant
+	oldestBatchID uint64
+	// reportedDemand and reportedEpoch are from the last LeaderInfo for the gateway.
+	reportedDemand flowcontrol.Demand
+	reportedEpoch  clock.Instant
+}
+
+func (l *leadership) ensureLink(gateway string) *gatewayLink {
+	link := l.links[gateway]
+	if link == nil {
+		if l.links == nil {
+			l.links = map[string]*gatewayLink{}
+		}
+		link = &gatewayLink{heardAt: l.startedAt, epoch: l.startedAt}
+		l.links[strings.Clone(gateway)] = link
+	}
+	return link
+}
+
+// recordContact must be called for each message that the leader gets from gateway.
+func (r *Replica) recordContact(gateway string, now clock.Instant) *gatewayLink {
+	link := r.leadership.ensureLink(gateway)
+	// The margin allows for the gateway's silence having started earlier than this one.
+	if now.Sub(link.heardAt) >= r.environment.Config().Timing.UnreachableTimeout/8*7 {
+		link.epoch = now
+	}
+	link.heardAt = now
+	return link
+}
+
+func (l *gatewayLink) isAbandoned(batch *peerpb.Batch) bool {
+	isFromEarlierEpoch := batch.LinkEpoch != 0 && clock.Instant(batch.LinkEpoch) != l.epoch
+	isFinished := batch.Id < l.oldestBatchID && l.oldestBatchID-batch.Id < maxBatchIDDistance
+	return batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE && (isFromEarlierEpoch || isFinished)
+}
+
+// screenBatch records the arrival of batch at the leader, and reports whether to serve it.
+func (r *Replica) screenBatch(batch *peerpb.Batch) bool {
+	now, demand := r.environment.Now(), &r.leadership.demand
+	link := r.recordContact(batch.Gateway, now)
+	demand.AddBatch(batch, now)
+	// Other gateways learn of a change from their next query.
+	if batch.LinkEpoch != 0 && link.reportedEpoch != link.epoch || batch.HasBulk && link.reportedDemand != demand.GetDemand(now) {
+		r.sendLeaderInfo(batch.Gateway, 0)
+	}
+	return !link.isAbandoned(batch)
+}
+
+func (r *Replica) receiveLeaderQuery(gateway string, query *peerpb.LeaderQuery) {
+	if r.leadership != nil {
+		r.recordContact(gateway, r.environment.Now()).oldestBatchID = query.OldestBatchId
+	}
+	r.sendLeaderInfo(gateway, query.SentAt)
+}
+
+func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
+	info := &peerpb.LeaderInfo{Group: r.group, Leader: r.member.Leader(), Term: r.member.Term(), SentAt: sentAt}
+	if leader := r.leadership; leader != nil {
+		link, demand := leader.ensureLink(gateway), leader.demand.GetDemand(r.environment.Now())
+		link.reportedDemand, link.reportedEpoch = demand, link.epoch
+		info.LinkEpoch, info.IsShared, info.BulkGatewayCount = int64(link.epoch), demand.IsShared, uint32(demand.BulkGatewayCount)
+	}
+	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
+}
