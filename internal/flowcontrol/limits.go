@@ -19,6 +19,8 @@ const (
 	pageCost = protocol.MaxPageBytes/responseBytesPerCost + 3*protocol.MaxScannedRecords
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
+	// CongestionCheckCost is its work to find that a watch's client is behind.
+	CongestionCheckCost = 8
 
 	// Quantum is the cost that a backlogged identity or connection sends in its turn.
 	// A Run is not divided, so it takes no further request once it has this cost.

@@ -2,43 +2,15 @@ package lockstate
 
 import (
 	"slices"
-	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// watcher is a gateway's subscription to one lock.
-type watcher struct {
-	gateway   GatewayID
-	expiresAt clock.Instant
-}
-
-func (t *Table) addWatcher(name string, gateway GatewayID, now clock.Instant) {
-	if t.watchers == nil {
-		t.watchers = map[string][]watcher{}
-	}
-	others := slices.DeleteFunc(t.watchers[name], func(w watcher) bool { return w.gateway == gateway })
-	t.watchers[strings.Clone(name)] = append(others, watcher{gateway, now.Add(protocol.WatchSubscriptionTTL)})
-}
-
-// ExpireWatchers drops the subscriptions that were not refreshed in time.
-func (t *Table) ExpireWatchers(now clock.Instant) {
-	for name, watchers := range t.watchers {
-		t.watchers[name] = slices.DeleteFunc(watchers, func(w watcher) bool { return now >= w.expiresAt })
-		if len(t.watchers[name]) == 0 {
-			delete(t.watchers, name)
-		}
-	}
-}
-
 func (t *Table) recordChange(lockIndex lockSlot) {
-	if len(t.watchers) == 0 {
+	if t.watchers == nil {
 		return
 	}
-	if name := t.getLockName(lockIndex); t.watchers[string(name)] != nil {
+	if name := t.getLockName(lockIndex); t.watchers.subscriptions[string(name)] != nil {
 		t.changedNames = append(t.changedNames, string(name))
 	}
 }
@@ -60,12 +32,9 @@ func (t *Table) sendNotifications(context *Context) {
 				context.Output.SendResponse(route, &context.event)
 			}
 		}
-		for _, name := range slices.Compact(t.changedNames) {
-			change := &peerpb.LockChange{Namespace: t.namespace.Name, State: t.describeLock(name, context.Region)}
-			for _, subscription := range t.watchers[name] {
-				context.Output.SendChange(subscription.gateway, change)
-			}
-		}
+	}
+	for _, name := range slices.Compact(t.changedNames) {
+		t.publishChange(context, name)
 	}
 	t.grantEvents, t.changedNames = t.grantEvents[:0], t.changedNames[:0]
 }

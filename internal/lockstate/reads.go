@@ -13,8 +13,9 @@ func (t *Table) answerRead(c *call) {
 	case meridianv1.Operation_OPERATION_GET:
 		c.response.State = t.describeLock(request.Name, c.Region)
 	case meridianv1.Operation_OPERATION_WATCH:
-		t.addWatcher(request.Name, c.route.Gateway, c.Now)
-		c.response.State = t.describeLock(request.Name, c.Region)
+		t.answerWatch(c)
+	case meridianv1.Operation_OPERATION_UNWATCH:
+		t.removeSubscription(c)
 	case meridianv1.Operation_OPERATION_VALIDATE_TOKEN:
 		t.validateToken(c)
 	case meridianv1.Operation_OPERATION_LIST:

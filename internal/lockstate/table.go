@@ -101,7 +101,7 @@ type Table struct {
 	checkTimes []clock.Instant
 	// Invariant: nextScanTime <= every element of checkTimes.
 	nextScanTime clock.Instant
-	watchers     map[string][]watcher
+	watchers     *watchers
 
 	// These are empty between commands.
 	unsettledLocks []lockSlot

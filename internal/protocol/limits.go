@@ -37,9 +37,12 @@ const (
 	MaxValidity = time.Minute
 )
 
-// WatchSubscriptionTTL is how long a leader sends a gateway the changes of a
-// lock after that gateway's last WATCH for it.
+// WatchSubscriptionTTL is how long a leader keeps a gateway's feed of changes after
+// the last request for it.
 const WatchSubscriptionTTL = 10 * time.Second
+
+// FeedHistoryLength is the number of a feed's latest changes that a leader can send again.
+const FeedHistoryLength = 256
 
 // GetLeaseRenewalInterval returns how often a group renews a delegation lease
 // of the given duration.

@@ -142,10 +142,15 @@ func (f *fixture) sendOutcome(batch *peerpb.Envelope, outcome peerpb.BatchOutcom
 
 // answerBatches answers every request with OK and state.
 func (f *fixture) answerBatches(batches []*peerpb.Envelope, state *meridianv1.LockState) {
+	f.respondToBatches(batches, &meridianv1.Response{State: state, Incarnation: testIncarnation})
+}
+
+func (f *fixture) respondToBatches(batches []*peerpb.Envelope, response *meridianv1.Response) {
 	for i, batch := range batches {
 		reply := &peerpb.BatchReply{BatchIds: []uint64{batch.GetBatch().Id}}
 		for _, request := range f.decodeBatches(batches[i : i+1]) {
-			items := protocol.AppendItem(nil, &meridianv1.Response{Id: request.Id, State: state})
+			response.Id = request.Id
+			items := protocol.AppendItem(nil, response)
 			reply.Segments = protocol.AppendSegment(reply.Segments, protocol.Segment{Connection: request.segment.Connection, Items: items})
 		}
 		f.sendReply(batch.To, reply)
@@ -153,8 +158,9 @@ func (f *fixture) answerBatches(batches []*peerpb.Envelope, state *meridianv1.Lo
 }
 
 const (
-	testIdentity   = protocol.IdentityID(42)
-	testWatchLimit = 500
+	testIdentity    = protocol.IdentityID(42)
+	testWatchLimit  = 500
+	testIncarnation = 7
 )
 
 type testClient struct {

@@ -2,66 +2,44 @@ package routing
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"strings"
-	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// A subscription is read again after minRefreshInterval to maxRefreshInterval.
-	// That extends it at the leader, and repairs a lost change.
-	minRefreshInterval = 2 * time.Second
-	maxRefreshInterval = 3 * time.Second
-	// readRetryInterval applies after RETRY or RESOURCE_EXHAUSTED.
-	readRetryInterval = 100 * time.Millisecond
-)
+// maxRequestsPerFlush bounds the time for which one queue of reads or removals occupies the router.
+const maxRequestsPerFlush = 64
 
 type lockKey struct{ namespace, name string }
 
 // subscription is the gateway's one registration at the leader for all watches
-// of a lock. It has ended when it has no watches; the queues then skip it.
+// of a lock. It has ended when it has no watches.
 type subscription struct {
+	setIndex
 	key     lockKey
-	watches []*watch
+	feed    *feed
+	watches [phaseCount]indexedSet[*watch]
 	// state has the highest revision seen. It is nil at first.
-	state *meridianv1.LockState
-	// readIDs lists the unanswered reads in ascending order.
-	readIDs     []uint64
-	refreshedAt clock.Instant
-	confirmedAt clock.Instant
-	isScheduled bool
-	isRetrying  bool
+	state     *meridianv1.LockState
+	needsRead bool
+	// reader was charged for the last read, if wasRead is set, and is charged for the removal.
+	reader     protocol.IdentityID
+	wasRead    bool
+	isRetrying bool
 }
 
-// watchTable holds a router's subscriptions and watches.
-type watchTable struct {
-	router        *Router
-	subscriptions map[lockKey]*subscription
-	reads         map[uint64]*subscription
-	watchCounts   map[protocol.IdentityID]int
-	// refreshQueue holds every subscription, ordered by refreshedAt.
-	refreshQueue []*subscription
-	// scheduled is read at the next Flush, and retrying at retryAt.
-	scheduled []*subscription
-	retrying  []*subscription
-	retryAt   clock.Instant
-	// deferred holds the watches that are behind because of a congested connection.
-	deferred []*watch
-}
-
-func newWatchTable(router *Router) *watchTable {
-	return &watchTable{
-		router:        router,
-		subscriptions: map[lockKey]*subscription{},
-		reads:         map[uint64]*subscription{},
-		watchCounts:   map[protocol.IdentityID]int{},
-	}
+// readQueue holds one identity's watches that need a read from one group. They wait
+// here, where none is rejected, until the flow controller's backlog has room.
+type readQueue struct {
+	identity protocol.IdentityID
+	// group is nil for namespaces without an owner.
+	group   *group
+	watches []*watch
 }
 
 // ensureSubscription does not retain the strings of key.
@@ -70,143 +48,104 @@ func (t *watchTable) ensureSubscription(key lockKey) *subscription {
 		return existing
 	}
 	key = lockKey{namespace: strings.Clone(key.namespace), name: strings.Clone(key.name)}
-	added := &subscription{key: key, refreshedAt: t.router.now, confirmedAt: t.router.now}
+	added := &subscription{key: key, feed: t.ensureFeed(key.namespace)}
 	t.subscriptions[key] = added
-	t.refreshQueue = append(t.refreshQueue, added)
+	added.feed.subscriptions.add(added)
 	return added
 }
 
-func (t *watchTable) removeSubscription(subscription *subscription) {
-	delete(t.subscriptions, subscription.key)
-	t.discardReads(subscription, len(subscription.readIDs))
-}
-
-// discardReads stops waiting for the oldest readCount reads of subscription.
-func (t *watchTable) discardReads(subscription *subscription, readCount int) {
-	for _, id := range subscription.readIDs[:readCount] {
-		delete(t.reads, id)
+func (t *watchTable) removeSubscription(removed *subscription) {
+	delete(t.subscriptions, removed.key)
+	if removed.wasRead {
+		t.removed = append(t.removed, removed)
 	}
-	subscription.readIDs = slices.Delete(subscription.readIDs, 0, readCount)
-}
-
-func (t *watchTable) scheduleRead(subscription *subscription) {
-	if !subscription.isScheduled {
-		subscription.isScheduled = true
-		t.scheduled = append(t.scheduled, subscription)
+	if removed.feed.subscriptions.remove(removed); len(removed.feed.subscriptions) == 0 {
+		delete(t.feedsByNamespace, removed.key.namespace)
+		t.feeds.remove(removed.feed)
 	}
 }
 
-func (t *watchTable) refreshSubscriptions(isAffected func(namespace string) bool) {
-	for _, subscription := range t.refreshQueue {
-		if isAffected(subscription.key.namespace) {
-			t.scheduleRead(subscription)
+// scheduleReads queues a read for every watch of subscription. Only the first to leave its queue is sent.
+func (t *watchTable) scheduleReads(subscription *subscription) {
+	for _, watches := range subscription.watches {
+		for _, watch := range watches {
+			t.scheduleRead(watch)
 		}
 	}
 }
 
-func (t *watchTable) tick() {
-	now := t.router.now
-	t.sendDeferredStates()
-	if len(t.retrying) > 0 && now >= t.retryAt {
-		t.router.follower.Refresh()
-		for _, subscription := range t.retrying {
-			subscription.isRetrying = false
-			t.scheduleRead(subscription)
-		}
-		t.retrying, t.retryAt = nil, now.Add(readRetryInterval)
+func (t *watchTable) scheduleRead(scheduled *watch) {
+	if scheduled.subscription.needsRead = true; scheduled.isScheduled {
+		return
 	}
-
-	// The quota spreads out subscriptions that were created together.
-	quota := 1 + len(t.refreshQueue)/int((maxRefreshInterval-minRefreshInterval)/actor.TickInterval)
-	for ; len(t.refreshQueue) > 0; quota-- {
-		oldest := t.refreshQueue[0]
-		if age := now.Sub(oldest.refreshedAt); age < minRefreshInterval || quota <= 0 && age < maxRefreshInterval {
-			break
-		}
-		t.refreshQueue[0] = nil
-		t.refreshQueue = t.refreshQueue[1:]
-		if len(oldest.watches) > 0 {
-			oldest.refreshedAt = now
-			t.refreshQueue = append(t.refreshQueue, oldest)
-			t.scheduleRead(oldest)
-		}
+	identity, owner := scheduled.connection.options.Identity, t.router.routes[scheduled.subscription.key.namespace].group
+	index := slices.IndexFunc(t.readQueues, func(queue *readQueue) bool { return queue.identity == identity && queue.group == owner })
+	if index < 0 {
+		index, t.readQueues = len(t.readQueues), append(t.readQueues, &readQueue{identity: identity, group: owner})
 	}
+	scheduled.isScheduled, t.readQueues[index].watches = true, append(t.readQueues[index].watches, scheduled)
 }
 
+// sendReads runs in each Flush.
 func (t *watchTable) sendReads() {
-	var item []byte
-	for _, subscription := range t.scheduled {
-		subscription.isScheduled = false
-		if len(subscription.watches) == 0 {
-			continue
+	for count := 0; count < maxRequestsPerFlush && len(t.removed) > 0; count++ {
+		// A later subscription to the lock in the same feed has taken over the registration.
+		if removed, later := t.removed[0], t.subscriptions[t.removed[0].key]; later == nil || later.feed != removed.feed || !later.wasRead {
+			request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_UNWATCH, Name: removed.key.name}
+			t.sendRequest(request, feedRequest{feed: removed.feed, isRemoval: true}, removed.reader, 0)
 		}
-		id := t.router.allocateID()
-		t.reads[id] = subscription
-		subscription.readIDs = append(subscription.readIDs, id)
-		item = protocol.AppendItem(item[:0], &meridianv1.Request{
-			Id:        id,
-			Operation: meridianv1.Operation_OPERATION_WATCH,
-			Namespace: subscription.key.namespace,
-			Name:      subscription.key.name,
-		})
-		t.router.forward(subscription.key.namespace, peerpb.BatchKind_BATCH_KIND_READ, protocol.Segment{Items: item}, len(item), 1)
+		t.removed[0], t.removed = nil, t.removed[1:]
 	}
-	t.scheduled = nil
+	t.readQueues = slices.DeleteFunc(t.readQueues, func(queue *readQueue) bool {
+		for count := 0; count < maxRequestsPerFlush && len(queue.watches) > 0 && !queue.isBlocked(); {
+			next := queue.watches[0]
+			queue.watches[0], queue.watches, next.isScheduled = nil, queue.watches[1:], false
+			if next.subscription != nil && next.subscription.needsRead {
+				t.sendRead(next.subscription, queue.identity)
+				count++
+			}
+		}
+		return len(queue.watches) == 0
+	})
 }
 
-func (t *watchTable) handleResponses(items []byte) {
-	for len(items) > 0 {
-		var response meridianv1.Response
-		message, rest, err := protocol.CutItem(items)
-		if err == nil {
-			err = response.UnmarshalVT(message)
-		}
-		if err != nil {
-			t.router.environment.Logger().Error("discarding responses to watch reads", "error", err)
-			return
-		}
-		if subscription := t.reads[response.Id]; subscription != nil {
-			t.handleResponse(subscription, &response)
-		}
-		items = rest
-	}
+func (q *readQueue) isBlocked() bool {
+	return q.group != nil && q.group.flow.GetBacklogSize(peerpb.BatchKind_BATCH_KIND_READ, &protocol.Segment{Identity: q.identity}) >= flowcontrol.Quantum
 }
 
-func (t *watchTable) handleResponse(subscription *subscription, response *meridianv1.Response) {
-	t.discardReads(subscription, slices.Index(subscription.readIDs, response.Id)+1)
-	switch response.Status {
-	case meridianv1.Status_STATUS_OK:
-		subscription.confirmedAt = t.router.now
+func (t *watchTable) sendRead(subscription *subscription, identity protocol.IdentityID) {
+	subscription.needsRead, subscription.wasRead, subscription.reader = false, true, identity
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_WATCH, Name: subscription.key.name}
+	if known := subscription.state; len(known.GetValue()) > sha256.Size {
+		digest := sha256.Sum256(known.Value)
+		request.Token, request.Value = known.Token, digest[:]
+	}
+	t.sendRequest(request, feedRequest{feed: subscription.feed, subscription: subscription, knownState: subscription.state}, identity, 1)
+}
+
+func (t *watchTable) handleReadResponse(read feedRequest, response *meridianv1.Response) {
+	switch subscription := read.subscription; {
+	case response.Status == meridianv1.Status_STATUS_OK:
+		if response.Token != 0 {
+			response.State.Value = read.knownState.GetValue()
+		}
 		t.updateState(subscription, response.State)
-		for _, watch := range subscription.watches {
-			if watch.awaitedReadID != 0 && watch.awaitedReadID < response.Id {
-				watch.awaitedReadID = 0
+		for _, watch := range slices.Clone(subscription.watches[phaseStarting]) {
+			if watch.awaitedReadID < response.Id {
 				t.sendState(watch)
 			}
 		}
-	case meridianv1.Status_STATUS_RETRY, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
-		if t.router.now.Sub(subscription.confirmedAt) >= protocol.WatchSubscriptionTTL {
-			t.endSubscription(subscription, newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
-				"namespace %q has refused reads for %s: %s", subscription.key.namespace, protocol.WatchSubscriptionTTL, response.Message))
-		} else if !subscription.isRetrying {
-			subscription.isRetrying = true
-			t.retrying = append(t.retrying, subscription)
-		}
-	default:
+	case !isTransient(response):
 		t.endSubscription(subscription, response)
+	case !subscription.isRetrying:
+		subscription.isRetrying = true
+		t.retrying = append(t.retrying, subscription)
 	}
 }
 
 func (t *watchTable) endSubscription(subscription *subscription, failure *meridianv1.Response) {
-	for len(subscription.watches) > 0 {
-		t.endWatch(subscription.watches[0], failure)
-	}
-}
-
-func (t *watchTable) handleChange(change *peerpb.LockChange) {
-	if subscription := t.subscriptions[lockKey{namespace: change.Namespace, name: change.State.GetName()}]; subscription != nil {
-		// The copy keeps the state from retaining the whole reply.
-		t.updateState(subscription, change.State.CloneVT())
+	for _, watch := range slices.Concat(subscription.watches[:]...) {
+		t.endWatch(watch, failure)
 	}
 }
 
@@ -219,9 +158,8 @@ func (t *watchTable) updateState(subscription *subscription, state *meridianv1.L
 	if previous == nil || state.Held == previous.Held && state.Token == previous.Token && bytes.Equal(state.Value, previous.Value) {
 		return
 	}
-	for _, watch := range subscription.watches {
-		if watch.awaitedReadID == 0 {
-			t.sendState(watch)
-		}
+	// Deferring a watch moves the last one, so that is visited first.
+	for _, watch := range slices.Backward(subscription.watches[phaseCurrent]) {
+		t.sendState(watch)
 	}
 }

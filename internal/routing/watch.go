@@ -4,21 +4,52 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
+)
+
+type watchPhase uint8
+
+const (
+	// phaseStarting lasts until a read that was sent after the watch began is answered,
+	// which makes its first state linearizable.
+	phaseStarting watchPhase = iota
+	// A watch in phaseCurrent has been sent the subscription's state.
+	phaseCurrent
+	// A watch in phaseDeferred is in its account's queue, and skips the states until its turn.
+	phaseDeferred
+	phaseCount
 )
 
 // watch is one client's WATCH request.
 type watch struct {
+	setIndex
 	connection *Connection
+	account    *watchAccount
 	requestID  uint64
-	// subscription is nil once the watch has ended. Until then,
-	// subscription.watches[index] is this watch.
+	// subscription is nil once the watch has ended. Until then, the watch is in subscription.watches[phase].
 	subscription *subscription
-	index        int
-	// awaitedReadID is 0 once the first state is known. Until then, only a read
-	// with a higher ID is recent enough for that state to be linearizable.
+	phase        watchPhase
+	// Every read with an ID above awaitedReadID was sent after the watch began.
 	awaitedReadID uint64
-	// isDeferred is set while the watch is in watchTable.deferred.
-	isDeferred bool
+	// isScheduled is set while the watch is in a readQueue.
+	isScheduled bool
+}
+
+// watchAccount limits one identity's watches, and the states that they are sent.
+type watchAccount struct {
+	watchCount int
+	// cost is that of the states sent since the tick at tickedAt.
+	cost     int
+	tickedAt clock.Instant
+	deferred []*watch
+}
+
+func (a *watchAccount) hasAllowance(tickedAt clock.Instant) bool {
+	if a.tickedAt != tickedAt {
+		a.cost, a.tickedAt = 0, tickedAt
+	}
+	return a.cost < flowcontrol.NotificationAllowance
 }
 
 // ReauthorizeWatches ends the watches for which ConnectionOptions.CanRead is false.
@@ -38,43 +69,36 @@ func (t *watchTable) addWatch(connection *Connection, request *meridianv1.Reques
 	if connection.watches[request.Id] != nil {
 		return // A duplicate of a request that is being served.
 	}
-	identity := connection.options.Identity
-	if getLimit := connection.options.GetWatchLimit; getLimit != nil && t.watchCounts[identity] >= getLimit() {
+	account := t.accounts[connection.options.Identity]
+	if account == nil {
+		account = &watchAccount{}
+	}
+	if getLimit := connection.options.GetWatchLimit; getLimit != nil && account.watchCount >= getLimit() {
 		connection.sendResponse(request.Id, newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
 			"the identity has reached max_watches (%d) on this gateway", getLimit()))
 		return
 	}
 	subscription := t.ensureSubscription(lockKey{namespace: request.Namespace, name: request.Name})
-	added := &watch{
-		connection:    connection,
-		requestID:     request.Id,
-		subscription:  subscription,
-		index:         len(subscription.watches),
-		awaitedReadID: t.router.allocateID(),
-	}
-	subscription.watches = append(subscription.watches, added)
+	added := &watch{connection: connection, account: account, requestID: request.Id, subscription: subscription, awaitedReadID: t.router.allocateID()}
+	subscription.watches[phaseStarting].add(added)
 	if connection.watches == nil {
 		connection.watches = map[uint64]*watch{}
 	}
 	connection.watches[request.Id] = added
-	t.watchCounts[identity]++
-	t.scheduleRead(subscription)
+	t.accounts[connection.options.Identity] = account
+	account.watchCount++
+	t.scheduleRead(added)
 }
 
 func (t *watchTable) removeWatch(removed *watch) {
 	subscription := removed.subscription
 	removed.subscription = nil
 	delete(removed.connection.watches, removed.requestID)
-	identity := removed.connection.options.Identity
-	if t.watchCounts[identity]--; t.watchCounts[identity] == 0 {
-		delete(t.watchCounts, identity)
+	if removed.account.watchCount--; removed.account.watchCount == 0 {
+		delete(t.accounts, removed.connection.options.Identity)
 	}
-
-	lastIndex := len(subscription.watches) - 1
-	moved := subscription.watches[lastIndex]
-	subscription.watches[removed.index], moved.index = moved, removed.index
-	subscription.watches = slices.Delete(subscription.watches, lastIndex, lastIndex+1)
-	if lastIndex == 0 {
+	subscription.watches[removed.phase].remove(removed)
+	if !slices.ContainsFunc(subscription.watches[:], func(watches indexedSet[*watch]) bool { return len(watches) > 0 }) {
 		t.removeSubscription(subscription)
 	}
 }
@@ -84,22 +108,48 @@ func (t *watchTable) endWatch(watch *watch, failure *meridianv1.Response) {
 	watch.connection.sendResponse(watch.requestID, failure)
 }
 
-// sendState sends the latest state, now or when the client has caught up.
+// sendState sends the latest state now, or else once the client has caught up and its
+// identity has allowance. The watch must not be in phaseDeferred.
 func (t *watchTable) sendState(watch *watch) {
-	if !watch.isDeferred && !watch.trySendState() {
-		t.deferred = append(t.deferred, watch)
+	account := watch.account
+	if account.hasAllowance(t.router.now) && watch.trySendState() {
+		return
 	}
+	if len(account.deferred) == 0 {
+		t.deferringAccounts = append(t.deferringAccounts, account)
+	}
+	watch.setPhase(phaseDeferred)
+	account.deferred = append(account.deferred, watch)
 }
 
 func (t *watchTable) sendDeferredStates() {
-	t.deferred = slices.DeleteFunc(t.deferred, func(watch *watch) bool { return watch.subscription == nil || watch.trySendState() })
+	t.deferringAccounts = slices.DeleteFunc(t.deferringAccounts, func(account *watchAccount) bool {
+		for count := len(account.deferred); count > 0 && account.hasAllowance(t.router.now); count-- {
+			next := account.deferred[0]
+			account.deferred[0], account.deferred = nil, account.deferred[1:]
+			if next.subscription != nil && !next.trySendState() {
+				account.deferred = append(account.deferred, next)
+			}
+		}
+		return len(account.deferred) == 0
+	})
 }
 
 func (w *watch) trySendState() bool {
-	isCongested := w.connection.options.IsCongested
-	if w.isDeferred = isCongested != nil && isCongested(); w.isDeferred {
+	if isCongested := w.connection.options.IsCongested; isCongested != nil && isCongested() {
+		w.account.cost += flowcontrol.CongestionCheckCost
 		return false
 	}
+	w.account.cost += flowcontrol.GetNotificationCost(w.subscription.state)
+	w.setPhase(phaseCurrent)
 	w.connection.sendResponse(w.requestID, &meridianv1.Response{State: w.subscription.state})
 	return true
+}
+
+func (w *watch) setPhase(phase watchPhase) {
+	if phase != w.phase {
+		w.subscription.watches[w.phase].remove(w)
+		w.subscription.watches[phase].add(w)
+		w.phase = phase
+	}
 }

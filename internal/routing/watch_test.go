@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"crypto/sha256"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -8,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -52,12 +53,12 @@ func TestWatchDeliversOnlyNewerAndDifferentStates(t *testing.T) {
 	require.Equal(t, []int64{3}, first.takeRevisions())
 	require.Equal(t, []int64{3, 5}, second.takeRevisions())
 
-	f.advanceClock(maxRefreshInterval)
-	f.answerBatches(f.takeBatches(), newState(6, 60))
-	require.Equal(t, []int64{6}, second.takeRevisions(), "a refresh repairs a lost change")
-
 	f.router.Disconnect(second.connection)
-	f.advanceClock(maxRefreshInterval)
+	f.router.Flush()
+	removals := f.takeBatches()
+	require.Equal(t, meridianv1.Operation_OPERATION_UNWATCH, f.decodeBatches(removals)[0].Operation)
+	f.answerBatches(removals, nil)
+	f.advanceClock(refreshInterval)
 	require.Empty(t, f.takeBatches())
 }
 
@@ -122,7 +123,7 @@ func TestWatchEndsWhenItCannotBeRefreshed(t *testing.T) {
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "unreachable")
 }
 
-func TestWatchesAreLimitedAndRefreshedGradually(t *testing.T) {
+func TestWatchesAreLimitedAndNotPolled(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.connect(), f.connect()
 	for i := range testWatchLimit {
@@ -132,15 +133,111 @@ func TestWatchesAreLimitedAndRefreshedGradually(t *testing.T) {
 	second.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "max_watches (500)")
 	f.answerBatches(f.takeBatches(), newState(1, 0))
 
-	refreshCount := 0
-	for range maxRefreshInterval / actor.TickInterval {
-		f.advanceClock(actor.TickInterval)
-		readCount := len(f.decodeBatches(f.takeBatches()))
-		require.Less(t, readCount, testWatchLimit/10)
-		refreshCount += readCount
+	for range 5 {
+		f.advanceClock(refreshInterval)
+		refreshes := f.takeBatches()
+		require.Len(t, f.decodeBatches(refreshes), 1)
+		f.answerBatches(refreshes, nil)
 	}
-	require.Equal(t, testWatchLimit, refreshCount)
 
 	f.router.Disconnect(first.connection)
 	f.connectWatcher()
+}
+
+// answerRefresh returns the requests that follow the answer to the next refresh.
+func (f *fixture) answerRefresh(incarnation, sequence uint64) []*peerpb.Envelope {
+	f.advanceClock(refreshInterval)
+	f.respondToBatches(f.takeBatches(), &meridianv1.Response{Incarnation: incarnation, NotificationCount: sequence})
+	f.advanceClock(readRetryInterval)
+	return f.takeBatches()
+}
+
+func TestFeedResumesAfterTheLastChangeThatArrived(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectWatcher()
+	pushChange := func(sequence uint64, revision int64) {
+		change := &peerpb.LockChange{Namespace: "east", State: newState(revision, revision), FeedIncarnation: testIncarnation, Sequence: sequence}
+		f.sendReply("east-1", &peerpb.BatchReply{Changes: []*peerpb.LockChange{change}})
+	}
+	pushChange(1, 10)
+	require.Empty(t, f.answerRefresh(testIncarnation, 1))
+
+	resumption := f.answerRefresh(testIncarnation, 2)
+	require.EqualValues(t, 2, f.decodeBatches(resumption)[0].AcquireId)
+	pushChange(2, 20)
+	f.answerBatches(resumption, nil)
+	require.Equal(t, []int64{10, 20}, client.takeRevisions())
+	require.Empty(t, f.answerRefresh(testIncarnation, 2))
+}
+
+func TestLocksAreReadAgainIfTheFeedCannotResume(t *testing.T) {
+	for name, response := range map[string]*meridianv1.Response{
+		"lost feed":       {Incarnation: testIncarnation + 1},
+		"long gap":        {Incarnation: testIncarnation, NotificationCount: protocol.FeedHistoryLength + 1},
+		"earlier release": {},
+	} {
+		f := newFixture(t)
+		client := f.connectWatcher()
+		f.answerBatches(f.answerRefresh(response.Incarnation, response.NotificationCount), newState(6, 60))
+		require.Equal(t, []int64{6}, client.takeRevisions(), name)
+	}
+}
+
+func TestOmittedValueComesFromTheKnownState(t *testing.T) {
+	f := newFixture(t)
+	first, second, state := f.connect(), f.connect(), newState(1, 10)
+	state.Value = make([]byte, protocol.MaxValueSize)
+	first.send(newWatch("lock"))
+	f.answerBatches(f.takeBatches(), state)
+
+	second.send(newWatch("lock"))
+	reads := f.takeBatches()
+	require.Len(t, f.decodeBatches(reads)[0].Value, sha256.Size)
+	f.respondToBatches(reads, &meridianv1.Response{Incarnation: testIncarnation, Token: 10, State: newState(2, 10)})
+	require.Equal(t, state.Value, second.takeResponses()[0].State.Value)
+	require.Equal(t, []int64{1}, first.takeRevisions())
+}
+
+func TestNewLeaderGetsWatchesGraduallyAndFairly(t *testing.T) {
+	const watchCount = 30_000
+	f := newFixture(t)
+	heavy := f.connect()
+	heavy.connection.options.Identity, heavy.connection.options.GetWatchLimit = testIdentity+1, nil
+	for i := range watchCount {
+		heavy.send(newWatch(strconv.Itoa(i)))
+		f.answerBatches(f.takeBatches(), newState(1, 0))
+	}
+	light := f.connectWatcher()
+
+	f.declareLeader("east-2", 2, 0)
+	for range watchCount {
+		f.router.Flush()
+	}
+	readCount := 0
+	for batches := f.takeBatches(); len(batches) > 0; batches = f.takeBatches() {
+		unansweredCount := len(f.decodeBatches(batches))
+		require.Less(t, unansweredCount*protocol.MaxValueSize, protocol.MaxDataLaneSize/2)
+		if f.answerBatches(batches, newState(2, 20)); readCount == 0 {
+			require.Equal(t, []int64{2}, light.takeRevisions())
+		}
+		readCount += unansweredCount
+	}
+	require.Equal(t, watchCount+1, readCount)
+}
+
+func TestIdentityWithManyWatchesOfOneLockSkipsStates(t *testing.T) {
+	const watchCount, changeCount = 10_000, 100
+	f := newFixture(t)
+	light, heavy := f.connectWatcher(), f.connect()
+	heavy.connection.options.Identity, heavy.connection.options.GetWatchLimit = testIdentity+1, nil
+	heavy.send(slices.Repeat([]*meridianv1.Request{newWatch("lock")}, watchCount)...)
+	f.answerBatches(f.takeBatches(), newState(1, 0))
+	for i := range int64(changeCount) {
+		f.pushChange(2+i, 2+i)
+	}
+	require.Len(t, light.takeRevisions(), changeCount)
+	require.Less(t, len(heavy.takeRevisions()), watchCount)
+
+	f.advanceClock(time.Second)
+	require.Equal(t, slices.Repeat([]int64{1 + changeCount}, watchCount), heavy.takeRevisions())
 }
