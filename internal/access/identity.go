@@ -4,8 +4,6 @@ package access
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -44,16 +42,15 @@ type Controller struct {
 // for concurrent use.
 type Identity struct {
 	Name string
-	// ID is the first 8 bytes of the SHA-256 of Name. Sessions are bound to it.
+	// Sessions are bound to ID.
 	ID protocol.IdentityID
 
 	rights          atomic.Pointer[Rights]
 	limits          atomic.Pointer[config.IdentityLimits]
 	connectionCount atomic.Int64
 	createdAt       time.Time
-	// bucketFullAt is when the token bucket, which holds one second of requests,
-	// is full again, in nanoseconds from createdAt.
-	bucketFullAt atomic.Int64
+	buckets         [budgetCount]tokenBucket
+	localBucket     tokenBucket
 }
 
 // NewController returns a Controller with the rules and limits of configuration.
@@ -77,8 +74,7 @@ func (c *Controller) GetIdentity(name string) *Identity {
 	defer c.mutex.Unlock()
 	identity := c.identities[name]
 	if identity == nil {
-		digest := sha256.Sum256([]byte(name))
-		identity = &Identity{Name: name, ID: protocol.IdentityID(binary.BigEndian.Uint64(digest[:])), createdAt: time.Now()}
+		identity = &Identity{Name: name, ID: protocol.HashIdentity(name), createdAt: time.Now()}
 		c.configureIdentity(identity)
 		c.identities[name] = identity
 	}

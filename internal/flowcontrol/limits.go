@@ -17,6 +17,8 @@ const (
 	stateCost = protocol.MaxValueSize / responseBytesPerCost
 	// pageCost covers the largest page of a listing, and the scan that fills it.
 	pageCost = protocol.MaxPageBytes/responseBytesPerCost + 3*protocol.MaxScannedRecords
+	// adminCost covers a directory or a status with a thousand namespaces.
+	adminCost = 16 << 10
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
 	// CongestionCheckCost is its work to find that a watch's client is behind.
@@ -95,10 +97,15 @@ func GetRequestCost(operation meridianv1.Operation, size int) int {
 		return size + pageCost
 	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_WATCH, meridianv1.Operation_OPERATION_FORCE_RELEASE:
 		return size + stateCost
+	case meridianv1.Operation_OPERATION_ADMIN:
+		return size + adminCost
 	default:
 		return size
 	}
 }
+
+// GetLocalCost returns the cost of requestCount requests of size bytes in all, which a gateway answers itself.
+func GetLocalCost(size, requestCount int) int { return size + requestCount*deliveryCost }
 
 // GetNotificationCost returns the cost of sending state to one watch.
 func GetNotificationCost(state *meridianv1.LockState) int {

@@ -12,8 +12,12 @@ import (
 	"github.com/cinderholt/meridian/internal/routing"
 )
 
-// maxPendingAudits bounds one connection's operator actions that wait for the audit log.
-const maxPendingAudits = 256
+const (
+	// maxPendingAudits bounds one connection's operator actions that wait for the audit log.
+	maxPendingAudits = 256
+	// priorityRetryDelay is short, because each response may refund a request with priority.
+	priorityRetryDelay = 20 * time.Millisecond
+)
 
 // client is the part of a connection that does not depend on its transport:
 // access control, the path to the router, and the output queue.
@@ -25,6 +29,7 @@ type client struct {
 	output            outputQueue
 	deliver           func(items []byte)
 	pendingAuditCount atomic.Int32
+	overdraft         access.Overdraft
 
 	// intake is that of the current call of addFrame.
 	intake *intake
@@ -39,6 +44,7 @@ func (c *client) open(identity string, notifyWriter func()) error {
 	}
 	c.gateway.counters.openedCount.Add(1)
 	c.deliver = func(items []byte) {
+		c.overdraft.SettleResponses(c.identity, items)
 		if c.output.add(items) {
 			notifyWriter()
 		}
@@ -82,10 +88,7 @@ func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response 
 		}
 		return denial
 	}
-	if protocol.HasPriority(request.Operation) {
-		return nil
-	}
-	if retryAfter, err := c.intake.quota.Consume(); err != nil {
+	if retryAfter, err := c.chargeRequest(request); err != nil {
 		c.gateway.counters.rateLimitedCount.Add(1)
 		refusal := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err)
 		refusal.RetryAfterMs = clock.ToMilliseconds(retryAfter)
@@ -101,6 +104,32 @@ func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response 
 	c.pendingAuditCount.Add(1)
 	go c.submitAfterAudit(protocol.Marshal(request))
 	return routing.Deferred
+}
+
+func (c *client) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
+	switch {
+	case !protocol.HasPriority(request.Operation):
+		return c.intake.quota.Consume()
+	case request.Operation == meridianv1.Operation_OPERATION_UNWATCH:
+		return 0, nil // It has no response that could reject it. Like a PING, it is limited by getReadPause.
+	default:
+		return priorityRetryDelay, c.overdraft.Admit(&c.intake.priorityQuota, request)
+	}
+}
+
+// getReadPause returns a channel that closes when more requests may be read, or nil if they may be now.
+func (c *client) getReadPause(now time.Time) <-chan struct{} {
+	if drained := c.output.getCongestion(); drained != nil {
+		return drained
+	}
+	if cost := c.route.TakeLocalCost(); cost > 0 {
+		if delay := c.identity.ChargeLocalCost(cost, now); delay > 0 {
+			elapsed := make(chan struct{})
+			time.AfterFunc(delay, func() { close(elapsed) })
+			return elapsed
+		}
+	}
+	return nil
 }
 
 // submitAfterAudit lets no action take effect without a durable record. It runs

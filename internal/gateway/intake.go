@@ -12,16 +12,21 @@ import (
 type intake struct {
 	submission   routing.Submission
 	requestCount uint64
-	// quota is open for identity, unless that is nil.
-	identity *access.Identity
-	quota    access.Quota
+	// The quotas are open for identity, unless that is nil.
+	identity             *access.Identity
+	quota, priorityQuota access.Quota
 }
 
 func (i *intake) selectIdentity(identity *access.Identity, now time.Time) {
 	if i.identity != identity {
-		i.quota.Close()
-		i.identity, i.quota = identity, identity.OpenQuota(now)
+		i.closeQuotas()
+		i.identity, i.quota, i.priorityQuota = identity, identity.OpenQuota(access.RequestBudget, now), identity.OpenQuota(access.PriorityBudget, now)
 	}
+}
+
+func (i *intake) closeQuotas() {
+	i.quota.Close()
+	i.priorityQuota.Close()
 }
 
 // submitIntake passes the requests of i to the router, and empties i.
@@ -29,9 +34,9 @@ func (g *Gateway) submitIntake(i *intake) {
 	if i.identity == nil {
 		return
 	}
-	i.quota.Close()
+	i.closeQuotas()
 	g.counters.requestCount.Add(i.requestCount)
 	g.inbox.add(&i.submission)
 	i.submission.Reset()
-	i.requestCount, i.identity, i.quota = 0, nil, access.Quota{}
+	i.requestCount, i.identity, i.quota, i.priorityQuota = 0, nil, access.Quota{}, access.Quota{}
 }

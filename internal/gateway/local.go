@@ -42,13 +42,13 @@ func (g *Gateway) OpenLocalConnection(identity, address string) (*LocalConnectio
 }
 
 // Send submits request and does not retain it. A refusal arrives as a response.
-// Send blocks while too many responses have not been received.
+// Send blocks while too many responses have not been received, and after many refusals.
 func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request) error {
 	if size := request.SizeVT(); size > protocol.MaxFrameSize {
 		return fmt.Errorf("%w: request (%d bytes) must not exceed %d bytes", protocol.ErrFrameTooLarge, size, protocol.MaxFrameSize)
 	}
-	if drained := c.client.output.getCongestion(); drained != nil {
-		if err := c.waitForSignal(ctx, drained); err != nil {
+	if resumed := c.client.getReadPause(time.Now()); resumed != nil {
+		if err := c.waitForSignal(ctx, resumed); err != nil {
 			return err
 		}
 	}

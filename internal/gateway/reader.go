@@ -108,10 +108,10 @@ func (r *reader) readConnection(c *connection, now time.Time) {
 	}
 	if isOpen, violation := c.readFrames(&r.intake, now); !isOpen {
 		r.removeConnection(c, func() { c.finish(violation) })
-	} else if drained := c.output.getCongestion(); drained != nil {
+	} else if resumed := c.getReadPause(now); resumed != nil {
 		r.removeConnection(c, func() {
 			select {
-			case <-drained:
+			case <-resumed:
 			case <-r.gateway.lifetime.Done():
 			}
 			r.addConnection(c)

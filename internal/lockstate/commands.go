@@ -87,8 +87,10 @@ func (t *Table) applySessionCommand(c *call) {
 		t.acquireLocks(c, index)
 	case meridianv1.Operation_OPERATION_RELEASE:
 		t.releaseLocks(c, index)
+		c.response.Redundant = len(t.unsettledLocks) == 0
 	case meridianv1.Operation_OPERATION_CANCEL:
 		t.cancelAcquisition(c, index)
+		c.response.Redundant = len(t.unsettledLocks) == 0
 	case meridianv1.Operation_OPERATION_PROCLAIM:
 		t.replaceValue(c, index)
 	case meridianv1.Operation_OPERATION_CLOSE_SESSION:

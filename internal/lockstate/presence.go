@@ -13,6 +13,9 @@ import (
 // time. Check times are rounded down to a multiple of it, so no timeout is delayed.
 const scanInterval = 250 * time.Millisecond
 
+// Renewals that are more frequent than maxNeededRenewalsPerTTL are reported as redundant.
+const maxNeededRenewalsPerTTL = 20
+
 // presence is what one replica knows about a session's client. It is not
 // replicated, and affects only responses and what the leader proposes.
 type presence struct {
@@ -69,14 +72,16 @@ func (t *Table) scheduleCheck(index sessionSlot, checkTime clock.Instant) {
 
 func (t *Table) renewSessions(c *call) {
 	request := c.request
-	c.response.ValidityMs = c.leaseMilliseconds
+	c.response.ValidityMs, c.response.Redundant = c.leaseMilliseconds, true
 	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
 	for i := range c.response.Renewals {
 		index := t.findLiveSession(request.SessionIds[i], request.Incarnations[i])
 		if index == 0 {
 			continue
 		}
+		wasRecent := c.Now.Sub(t.presences[index].renewedAt) < t.getTTL(index)/maxNeededRenewalsPerTTL
 		if record := t.sessions.get(index); record.identity == c.identity && !record.isRevoked && t.renewPresence(index, c) {
+			c.response.Redundant = c.response.Redundant && wasRecent
 			c.response.Renewals[i] = record.notificationCount + 1
 		}
 	}

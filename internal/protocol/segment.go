@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -64,6 +65,12 @@ type ConnectionID uint64
 
 // IdentityID is a hash of the identity in a client's certificate.
 type IdentityID uint64
+
+// HashIdentity returns the first 8 bytes of the SHA-256 of name.
+func HashIdentity(name string) IdentityID {
+	digest := sha256.Sum256([]byte(name))
+	return IdentityID(binary.BigEndian.Uint64(digest[:]))
+}
 
 // Segment is a run of items from or for one client connection.
 type Segment struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
@@ -45,6 +46,8 @@ type ConnectionOptions struct {
 type Connection struct {
 	options ConnectionOptions
 	region  string
+	// localCost is that of the requests that the gateway has rejected or handled itself.
+	localCost atomic.Int64
 
 	// The other fields belong to the router's thread.
 
@@ -67,6 +70,15 @@ type attachment struct {
 // NewConnection returns an open connection. Any goroutine may call it.
 func (r *Router) NewConnection(options ConnectionOptions) *Connection {
 	return &Connection{options: options, region: r.region}
+}
+
+// TakeLocalCost returns and resets the cost of the requests that went to no leader, once
+// that has reached a quantum. Any goroutine may call it.
+func (c *Connection) TakeLocalCost() int {
+	if c.localCost.Load() < flowcontrol.Quantum {
+		return 0
+	}
+	return int(c.localCost.Swap(0))
 }
 
 // Disconnect ends the watches of connection, and tells the owners to pass over

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -30,6 +31,7 @@ func (r *Router) admitOrRefuse(
 	var (
 		namespace string
 		failure   *meridianv1.Response
+		cost      int
 	)
 	r.refusals = r.refusals[:0]
 	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
@@ -39,9 +41,12 @@ func (r *Router) admitOrRefuse(
 		if request.Namespace != namespace {
 			namespace, failure = request.Namespace, describeFailure(request.Namespace)
 		}
-		failure.Id = request.Id
+		failure.Id, cost = request.Id, cost+flowcontrol.GetLocalCost(len(item), 1)
 		r.refusals = protocol.AppendItem(r.refusals, failure)
 		r.counters.countRefusal(failure.Status)
 	})
+	if connection := r.connections[segment.Connection]; connection != nil {
+		connection.localCost.Add(int64(cost))
+	}
 	r.deliver(segment.Connection, r.refusals)
 }

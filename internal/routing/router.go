@@ -99,6 +99,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 		r.connections[connection.id] = connection
 	}
 	if run.kind == kindLocal {
+		connection.localCost.Add(int64(flowcontrol.GetLocalCost(run.cost, run.requestCount)))
 		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })
 		return
 	}

@@ -62,6 +62,7 @@ func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses [
 		if response := connection.screenRequest(&s.request, len(item)); response == nil {
 			s.AddAdmittedRequest(connection, &s.request, item)
 		} else if response != Deferred {
+			connection.localCost.Add(int64(flowcontrol.GetLocalCost(len(item), 1)))
 			response.Id = s.request.Id
 			s.responses = protocol.AppendItem(s.responses, response)
 		}

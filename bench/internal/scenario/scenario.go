@@ -86,6 +86,8 @@ func ListScenarios() []Scenario {
 		{Name: "handoff", Description: "leaders resign to the next or a named candidate; a client closes cleanly", run: runHandoff},
 		{Name: "saturation", Description: "a closed loop at capacity causes no election", run: runSaturation},
 		{Name: "overload", Description: "several times capacity, with retries, pollers and stalled watchers", run: runOverload},
+		{Name: "noisy-neighbor", Description: "another identity floods with each kind of request in turn", run: noisyNeighbor{hotRegion}.run},
+		{Name: "noisy-neighbor-remote", Description: "it floods from another region", run: noisyNeighbor{nearestRegion}.run},
 	}
 }
 
