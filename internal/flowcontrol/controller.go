@@ -182,13 +182,21 @@ func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run,
 		run = state.backlogs[class].popRun()
 		state.unanswered[class] += run.Cost
 		if isPaced {
-			// Most of a remote window is meant to be on the link. Without pacing it would reach the leader at once.
-			const maxBurst = time.Second * sharedQueueCost / sharedRate
-			state.pacedUntil = max(state.pacedUntil, now.Add(-maxBurst)).Add(time.Second * time.Duration(run.Cost*c.countBulkGateways()) / sharedRate)
+			state.pacedUntil = max(state.pacedUntil, now.Add(-c.getMaxBurst())).Add(time.Second * time.Duration(run.Cost*c.countBulkGateways()) / sharedRate)
 		}
 		return run, true
 	}
 	return Run{}, false
+}
+
+// getMaxBurst returns for how long unused pacing credit accumulates. Only a tick is certain
+// to wake the gateway, and a local window bounds the burst by itself. But most of a remote
+// window is meant to be on the link, and must not reach the leader at once.
+func (c *Controller) getMaxBurst() time.Duration {
+	if c.isRemote {
+		return time.Second * sharedQueueCost / sharedRate
+	}
+	return actor.TickInterval
 }
 
 // RemoveExpiredRuns removes and returns the runs that have waited too long at the time now.

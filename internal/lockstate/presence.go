@@ -72,7 +72,8 @@ func (t *Table) scheduleCheck(index sessionSlot, checkTime clock.Instant) {
 
 func (t *Table) renewSessions(c *call) {
 	request := c.request
-	c.response.ValidityMs, c.response.Redundant = c.leaseMilliseconds, true
+	c.response.ValidityMs = c.leaseMilliseconds
+	c.response.Redundant = true
 	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
 	for i := range c.response.Renewals {
 		index := t.findLiveSession(request.SessionIds[i], request.Incarnations[i])

@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/server", "internal/wanproxy"},
 	{"internal/devcluster"},
 	{"internal/cli"},
-	{"cmd", "internal/polltest", "internal/postgrestest"},
+	{"cmd", "internal/floodtest", "internal/polltest", "internal/postgrestest"},
 	{"bench", "examples", "test"},
 }
 
