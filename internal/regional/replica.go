@@ -138,7 +138,6 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 // Tick implements actor.Actor.
 func (r *Replica) Tick() {
 	r.member.Tick()
-	r.member.MarkHistoryHandled() // The regional log cannot express a lost history yet.
 	r.directory.Tick()
 	now := r.environment.Now()
 	r.tickLeases(now)
