@@ -25,6 +25,8 @@ type Follower struct {
 	local        sourceRotation
 	remote       sourceRotation
 	confirmation confirmationState
+	// nextBroadcastAt is 0 before the first tick.
+	nextBroadcastAt clock.Instant
 }
 
 // sourceRotation polls, in turn, the voters outside the node's region, or the voters
@@ -61,10 +63,27 @@ func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
 func (f *Follower) Tick() {
 	if f.current == nil {
 		f.Refresh()
+		f.queryRemoteReplicas()
 		return
 	}
 	f.pollSource(&f.local, localPollInterval)
 	f.pollSource(&f.remote, remotePollInterval)
+}
+
+// queryRemoteReplicas runs while there is no directory. If a whole region has
+// restarted and reaches no voter, only other regions' replicas still have one.
+func (f *Follower) queryRemoteReplicas() {
+	now := f.environment.Now()
+	if now < f.nextBroadcastAt {
+		return
+	}
+	isFirstTick := f.nextBroadcastAt == 0
+	f.nextBroadcastAt = now.Add(localPollInterval)
+	for _, node := range f.environment.Config().Nodes {
+		if !isFirstTick && node.Group != "" && node.Region != f.environment.Node().Region {
+			f.Query(node.Name, meridianv1.Role_ROLE_REPLICA)
+		}
+	}
 }
 
 // Refresh queries a local and a remote source now, at most once per
