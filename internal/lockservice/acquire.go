@@ -10,15 +10,9 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	maxWait = time.Hour
-	// pollInterval is how often a waiting call renews its session. It bounds the
-	// delay of a grant whose event was lost or went to another gateway.
-	pollInterval = protocol.MinSessionTTL / 5
-)
+const maxWait = time.Hour
 
 var (
 	errWaitElapsed      = errors.New("wait_ms has elapsed")
@@ -46,7 +40,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	if err != nil {
 		return nil, err
 	}
-	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, request: request, changed: started.changed}, wait)
+	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed}, wait)
 
 	// Only an ID that the caller does not know may be canceled. With its own ID,
 	// the caller may have repeated the call elsewhere and be using the grant,
@@ -88,6 +82,7 @@ func checkNoOwnGrant(ctx context.Context, lock string, sessionID uint64) error {
 // waiter follows one acquisition through the queue.
 type waiter struct {
 	connection *connection
+	poller     *poller
 	request    *meridianv1.Request
 	changed    <-chan struct{}
 	// timeout is nil until the acquisition has been queued.
@@ -128,30 +123,37 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 // waitForChange renews the session until the ACQUIRE should be sent again.
 // hasFailed says that its latest transmission was not answered by the owner.
 func (w *waiter) waitForChange(ctx context.Context, hasFailed bool) error {
-	renewal := &meridianv1.Request{
-		Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: w.request.Namespace,
-		SessionIds: []uint64{w.request.SessionId}, Incarnations: []uint64{w.request.Incarnation},
-	}
 	for {
-		select {
-		case <-w.changed:
-			return nil
-		case <-w.timeout:
-			return errWaitElapsed
-		case <-ctx.Done():
-			return getContextError(ctx)
-		case <-time.After(pollInterval):
-		}
-		response, err := w.connection.execute(ctx, renewal)
-		switch {
-		case isTransient(err) && !w.connection.isClosed():
-			// The queue outlasts an outage.
-		case err != nil:
+		if needsTransmission, err := w.waitForPoll(ctx, hasFailed); needsTransmission || err != nil {
 			return err
-		case hasFailed || response.Renewals[0] != w.notificationCount+1:
-			// If the session has expired, the ACQUIRE reports that.
-			w.notificationCount = max(response.Renewals[0], 1) - 1
-			return nil
 		}
+	}
+}
+
+// waitForPoll is one round of waitForChange.
+func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmission bool, err error) {
+	session := sessionKey{w.request.SessionId, w.request.Incarnation}
+	joined := w.poller.joinPoll(w.request.Namespace, session)
+	defer w.poller.leavePoll(joined, session)
+	select {
+	case <-w.changed:
+		return true, nil
+	case <-w.timeout:
+		return false, errWaitElapsed
+	case <-ctx.Done():
+		return false, getContextError(ctx)
+	case <-joined.done:
+	}
+	switch renewal := joined.renewals[session]; {
+	case isTransient(joined.err) && !w.connection.isClosed():
+		return false, nil // The queue outlasts an outage.
+	case joined.err != nil:
+		return false, joined.err
+	case hasFailed || renewal != w.notificationCount+1:
+		// If the session has expired, the ACQUIRE reports that.
+		w.notificationCount = max(renewal, 1) - 1
+		return true, nil
+	default:
+		return false, nil
 	}
 }

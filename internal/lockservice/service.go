@@ -34,6 +34,7 @@ type identity struct {
 	// that the session used last.
 	sessions     *connection
 	acquisitions *acquisitionTable
+	poller       *poller
 }
 
 // Caller is one network connection.
@@ -77,7 +78,7 @@ func (s *Service) ensureIdentity(name string) (*identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.identities[name] = &identity{sessions: sessions, acquisitions: acquisitions}
+	s.identities[name] = &identity{sessions: sessions, acquisitions: acquisitions, poller: newPoller(sessions)}
 	return s.identities[name], nil
 }
 
