@@ -138,7 +138,7 @@ func (t *Table) attachSession(c *call) sessionSlot {
 	if !t.checkCapacity(c) {
 		return 0
 	}
-	index := t.createSession(c.request.SessionId, c.identity, attach.Label)
+	index := t.createSession(c.request.SessionId, c.identity, attach.Label, t.getFirstCheckTime(c.Now, clock.FromMilliseconds(attach.TtlMs)))
 	record := t.sessions.edit(index)
 	record.nonce, record.ttlMilliseconds = attach.Nonce, attach.TtlMs
 	record.incarnation = uint64(t.advanceRevision())

@@ -2,6 +2,7 @@ package lockstate
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ func (f *fixture) reclaim(budget uint32) {
 // advanceClock returns the commands that the leader would propose afterwards.
 func (f *fixture) advanceClock(duration time.Duration) []*statepb.Command {
 	f.context.Now = f.context.Now.Add(duration)
-	return f.getTable().AppendTimeoutCommands(nil, f.context)
+	return f.state.ListTimeoutCommands(f.context)
 }
 
 func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
@@ -103,7 +104,7 @@ func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
 		f.lastRequestID++
 		request.Id = f.lastRequestID
 	}
-	request.Namespace = testNamespace
+	request.Namespace = cmp.Or(request.Namespace, testNamespace)
 	if request.SessionId != 0 && request.Incarnation == 0 && request.Attach == nil {
 		request.Attach = &meridianv1.Attach{TtlMs: clock.ToMilliseconds(testTTL), Label: getSessionLabel(request.SessionId)}
 	}

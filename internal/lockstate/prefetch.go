@@ -17,6 +17,14 @@ type decodedRequest struct {
 	table *Table
 }
 
+// getFirstSessionID also covers a RENEW, which has few sessions if they are spread over many namespaces.
+func (d *decodedRequest) getFirstSessionID() uint64 {
+	if len(d.request.SessionIds) > 0 {
+		return d.request.SessionIds[0]
+	}
+	return d.request.SessionId
+}
+
 func matchesAny[T any](slot[T]) bool { return true }
 
 // prefetchRecords reads the memory that requests will probably use. Executing a
@@ -35,7 +43,7 @@ func prefetchRecords(requests []decodedRequest) (sum uint32) {
 	for i := range requests {
 		if decoded := &requests[i]; decoded.table != nil {
 			target := &targets[count]
-			target.table, target.lockHash, target.sessionHash = decoded.table, hashName(decoded.request.Name), hashKey(decoded.request.SessionId)
+			target.table, target.lockHash, target.sessionHash = decoded.table, hashName(decoded.request.Name), hashKey(decoded.getFirstSessionID())
 			count++
 		}
 	}

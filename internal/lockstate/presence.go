@@ -10,7 +10,7 @@ import (
 )
 
 // scanInterval is the time between scans of a table whose sessions all renew on
-// time. Check times are rounded down to a multiple of it, so no timeout is delayed.
+// time. Check times are rounded down to a scan, so no timeout that affects a lock is delayed.
 const scanInterval = 250 * time.Millisecond
 
 // Renewals that are more frequent than maxNeededRenewalsPerTTL are reported as redundant.
@@ -35,12 +35,12 @@ func (p *presence) recordRenewal(now clock.Instant) {
 	p.renewedAt, p.hasProbedWaiters, p.probeDeadline = now, false, 0
 }
 
-func (t *Table) resetPresence(index sessionSlot) {
+func (t *Table) resetPresence(index sessionSlot, firstCheckTime clock.Instant) {
 	for int(index) >= len(t.presences) {
-		t.presences, t.checkTimes = append(t.presences, presence{}), append(t.checkTimes, 0)
+		t.presences, t.checkTimes = append(t.presences, presence{}), append(t.checkTimes, clock.Never)
 	}
 	t.presences[index] = presence{}
-	t.scheduleCheck(index, 0)
+	t.scheduleCheck(index, firstCheckTime)
 }
 
 // renewPresence reports whether the client may be told that it is renewed.
@@ -65,9 +65,16 @@ func (t *Table) cancelExpiry(index sessionSlot) {
 	t.scheduleCheck(index, 0)
 }
 
-// scheduleCheck makes AppendTimeoutCommands check a session no later than checkTime.
+// scheduleCheck makes appendTimeoutCommands check a session no later than checkTime.
 func (t *Table) scheduleCheck(index sessionSlot, checkTime clock.Instant) {
-	t.checkTimes[index], t.nextScanTime = min(t.checkTimes[index], checkTime), min(t.nextScanTime, checkTime)
+	t.checkTimes[index] = min(t.checkTimes[index], checkTime)
+	t.scheduleScan(checkTime)
+}
+
+func (t *Table) scheduleScan(scanTime clock.Instant) {
+	if scanTime < t.nextScanTime {
+		t.setScanTime(scanTime)
+	}
 }
 
 func (t *Table) renewSessions(c *call) {
@@ -102,22 +109,23 @@ func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
 	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never))
 }
 
-// AppendTimeoutCommands appends the commands that expire the sessions whose TTL
+// appendTimeoutCommands appends the commands that expire the sessions whose TTL
 // has run out, and disconnect waiters that have been silent for half of theirs or
 // have not answered a probe. The leader must propose them: the expiring sessions
 // are no longer renewed.
 //
 // A renewal does not update checkTimes, which is only a lower bound on each
 // session's next timeout. The scan reads 8 bytes for most sessions.
-func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
-	if t.IsFrozen() || context.Now < t.nextScanTime {
+func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
+	if t.IsFrozen() {
 		return commands
 	}
-	t.nextScanTime = clock.Never
+	t.setScanTime(clock.Never)
+	earliestCheckTime := clock.Never
 	var expiredLeaders, expired, silent []sessionSlot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
-			t.nextScanTime = min(t.nextScanTime, checkTime)
+			earliestCheckTime = min(earliestCheckTime, checkTime)
 			continue
 		}
 		index := sessionSlot(i)
@@ -125,6 +133,8 @@ func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Cont
 		t.checkTimes[index] = clock.Never
 		switch {
 		case record.id == 0 || record.hasEnded:
+		case context.Now < t.getExpiryTime(index, context.Drift) && record.lockCount+record.waiterCount == 0:
+			t.scheduleIdleCheck(index, context)
 		case context.Now < t.getExpiryTime(index, context.Drift):
 			if t.checkUnexpiredSession(index, context) && record.waiterCount > 0 && !record.isDisconnected {
 				silent = append(silent, index)
@@ -135,6 +145,7 @@ func (t *Table) AppendTimeoutCommands(commands []*statepb.Command, context *Cont
 			known.isExpiring, expired = true, append(expired, index)
 		}
 	}
+	t.scheduleScan(earliestCheckTime)
 	// Sessions are reclaimed in this order.
 	expired = slices.Concat(expiredLeaders, expired)
 	if len(silent) > 0 {
@@ -159,11 +170,28 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	if context.Now < silenceTime {
 		nextCheckTime = min(nextCheckTime, silenceTime)
 	}
-	if rounded := nextCheckTime.Add(-time.Duration(nextCheckTime) % scanInterval); rounded > context.Now {
+	if rounded := t.roundDownToScan(nextCheckTime); rounded > context.Now {
 		nextCheckTime = rounded
 	}
 	t.scheduleCheck(index, nextCheckTime)
 	return context.Now >= silenceTime
+}
+
+// scheduleIdleCheck is for a session with no lock and no waiter. Clients abandon
+// such sessions all the time, and nobody waits for them, so their expiries are
+// rounded up and share one command.
+func (t *Table) scheduleIdleCheck(index sessionSlot, context *Context) {
+	latestExpiryTime := t.getExpiryTime(index, context.Drift).Add(scanInterval)
+	t.scheduleCheck(index, min(t.roundDownToScan(latestExpiryTime), t.getFirstCheckTime(context.Now, t.getTTL(index))))
+}
+
+// getFirstCheckTime precedes every timeout of a session that sends a command at now or later.
+func (t *Table) getFirstCheckTime(now clock.Instant, ttl time.Duration) clock.Instant {
+	return t.roundDownToScan(now.Add(ttl / 2))
+}
+
+func (t *Table) roundDownToScan(instant clock.Instant) clock.Instant {
+	return instant.Add(-((time.Duration(instant) + t.scanPhase) % scanInterval))
 }
 
 func (t *Table) buildSessionList(indexes []sessionSlot) *statepb.SessionList {

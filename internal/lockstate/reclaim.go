@@ -20,6 +20,7 @@ func (t *Table) endSession(index sessionSlot) {
 	t.advanceRevision()
 	t.sessions.edit(index).hasEnded = true
 	t.urgentSessions = append(t.urgentSessions, index)
+	t.worklist.addReclaimable(t)
 }
 
 // prioritizeElection makes a held lock that has a value the first to be reclaimed.

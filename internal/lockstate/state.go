@@ -38,6 +38,7 @@ type State struct {
 	// The fields below are local to this replica.
 	historySeenAt  clock.Instant
 	mayNeedReclaim bool
+	worklist       *worklist
 	window         [prefetchWindow]decodedRequest
 	prefetchSum    uint32
 	call           call
@@ -82,7 +83,7 @@ func (s *State) MayNeedReclaim() bool { return s.mayNeedReclaim }
 // NeedsUrgentReclaim reports whether ended sessions may have elections or
 // contended locks to hand on.
 func (s *State) NeedsUrgentReclaim() bool {
-	return slices.ContainsFunc(s.tables, func(table *Table) bool { return len(table.urgentSessions) > 0 })
+	return slices.ContainsFunc(s.getWorklist().reclaimable, func(table *Table) bool { return len(table.urgentSessions) > 0 })
 }
 
 // LogsRenewals reports whether renewals must go through the log. Then every
@@ -257,8 +258,9 @@ func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Tab
 }
 
 func (s *State) reclaimSessions(context *Context, budget int) {
+	tables := s.getWorklist().listReclaimable()
 	for _, isUrgent := range []bool{true, false} {
-		for _, table := range s.tables {
+		for _, table := range tables {
 			if !table.IsFrozen() {
 				budget = table.reclaimSessions(isUrgent, budget)
 				table.sendNotifications(context)

@@ -2,6 +2,7 @@ package lockstate
 
 import (
 	"hash/maphash"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
@@ -103,6 +104,12 @@ type Table struct {
 	nextScanTime clock.Instant
 	watchers     *watchers
 
+	// worklist is nil until the state has listed the table, at heapIndex in its scans.
+	worklist  *worklist
+	heapIndex int
+	// scanPhase spreads the scans of a group's tables evenly over scanInterval.
+	scanPhase time.Duration
+
 	// These are empty between commands.
 	unsettledLocks []lockSlot
 	grantEvents    []grantEvent
@@ -151,12 +158,12 @@ func (t *Table) findLiveSession(id, incarnation uint64) sessionSlot {
 	return index
 }
 
-func (t *Table) createSession(id uint64, identity protocol.IdentityID, label string) sessionSlot {
+func (t *Table) createSession(id uint64, identity protocol.IdentityID, label string, firstCheckTime clock.Instant) sessionSlot {
 	index, record := t.sessions.allocate()
 	record.id, record.identity, record.label = id, identity, storeBytes(&t.cells, label)
 	t.addSize(index, t.getSessionSize(record))
 	t.sessionIndex.insert(hashKey(id), index)
-	t.resetPresence(index)
+	t.resetPresence(index, firstCheckTime)
 	return index
 }
 

@@ -93,18 +93,13 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.confirmReads(&leader.renewals, peerpb.Lane_LANE_CONTROL)
 	r.confirmReads(&leader.renewalCopies, peerpb.Lane_LANE_BULK)
 
-	isWatcherCheckDue := now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL
-	if isWatcherCheckDue {
+	if now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL {
 		leader.watchersExpiredAt = now
-	}
-	var timeouts []*statepb.Command
-	context := r.refreshContext()
-	for _, table := range r.state.Tables() {
-		timeouts = table.AppendTimeoutCommands(timeouts, context)
-		if isWatcherCheckDue {
+		for _, table := range r.state.Tables() {
 			table.ExpireWatchers(now)
 		}
 	}
+	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
 	for _, command := range timeouts {
 		r.queueCommand(command)

@@ -1,0 +1,9 @@
+package main
+
+// Without these, replicas would reclaim ended sessions in different orders.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"reclaim-order", "lockstate/worklist.go", "slices.Insert(w.reclaimable, index, table)", "slices.Insert(w.reclaimable, 0*index, table)"},
+		{"reclaim-every-table", "lockstate/reclaim.go", "t.worklist.addReclaimable(t)", ""},
+	}...)
+}
