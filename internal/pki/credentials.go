@@ -34,6 +34,7 @@ type keyMaterial struct {
 	fileContents [][]byte
 	authorities  *x509.CertPool
 	certificate  tls.Certificate
+	clients      clientVerifier
 }
 
 // LoadCredentials reads PEM files. caFile may hold several authorities.
@@ -86,8 +87,7 @@ func (c *Credentials) ServerConfig() *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return nil // ClientAuth decides.
 			}
-			return cmp.Or(verifyChain(state.PeerCertificates, c.current.Load().authorities, x509.ExtKeyUsageClientAuth),
-				c.revocations.checkChain(state.PeerCertificates))
+			return cmp.Or(c.current.Load().clients.verifyClient(state.PeerCertificates), c.revocations.checkChain(state.PeerCertificates))
 		},
 	}
 }
@@ -150,6 +150,7 @@ func (c *Credentials) readKeyMaterial() error {
 		return err
 	}
 	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities)}
+	material.clients.authorities = material.authorities
 	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {
 		return fmt.Errorf("load %s with key %s: %w", c.certFile, c.keyFile, err)
 	}

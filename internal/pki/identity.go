@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // AuthorityName is the base name of the certificate authority's files.
@@ -65,13 +66,15 @@ func isNodeCertificate(certificate *x509.Certificate) bool {
 		slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 }
 
-// verifyChain checks that chain, leaf first, leads to one of authorities.
-func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
+// verifyChain checks that chain, leaf first, leads to one of authorities. It returns
+// when the first certificate on that path expires.
+func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) (time.Time, error) {
 	options := x509.VerifyOptions{Roots: authorities, Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}}
-	if _, err := chain[0].Verify(options); err != nil {
-		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
+	paths, err := chain[0].Verify(options)
+	if err != nil {
+		return time.Time{}, &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
 	}
-	return nil
+	return slices.MinFunc(paths[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
 }
 
 // verifyNodeChain checks that chain belongs to node, or to any node if node is empty.
@@ -83,7 +86,8 @@ func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool, node
 	if node != "" && name != node {
 		return fmt.Errorf("the certificate is for node %q, expected %q", name, node)
 	}
-	return verifyChain(chain, authorities, x509.ExtKeyUsageServerAuth)
+	_, err := verifyChain(chain, authorities, x509.ExtKeyUsageServerAuth)
+	return err
 }
 
 func newPool(certificates []*x509.Certificate) *x509.CertPool {

@@ -39,7 +39,7 @@ func (c *Credentials) RecheckPeers() (causes []error) {
 		// Verifying a signature is expensive, so it is repeated only if the result can differ.
 		if err == nil && (peer.authorities != authorities || now.After(leaf.NotAfter)) {
 			peer.authorities = authorities
-			if err = verifyChain(peer.chain, authorities, x509.ExtKeyUsageAny); err != nil {
+			if _, err = verifyChain(peer.chain, authorities, x509.ExtKeyUsageAny); err != nil {
 				err = fmt.Errorf("the certificate of %q is no longer valid: %w", leaf.Subject.CommonName, err)
 			}
 		}

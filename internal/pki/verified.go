@@ -1,0 +1,44 @@
+package pki
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"sync"
+	"time"
+)
+
+// maxVerifiedClients bounds the memory of a clientVerifier.
+const maxVerifiedClients = 16384
+
+// clientVerifier remembers the client certificates that lead to one set of
+// authorities. The instances of a service share a certificate, so when thousands of
+// them reconnect, its signature is checked once (journal/reconnect-storms.md). Each
+// handshake still proves that it has the key, and is checked for revocation.
+type clientVerifier struct {
+	authorities *x509.CertPool
+
+	mutex sync.Mutex
+	// expiries has the earliest expiry in each verified chain, by the hash of its leaf.
+	expiries map[[sha256.Size]byte]time.Time
+}
+
+func (v *clientVerifier) verifyClient(chain []*x509.Certificate) error {
+	key := sha256.Sum256(chain[0].Raw)
+	v.mutex.Lock()
+	expiry := v.expiries[key]
+	v.mutex.Unlock()
+	if time.Now().Before(expiry) {
+		return nil
+	}
+	expiry, err := verifyChain(chain, v.authorities, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.expiries == nil || len(v.expiries) >= maxVerifiedClients {
+		v.expiries = map[[sha256.Size]byte]time.Time{}
+	}
+	v.expiries[key] = expiry
+	return nil
+}
