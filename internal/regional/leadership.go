@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/replication"
 )
 
 const (
@@ -28,8 +29,8 @@ type leadership struct {
 	isReportedStable bool
 
 	// version is the format version of the state after the last proposed entry.
-	version                uint32
-	versionReportDeadlines map[string]clock.Instant
+	version        uint32
+	versionReports replication.VersionReports
 
 	pendingCommands     []*statepb.Command
 	pendingSize         int
@@ -58,7 +59,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 		return
 	}
 	now := r.environment.Now()
-	r.leadership = &leadership{startedAt: now, version: r.state.Version(), versionReportDeadlines: map[string]clock.Instant{}}
+	r.leadership = &leadership{startedAt: now, version: r.state.Version()}
 	r.leadership.adoption.queued = directory.GetPosition(r.state.View())
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
