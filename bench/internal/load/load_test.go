@@ -66,6 +66,14 @@ func TestFleetPassesOnCorrectService(t *testing.T) {
 	require.InDelta(t, workload.Population.HeldLockCount, heldCount, float64(workload.Traffic.ElectionCount))
 }
 
+func TestWatchesCheckTokenOrder(t *testing.T) {
+	t.Parallel()
+	traffic := NewUniformTraffic(0, time.Second)
+	traffic.WatchCount = 4
+	report := runFleet(t, traffic, prepareWorker(t, &fakeService{tokenStep: -1}, 0, 1))
+	require.EqualValues(t, traffic.WatchCount, report.Violations.Count)
+}
+
 func TestWorkerDetectsDefects(t *testing.T) {
 	t.Parallel()
 	for expected, service := range map[string]*fakeService{
@@ -78,7 +86,7 @@ func TestWorkerDetectsDefects(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
 			traffic := newTestWorkload().Traffic
-			traffic.SharedKeyShare, traffic.CandidatesPerElection = 0, 0
+			traffic.SharedKeyShare, traffic.CandidatesPerElection, traffic.WatchCount = 0, 0, 0
 			if !service.hasStaleReads {
 				traffic.ReadShare = 0
 			}

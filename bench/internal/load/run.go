@@ -64,6 +64,7 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 		share := w.getTrafficShare(traffic, region)
 		r.startClosedLoops(region, int(math.Ceil(float64(traffic.Concurrency)*share)))
 		r.startElections(trafficContext, &tasks, region)
+		r.startWatches(trafficContext, &tasks, region)
 	}
 	r.startPacers(pacerContext, &tasks)
 	tasks.Go(func() { r.monitorSessions(trafficContext) })
