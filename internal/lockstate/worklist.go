@@ -63,20 +63,7 @@ func (t *Table) setScanTime(scanTime clock.Instant) {
 
 // ListTimeoutCommands returns the commands of Table.appendTimeoutCommands for all tables.
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
-	// The tables that are due form a subtree at the root of the heap.
-	w := s.getWorklist()
-	var due []*Table
-	visitNode := func(index int) {
-		if index < len(w.scans) && w.scans[index].nextScanTime <= context.Now {
-			due = append(due, w.scans[index])
-		}
-	}
-	visitNode(0)
-	for i := 0; i < len(due); i++ {
-		visitNode(2*due[i].heapIndex + 1)
-		visitNode(2*due[i].heapIndex + 2)
-	}
-	for _, table := range due {
+	for _, table := range s.getWorklist().scans.appendDueTables(nil, 0, context.Now) {
 		commands = table.appendTimeoutCommands(commands, context)
 	}
 	return commands
@@ -84,6 +71,15 @@ func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Comma
 
 // tableHeap implements heap.Interface, ordered by nextScanTime.
 type tableHeap []*Table
+
+// appendDueTables appends the tables at or below index whose scan is due.
+func (h tableHeap) appendDueTables(due []*Table, index int, now clock.Instant) []*Table {
+	if index >= len(h) || h[index].nextScanTime > now {
+		return due
+	}
+	due = h.appendDueTables(append(due, h[index]), 2*index+1, now)
+	return h.appendDueTables(due, 2*index+2, now)
+}
 
 func (h tableHeap) Len() int           { return len(h) }
 func (h tableHeap) Less(i, j int) bool { return h[i].nextScanTime < h[j].nextScanTime }
