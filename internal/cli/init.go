@@ -16,8 +16,9 @@ import (
 func newInitCommand() *cobra.Command {
 	var flags nodeFlags
 	var backupPath string
+	var isReplicaOnly bool
 	command := &cobra.Command{
-		Use:   "init --config FILE --node NAME [--from-backup FILE]",
+		Use:   "init --config FILE --node NAME [--from-backup FILE | --replica-only]",
 		Short: "Format the data directory of a founding member",
 		Long: `Format a node's data directory. Run it once, on every member of a new group.
 A node that joins or returns to an existing group needs no init: start it with an empty data directory.
@@ -30,6 +31,9 @@ were initialized grant nothing until every group has reported to them and all ea
 			if err != nil {
 				return err
 			}
+			if isReplicaOnly {
+				return server.InitializeReplica(cfg, flags.node)
+			}
 			previous, err := describePreviousCluster(cfg, backupPath)
 			if err != nil {
 				return err
@@ -39,6 +43,8 @@ were initialized grant nothing until every group has reported to them and all ea
 	}
 	flags.register(command)
 	command.Flags().StringVar(&backupPath, "from-backup", "", `a file written by "meridian backup"`)
+	command.Flags().BoolVar(&isReplicaOnly, "replica-only", false, "format only the node's replica, for a new or emptied group in a running cluster")
+	command.MarkFlagsMutuallyExclusive("from-backup", "replica-only")
 	return command
 }
 

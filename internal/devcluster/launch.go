@@ -33,7 +33,7 @@ const (
 
 // provisionNodes issues the certificates of new nodes, and formats the disks of
 // those that are founding members of a group.
-func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingMember func(*node) bool) error {
+func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingMember func(*node) bool, initFlags ...string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, node := range nodes {
@@ -42,7 +42,7 @@ func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingM
 			if err != nil || !node.hasDisk() || !isFoundingMember(node) {
 				return err
 			}
-			child, err := c.launchSubcommand(ctx, "init", node, ProcessOptions{Environment: []string{FirstStartVariable + "=1"}})
+			child, err := c.launchSubcommand(ctx, "init", node, ProcessOptions{Environment: []string{FirstStartVariable + "=1"}}, initFlags...)
 			if err != nil {
 				return err
 			}
@@ -57,13 +57,14 @@ func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingM
 }
 
 // launchSubcommand runs `meridian subcommand` for a node until ctx ends.
-func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node *node, options ProcessOptions) (*process, error) {
+func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node *node, options ProcessOptions, flags ...string) (*process, error) {
 	logFile, err := os.OpenFile(node.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
 	command := exec.CommandContext(ctx, c.options.Binary, subcommand, "--config", node.ConfigPath, "--node", node.Name)
+	command.Args = append(command.Args, flags...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), options.Environment...)
 	command.ExtraFiles = []*os.File{c.lockFile}

@@ -25,7 +25,7 @@ func (c *Cluster) AddNodes(ctx context.Context, specs ...NodeSpec) error {
 		if err := c.writeConfigs(ctx); err != nil { // `meridian init` reads the files.
 			return err
 		}
-		return c.provisionNodes(ctx, added, func(n *node) bool { return !n.Voter && len(previous.ListReplicas(n.Group)) == 0 })
+		return c.provisionNodes(ctx, added, func(n *node) bool { return n.Group != "" && len(previous.ListReplicas(n.Group)) == 0 }, "--replica-only")
 	})
 	if err != nil {
 		return err

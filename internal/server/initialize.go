@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
@@ -25,4 +26,17 @@ func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory)
 		err = errors.Join(err, regional.Initialize(vfs.OS, cfg, node))
 	}
 	return err
+}
+
+// InitializeReplica is Initialize for a regional group that is new to a running
+// cluster. A voter on the same node keeps its data, or joins the global group without any.
+func InitializeReplica(cfg *config.Config, name string) error {
+	node, err := findNode(cfg, name)
+	if err != nil {
+		return err
+	}
+	if node.Group == "" {
+		return fmt.Errorf("node %q is not a replica", name)
+	}
+	return regional.Initialize(vfs.OS, cfg, node)
 }

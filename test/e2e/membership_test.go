@@ -77,7 +77,7 @@ func (c *testCluster) requireTakeover(namespace, region string) {
 
 func TestRegionAndGroupAreAddedUnderLoad(t *testing.T) {
 	const newGroup = "us-east-g2"
-	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: shortTiming})
+	c := startCluster(t, devcluster.Options{Regions: threeRegions, VotersPerRegion: 3, Timing: shortTiming})
 	cli := c.newCLI(usEast)
 	load := c.startLoad(usEast, usEast, euCentral)
 
@@ -91,7 +91,7 @@ func TestRegionAndGroupAreAddedUnderLoad(t *testing.T) {
 	load.requireNoLockLost()
 
 	require.NoError(t, c.AddRegion(c.ctx, apNortheast))
-	c.changeMember("add", c.getNode("ap-northeast-voter").NodeSpec)
+	c.changeMember("add", c.getNode("ap-northeast-1").NodeSpec)
 	cli.runCommand("group", "add", apNortheast, "--region", apNortheast)
 	cli.runCommand("namespace", "move", usEast, "--to", apNortheast)
 	require.Equal(t, apNortheast, c.newCLI(apNortheast).getLock(load.heldPath).Region)
