@@ -30,13 +30,13 @@ const (
 	clocksUniform clockMode = iota
 	clocksAtBounds
 	// The other modes make grantors fast and holders slow. A replica is both.
-	clocksFastVoters
+	clocksFastAcceptors
 	clocksFastServers
 	clockModeCount
 )
 
 // newClock returns the clock of a node, or of a client if isServer is false.
-func (s *simulation) newClock(isServer, isVoter bool) *driftingClock {
+func (s *simulation) newClock(isServer, isAcceptor bool) *driftingClock {
 	drift := float64(s.timing.MaxClockDrift)
 	rate := 1 - drift
 	switch {
@@ -44,7 +44,7 @@ func (s *simulation) newClock(isServer, isVoter bool) *driftingClock {
 		rate += float64(2 * drift * s.random.Float64()) // The conversion prevents a fused multiply-add.
 	case s.clockMode == clocksAtBounds:
 		rate = s.drawBoundRate()
-	case isVoter, isServer && s.clockMode == clocksFastServers:
+	case isAcceptor, isServer && s.clockMode == clocksFastServers:
 		rate = 1 + drift
 	}
 	uptime := s.random.drawLogDuration(time.Second, 1000*time.Hour)
@@ -54,3 +54,6 @@ func (s *simulation) newClock(isServer, isVoter bool) *driftingClock {
 func (s *simulation) drawBoundRate() float64 {
 	return 1 + float64(drawItem(s.random, -s.timing.MaxClockDrift, s.timing.MaxClockDrift))
 }
+
+// isRemoteAcceptor reports whether n can be an acceptor for region a without being one of its replicas.
+func (n *node) isRemoteAcceptor() bool { return n.Voter || n.Region != formatRegion(0) }

@@ -41,7 +41,7 @@ func (s *simulation) startCluster() {
 	s.requireNoError(s.config.Validate())
 	for i := range s.config.Nodes {
 		n := &node{Node: &s.config.Nodes[i], simulation: s, config: s.config, index: i, disk: vfs.NewMemory()}
-		n.clock = s.newClock(true, n.Voter)
+		n.clock = s.newClock(true, n.isRemoteAcceptor())
 		s.nodes, s.nodesByName[n.Name] = append(s.nodes, n), n
 		if i < len(founders.Nodes) && n.Voter {
 			s.requireNoError(global.Initialize(n.disk, founders, n.Node, nil))

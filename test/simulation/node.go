@@ -82,7 +82,7 @@ func (n *node) cutPower(restartAt time.Duration) {
 	n.kill(restartAt)
 	n.disk.Crash(n.simulation.random.Rand)
 	n.markers = nil
-	n.clock = n.simulation.newClock(true, n.Voter)
+	n.clock = n.simulation.newClock(true, n.isRemoteAcceptor())
 }
 
 // destroy stops the node forever.

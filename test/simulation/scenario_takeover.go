@@ -11,7 +11,7 @@ import (
 // owner, whose last lease replies arrive late. The namespace fails back with its holder.
 func (s *simulation) runCutOffOwner() {
 	s.configureScript(3, 1, 1)
-	s.clockMode, s.timing.FailbackHoldDown = drawItem(s.random, clocksFastVoters, clocksFastServers), time.Second
+	s.clockMode, s.timing.FailbackHoldDown = drawItem(s.random, clocksFastAcceptors, clocksFastServers), time.Second
 	s.startScript()
 	held, owner, thirdRegion := s.holdLock("a", scriptDuration), s.selectRegion("a"), s.selectRegion("c")
 	s.separateNodes(thirdRegion, ^thirdRegion, allKinds)
@@ -22,7 +22,7 @@ func (s *simulation) runCutOffOwner() {
 
 	replies := s.holdMessages(allNodes, owner, kindLeaseReply)
 	s.runFor(time.Second / 2)
-	s.dropMessages(owner, newNodeSet(s.global.nodes...), kindLeaseRequest)
+	s.dropMessages(owner, allNodes, kindLeaseRequest)
 	s.runFor(time.Second / 2)
 	s.removeRules(replies)
 	s.separateNodes(owner, ^owner, allKinds)
