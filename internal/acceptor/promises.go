@@ -93,11 +93,11 @@ func (p *Promises) SetDirectory(next *meridianv1.Directory, now clock.Instant) {
 	}
 	p.directory, p.isNamed, p.reportChangesAt = next, quorum.IsNamed(next, p.id), 0
 	for id, lease := range directory.IterateLeases(next) {
-		entry := p.byLease[id]
-		if lease.Epoch != id.FindIn(previous).GetEpoch() {
+		entry, before := p.byLease[id], id.FindIn(previous)
+		if lease.Epoch != before.GetEpoch() {
 			entry.previousDeadline = entry.deadline
 		}
-		if !p.isCaughtUp {
+		if !p.isCaughtUp || before == nil {
 			entry.revokedEpoch = 0
 		} else if lease.Revoked {
 			entry.revokedEpoch = protocol.LeaseEpoch(lease.Epoch)

@@ -66,6 +66,7 @@ func (s stateMachine) RestoreSnapshot(data []byte) error {
 	if err != nil {
 		return err
 	}
+	s.promises.RequireCatchUp() // After a rollback of the majority, the snapshot may lack applied entries.
 	s.promises.InstallSnapshot(state, s.environment.Now())
 	return nil
 }
