@@ -81,7 +81,6 @@ var safetyMutations = []mutation{
 	{"RENEWAL_SCOPE", "lockstate/state.go", "nil || table.IsFrozen()", "nil || table.IsFrozen() && c.request.Operation != meridianv1.Operation_OPERATION_RENEW"},
 	{"SURRENDER_FROZEN", "lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
 	{"SURRENDER_APPLIED", "regional/moves.go", "case table.MayUnfreeze():", "case table.MayUnfreeze(): if outgoing.isDelivered() { r.reportSurrender(outgoing, now) }"},
-	{"FREEZE_ONCE", "lockstate/freeze.go", "table.abandonedMoveID = protocol.MoveID(step.MoveId)", ""},
 	{"IMPORT_FULL_TTL", "lockstate/ownership.go", "arriving.table.renewAllPresences(now)", ""},
 	{"TRANSFER_MOVE_ID", "delegation/moves.go", "move == nil || move.Id != moveID", "move == nil"},
 	{"TRANSFER_PROMISE", "delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},
@@ -108,6 +107,7 @@ var livenessMutations = []mutation{
 // unitTestMutations remove a guard against a message order that no scenario
 // produces. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
+	{"FREEZE_ONCE", "lockstate/freeze.go", "table.abandonedMoveID = protocol.MoveID(step.MoveId)", ""},
 	{"SURRENDER_FINAL", "lockstate/freeze.go", "table != nil && table.mayUnfreeze {", "table != nil {"},
 	{"adopted-commit-term", "replication/recovery.go", "action.Entry.CommitTerm", "0"},
 	{"rejoin-commit-term", "replication/recovery/rejoin.go", "m.reportedCommitted.CommitTerm", "0"},
