@@ -56,6 +56,8 @@ func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.N
 	switch {
 	case after != nil && after.Epoch < before.Epoch:
 		violation = "returned to an earlier epoch"
+	case before.Move != nil && after.GetMove().GetId() == before.Move.Id && after.TableId != before.TableId:
+		violation = "kept the move of a table that was replaced"
 	case destination == source:
 	case destination.Group != "" && after.Epoch == before.Epoch:
 		violation = "changed its owner within an epoch"

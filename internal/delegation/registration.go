@@ -51,7 +51,8 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 }
 
 // replaceTables gives each namespace of group an empty table and a new epoch. It
-// aborts the group's moves, whose freezes and imports may be lost. A deletion stays pending.
+// aborts the group's moves, whose freezes and imports may be lost. A deletion starts
+// again with a new ID, because a surrender of the old table says nothing about the new one.
 func (t *transition) replaceTables(group string) *Rejection {
 	for _, namespace := range t.Directory.Namespaces {
 		if namespace.Move.GetDestinationGroup() == group || namespace.Group == group && !isDeleting(namespace) {
@@ -59,6 +60,9 @@ func (t *transition) replaceTables(group string) *Rejection {
 		}
 		if namespace.Group != group {
 			continue
+		}
+		if isDeleting(namespace) {
+			namespace.Move.Id = t.index
 		}
 		if rejection := t.assignEmptyTable(namespace, group); rejection != nil {
 			return rejection
