@@ -53,7 +53,7 @@ func (l *Leadership) ResignTo(ctx context.Context, label string) error {
 
 func (l *Leadership) checkCandidate(ctx context.Context, label string) error {
 	namespace, name := l.acquisition.Namespace, l.acquisition.Name
-	for waiter, err := range l.client.ListWaiters(ctx, namespace, name) {
+	for waiter, err := range l.client.listWaiters(ctx, namespace, name, label, nil) {
 		if err != nil {
 			return fmt.Errorf("list the candidates of %s/%s: %w", namespace, name, err)
 		}

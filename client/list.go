@@ -19,22 +19,30 @@ type SessionState = meridianv1.SessionState
 // granted or released meanwhile may be omitted or repeated. An error ends
 // the sequence; ErrFailedPrecondition means that the leader or owner changed.
 func (c *Client) ListLocks(ctx context.Context, namespace, prefix string, options ...CallOption) iter.Seq2[*LockState, error] {
-	return protocol.FlattenPages(c.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_LOCKS, namespace, prefix, options), (*meridianv1.ListPage).GetLocks)
+	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS, Prefix: prefix}
+	return protocol.FlattenPages(c.newPageReader(ctx, namespace, query, options), (*meridianv1.ListPage).GetLocks)
 }
 
 // ListWaiters is like ListLocks, for the waiters of those locks.
 func (c *Client) ListWaiters(ctx context.Context, namespace, prefix string, options ...CallOption) iter.Seq2[*WaiterState, error] {
-	return protocol.FlattenPages(c.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_WAITERS, namespace, prefix, options), (*meridianv1.ListPage).GetWaiters)
+	return c.listWaiters(ctx, namespace, prefix, "", options)
+}
+
+func (c *Client) listWaiters(ctx context.Context, namespace, prefix, candidateLabel string, options []CallOption) iter.Seq2[*WaiterState, error] {
+	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_WAITERS, Prefix: prefix, CandidateLabel: candidateLabel}
+	return protocol.FlattenPages(c.newPageReader(ctx, namespace, query, options), (*meridianv1.ListPage).GetWaiters)
 }
 
 // ListSessions is like ListLocks, for the sessions whose labels start with prefix.
 func (c *Client) ListSessions(ctx context.Context, namespace, prefix string, options ...CallOption) iter.Seq2[*SessionState, error] {
-	return protocol.FlattenPages(c.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_SESSIONS, namespace, prefix, options), (*meridianv1.ListPage).GetSessions)
+	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_SESSIONS, Prefix: prefix}
+	return protocol.FlattenPages(c.newPageReader(ctx, namespace, query, options), (*meridianv1.ListPage).GetSessions)
 }
 
-func (c *Client) newPageReader(ctx context.Context, kind meridianv1.ListKind, namespace, prefix string, options []CallOption) protocol.PageReader {
+func (c *Client) newPageReader(ctx context.Context, namespace string, selection *meridianv1.ListQuery, options []CallOption) protocol.PageReader {
 	return func(pageToken string) (*meridianv1.ListPage, error) {
-		list := &meridianv1.ListQuery{Kind: kind, Prefix: prefix, PageSize: protocol.MaxPageSize, PageToken: pageToken}
+		list := selection.CloneVT()
+		list.PageSize, list.PageToken = protocol.MaxPageSize, pageToken
 		query, err := c.runQuery(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, Namespace: namespace, List: list}, options)
 		return query.Page, err
 	}

@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests because a group is overloaded. Spread its namespaces over more groups."
 
+      - alert: MeridianStateNearlyFull
+        expr: max by (group) (meridian_state_bytes / meridian_state_max_bytes) > 0.7
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} is {{ $value | humanizePercentage }} full. `meridian status` names the identity with the most state."
+
       - alert: MeridianMassExpiry
         expr: max by (group) (increase(meridian_expired_sessions_total[1m])) > 1000
         labels: {severity: warning}

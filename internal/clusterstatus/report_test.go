@@ -126,6 +126,9 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 			deposed := c.getReplica("b3")
 			deposed.Consensus.State, deposed.Consensus.Term, deposed.Leases = "leader", 0, nil
 		}, StateServing, nil},
+		"nearly full group": {func(c *fakeCluster) {
+			c.getReplica("b1").StateSize = &meridianv1.StateSize{Bytes: 75, MaxBytes: 100}
+		}, StateServing, []string{"state_nearly_full b"}},
 		"failed link": {func(c *fakeCluster) {
 			c.statuses[nodeRole{"c1", roleGateway}].Routes[1].Reachable = false
 		}, StateServing, []string{"link_down c->b"}},

@@ -19,6 +19,7 @@ func (b *builder) addWarnings() {
 	}
 	for _, group := range b.report.Groups {
 		b.checkMembers(group.Members, "replica", group.Leader != "")
+		b.checkStateSize(group.Name)
 		if group.Leader == "" && b.isReachable[group.Region] && !group.Destroyed {
 			b.addWarning("no_leader", group.Name,
 				fmt.Sprintf("group %s has no leader, so its namespaces do not serve", group.Name),
@@ -78,6 +79,16 @@ func (b *builder) checkRecovery() {
 	}
 	if recovery != nil {
 		b.addWarning("global_recovery", "global", directory.DescribeRecovery(recovery), action)
+	}
+}
+
+// checkStateSize warns from 70%, before any identity reaches its share.
+func (b *builder) checkStateSize(group string) {
+	if size := b.leaders[group].GetStateSize(); size.GetBytes() > size.GetMaxBytes()/10*7 {
+		b.addWarning("state_nearly_full", group,
+			fmt.Sprintf("group %s has %d of at most %d MiB of sessions, locks and waiters; identity %s has %d MiB, and an identity with %d MiB can add no more",
+				group, size.Bytes>>20, size.MaxBytes>>20, size.LargestIdentity, size.LargestIdentityBytes>>20, size.IdentityShareBytes>>20),
+			"make that identity release locks, or move namespaces to another group")
 	}
 }
 

@@ -29,7 +29,8 @@ var largestValue = make([]byte, protocol.MaxValueSize)
 
 // Target is the namespace to flood, with one connection to each of Config.Endpoints.
 type Target struct {
-	Config    client.Config
+	Config client.Config
+	// Namespace is also the name of its group.
 	Namespace string
 	// LockCount is the number of locks that HoldLocks takes, and of each connection's watches.
 	LockCount int
@@ -85,6 +86,10 @@ func (s *stream) fillCycle(request *meridianv1.Request, value []byte) {
 	}
 }
 
+func fillPing(request *meridianv1.Request) {
+	*request = meridianv1.Request{Id: request.Id, Operation: meridianv1.Operation_OPERATION_PING}
+}
+
 // ListFloods returns one flood for each kind of request.
 func ListFloods() []Flood {
 	sessionIDs := slices.Repeat([]uint64{1}, protocol.MaxSessionsPerRenewal)
@@ -98,7 +103,11 @@ func ListFloods() []Flood {
 		{"renewals", func(_ *stream, request *meridianv1.Request) {
 			request.Operation, request.Name, request.SessionIds, request.Incarnations = meridianv1.Operation_OPERATION_RENEW, "", sessionIDs, sessionIDs
 		}},
-		{"pings", func(_ *stream, request *meridianv1.Request) { request.Operation = meridianv1.Operation_OPERATION_PING }},
+		{"pings", func(_ *stream, request *meridianv1.Request) { fillPing(request) }},
+		{"status-queries", func(s *stream, request *meridianv1.Request) {
+			action := &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}}
+			*request = meridianv1.Request{Id: request.Id, Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: &meridianv1.AdminRequest{Group: s.Namespace, Action: action}}
+		}},
 		{"gets", func(_ *stream, request *meridianv1.Request) { request.Operation = meridianv1.Operation_OPERATION_GET }},
 		{"listings", func(_ *stream, request *meridianv1.Request) {
 			request.Operation, request.Name = meridianv1.Operation_OPERATION_LIST, ""
@@ -148,7 +157,8 @@ func (f Flood) sendRequests(ctx context.Context, s *stream, endpoint string) err
 		for isIdle := false; len(items) < frameSize && !isIdle; items = protocol.AppendItem(items, &request) {
 			request = meridianv1.Request{Id: request.Id + 1, Namespace: s.Namespace, Name: s.getLockName(request.Id)}
 			if f.fillRequest(s, &request); request.Operation == meridianv1.Operation_OPERATION_UNSPECIFIED {
-				request.Operation, isIdle = meridianv1.Operation_OPERATION_PING, true
+				fillPing(&request)
+				isIdle = true
 				select {
 				case <-ctx.Done():
 				case <-time.After(pingInterval):

@@ -13,8 +13,8 @@ import (
 const (
 	// responseBytesPerCost converts a response's size, because it is neither logged nor replicated.
 	responseBytesPerCost = 8
-	// stateCost covers the largest state of a lock.
-	stateCost = protocol.MaxValueSize / responseBytesPerCost
+	// StateCost covers the largest state of a lock.
+	StateCost = protocol.MaxValueSize / responseBytesPerCost
 	// pageCost covers the largest page of a listing, and the scan that fills it.
 	pageCost = protocol.MaxPageBytes/responseBytesPerCost + 3*protocol.MaxScannedRecords
 	// adminCost covers a directory or a status with a thousand namespaces.
@@ -91,12 +91,15 @@ const (
 )
 
 // GetRequestCost returns the cost of a request of size bytes, with its largest response.
-func GetRequestCost(operation meridianv1.Operation, size int) int {
-	switch operation {
+func GetRequestCost(request *meridianv1.Request, size int) int {
+	switch request.Operation {
 	case meridianv1.Operation_OPERATION_LIST:
+		if request.List.GetCandidateLabel() != "" {
+			return size + StateCost
+		}
 		return size + pageCost
 	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_WATCH, meridianv1.Operation_OPERATION_FORCE_RELEASE:
-		return size + stateCost
+		return size + StateCost
 	case meridianv1.Operation_OPERATION_ADMIN:
 		return size + adminCost
 	default:

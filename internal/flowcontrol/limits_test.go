@@ -21,7 +21,7 @@ func TestLimitsAreConsistent(t *testing.T) {
 		appendReserve = 16 << 20
 		readWindows   = sparseWindow + maxBulkReadWindow + 2*(Quantum+pageCost)
 	)
-	largestAcquire := GetRequestCost(meridianv1.Operation_OPERATION_ACQUIRE, maxStateSize+protocol.MaxNamespaceLength)
+	largestAcquire := GetRequestCost(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ACQUIRE}, maxStateSize+protocol.MaxNamespaceLength)
 	for _, relation := range []struct {
 		reason          string
 		lesser, greater int
@@ -31,7 +31,7 @@ func TestLimitsAreConsistent(t *testing.T) {
 		{"an identity's allowance exceeds a connection's", connectionAllowance, identityAllowance},
 		{"bulk traffic leaves room for other regions' sparse traffic", maxGroupWindow + 8*sparseWindow, RemoteQueueLimit},
 		{"other regions leave room for the local sparse traffic", RemoteQueueLimit + maxLocalGatewayCount*sparseWindow, LocalQueueLimit},
-		{"the states for full read windows fit in the data lane", readWindows / stateCost * maxStateSize, protocol.MaxDataLaneSize - appendReserve},
+		{"the states for full read windows fit in the data lane", readWindows / StateCost * maxStateSize, protocol.MaxDataLaneSize - appendReserve},
 		{"so do the pages", readWindows / pageCost * (protocol.MaxPageBytes + maxStateSize), protocol.MaxDataLaneSize - appendReserve},
 		{"a slow link's backlog takes a run", Quantum, minLinkWindow / slowBacklogDivisor},
 		{"a shared group has the smaller window", sharedQueueCost, exclusiveQueueCost},

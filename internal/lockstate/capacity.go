@@ -2,6 +2,7 @@ package lockstate
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // A record's size is an upper bound on its bytes in a snapshot. It depends only
@@ -13,8 +14,13 @@ const (
 	// maxGroupSize keeps a snapshot within one peer message of 1 GiB. A group with
 	// a larger one could never replace a replica.
 	maxGroupSize = 896 << 20
-	// The last quarter of that is reserved for identities that use less than
-	// 1/reserveShareDivisor of it in the namespace.
+	// An identity may grow until it has shareFactor times the bytes that are free, over all
+	// of the group's namespaces. So one alone can use three quarters of the group, and each
+	// leaves a quarter of what the others have left (Choudhury and Hahne's dynamic threshold).
+	shareFactor = 3
+	// Before groupShareVersion, the last quarter was reserved for identities with less than
+	// 1/reserveShareDivisor of the group in the request's namespace.
+	groupShareVersion   = 3
 	reserveShareDivisor = 128
 
 	// sequenceReserve is kept for releases and for grants to queued waiters.
@@ -22,14 +28,40 @@ const (
 )
 
 // groupCapacity is shared by a group's tables, including those being imported.
-type groupCapacity struct{ size, maxSize int }
+type groupCapacity struct {
+	size, maxSize int
+	// sizesByIdentity sums those of the tables. An identity without records may have a 0.
+	sizesByIdentity map[protocol.IdentityID]int
+}
+
+func (c *groupCapacity) getIdentityShare() int { return shareFactor * max(c.maxSize-c.size, 0) }
+
+// GetStateSize describes the group's size to an operator. getName names an identity.
+func (s *State) GetStateSize(getName func(protocol.IdentityID) string) *meridianv1.StateSize {
+	described := &meridianv1.StateSize{
+		Bytes: uint64(s.capacity.size), MaxBytes: uint64(s.capacity.maxSize), IdentityShareBytes: uint64(s.capacity.getIdentityShare()),
+	}
+	var largest protocol.IdentityID
+	for identity, size := range s.capacity.sizesByIdentity {
+		if largestSize := s.capacity.sizesByIdentity[largest]; size > largestSize || size == largestSize && identity < largest {
+			largest = identity
+		}
+	}
+	if size := s.capacity.sizesByIdentity[largest]; size > 0 {
+		described.LargestIdentity, described.LargestIdentityBytes = getName(largest), uint64(size)
+	}
+	return described
+}
 
 // recountCapacity must follow every addition or removal of a table.
 func (s *State) recountCapacity() {
-	s.capacity.size = 0
+	s.capacity.size, s.capacity.sizesByIdentity = 0, map[protocol.IdentityID]int{}
 	countTable := func(table *Table) {
 		table.capacity = &s.capacity
 		s.capacity.size += table.size
+		for identity, size := range table.sizesByIdentity {
+			s.capacity.sizesByIdentity[identity] += size
+		}
 	}
 	for _, table := range s.tables {
 		countTable(table)
@@ -41,9 +73,13 @@ func (s *State) recountCapacity() {
 
 // addSize charges size, which may be negative, to the identity of a session.
 func (t *Table) addSize(sessionIndex sessionSlot, size int) {
-	t.sizesByIdentity[t.sessions.get(sessionIndex).identity] += size
+	identity := t.sessions.get(sessionIndex).identity
+	t.sizesByIdentity[identity] += size
 	t.size += size
 	t.capacity.size += size
+	if t.capacity.sizesByIdentity != nil { // Otherwise recountCapacity has yet to add the table.
+		t.capacity.sizesByIdentity[identity] += size
+	}
 }
 
 func (t *Table) getSessionSize(record *session) int {
@@ -65,8 +101,8 @@ func (t *Table) getWaiterSize(record *waiter) int {
 
 // checkCapacity refuses the request if the table may not grow or issue a token.
 //
-// RESOURCE_EXHAUSTED would promise no effect, but a refused attach records no
-// request ID, so a delayed duplicate of it could still succeed.
+// RESOURCE_EXHAUSTED promises no effect. A refused attach records no request ID, so a
+// delayed duplicate of it could still succeed, and it gets UNAVAILABLE.
 func (t *Table) checkCapacity(c *call) bool {
 	switch size, maxSize := t.capacity.size, t.capacity.maxSize; {
 	case t.isOutOfTokens():
@@ -75,6 +111,8 @@ func (t *Table) checkCapacity(c *call) bool {
 	case size >= maxSize:
 		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "the group of namespace %s has reached its limit of %d bytes of sessions, locks and waiters",
 			c.request.Namespace, maxSize)
+	case c.version >= groupShareVersion:
+		return size < t.capacity.getIdentityShare() || t.checkIdentityShare(c)
 	case size >= maxSize/4*3 && t.sizesByIdentity[c.identity] >= maxSize/reserveShareDivisor:
 		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE,
 			"the identity's sessions, locks and waiters in namespace %s (%d bytes) must be below %d bytes while its group is over 75%% full",
@@ -83,4 +121,19 @@ func (t *Table) checkCapacity(c *call) bool {
 		return true
 	}
 	return false
+}
+
+// checkIdentityShare lets sessions attach slightly beyond the share, so that the answer
+// to their first acquire can be RESOURCE_EXHAUSTED.
+func (t *Table) checkIdentityShare(c *call) bool {
+	size, share := t.capacity.sizesByIdentity[c.identity], t.capacity.getIdentityShare()
+	limit, status := share, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED
+	if t.findSession(c.request.SessionId) == 0 || protocol.HasPriority(c.request.Operation) {
+		limit, status = share+share/shareFactor, meridianv1.Status_STATUS_UNAVAILABLE
+	}
+	if size >= limit {
+		c.refuse(status, "the identity's sessions, locks and waiters in the group of namespace %s (%d bytes) have reached its share (%d bytes, %d times the free space)",
+			c.request.Namespace, size, share, shareFactor)
+	}
+	return size < limit
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,24 +24,29 @@ func (f *fixture) acquireUntilRefused(identity protocol.IdentityID) (grantCount 
 		request := buildAcquire(uint64(identity), false, fmt.Sprint(identity, "-", grantCount))
 		request.Value, request.AcquireId = make([]byte, protocol.MaxValueSize), math.MaxUint64
 		if f.write(request).Status != statusOK {
-			require.Equal(f.t, meridianv1.Status_STATUS_UNAVAILABLE, f.response.Status)
 			return grantCount
 		}
 	}
 }
 
-func TestGroupSizeIsBoundedAndReservedForLightIdentities(t *testing.T) {
+func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	f := newFixture(t)
 	f.state.capacity.maxSize = testGroupSize
-	f.acquireUntilRefused(1)
-	require.Contains(t, f.response.Message, "the identity's sessions")
-	require.Contains(t, f.acquire(1000, "from a new session").Message, "the identity's sessions")
+	firstCount := f.acquireUntilRefused(1)
+	require.InDelta(t, testGroupSize/4*3, f.state.capacity.size, 2*protocol.MaxValueSize)
+	for _, response := range []*meridianv1.Response{f.response, f.acquire(1000, "from a new session")} {
+		require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, response.Status)
+		require.Contains(t, response.Message, "have reached its share")
+	}
+	described := f.state.GetStateSize(func(identity protocol.IdentityID) string { return fmt.Sprint(identity) })
+	require.Equal(t, "1", described.LargestIdentity)
+	require.GreaterOrEqual(t, described.LargestIdentityBytes, described.IdentityShareBytes)
 
-	identity := protocol.IdentityID(2)
+	require.InDelta(t, firstCount/4, f.acquireUntilRefused(2), 2)
+	identity := protocol.IdentityID(3)
 	for f.acquireUntilRefused(identity) > 0 {
 		identity++
 	}
-	require.Greater(t, int(identity), 16)
 	require.Contains(t, f.response.Message, "has reached its limit")
 	require.Less(t, len(encodeSnapshot(t, f.state)), testGroupSize+2*protocol.MaxValueSize)
 
@@ -48,6 +54,33 @@ func TestGroupSizeIsBoundedAndReservedForLightIdentities(t *testing.T) {
 	f.releaseHolder("1-0")
 	f.releaseHolder("1-1")
 	require.Positive(t, f.acquireUntilRefused(identity))
+}
+
+func TestShareCoversAllNamespacesFromVersion3(t *testing.T) {
+	for version, expected := range map[uint32]meridianv1.Status{2: meridianv1.Status_STATUS_UNAVAILABLE, 3: statusOK} {
+		f := newFixture(t)
+		f.state.version, f.state.capacity.maxSize = version, testGroupSize
+		view := f.state.view.CloneVT()
+		for index := range 64 {
+			namespace := view.Namespaces[0].CloneVT()
+			namespace.Name = fmt.Sprintf("%s-%02d", testNamespace, index)
+			view.Namespaces = append(view.Namespaces, namespace)
+		}
+		view.Index++
+		f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: view}})
+		f.acquireUntilRefused(1)
+		var items []byte
+		for index, namespace := range slices.Repeat(view.Namespaces, 2) {
+			request := buildAcquire(1, false, fmt.Sprint(index))
+			request.Id, request.Namespace, request.Attach = uint64(index+1), namespace.Name, &meridianv1.Attach{TtlMs: 1000}
+			request.Value = make([]byte, protocol.MaxValueSize)
+			items = protocol.AppendItem(items, request)
+		}
+		f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: &peerpb.Batch{Segments: protocol.AppendSegment(nil, protocol.Segment{Identity: 1, Items: items})}}})
+
+		f.identity = 2
+		require.Equal(t, expected, f.acquire(2, "neighbor").Status, "version %d", version)
+	}
 }
 
 func TestSizeBoundsTheSnapshotAndSurvivesARestore(t *testing.T) {

@@ -16,6 +16,10 @@ import (
 // write path. Slots are local to a replica, so a page token names its scope.
 func (t *Table) listRecords(c *call) {
 	query := c.request.List
+	if query.GetCandidateLabel() != "" {
+		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
+		return
+	}
 	scope := fmt.Sprintf("%d.%d.%d.", t.namespace.TableId, c.Term, query.GetKind())
 	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
 	start, err := strconv.ParseUint(position, 10, 31)
@@ -43,7 +47,7 @@ func (t *Table) listRecords(c *call) {
 			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
 				return nil, false
 			}
-			return &meridianv1.WaiterState{Name: string(name), SessionId: owner.id, Label: t.getLabel(owner), Revision: int64(record.revision)}, true
+			return t.describeWaiter(record, string(name)), true
 		})
 	case meridianv1.ListKind_LIST_KIND_SESSIONS:
 		page.Sessions, next = scanPage(t.sessions.pages, uint32(start), query, func(index sessionSlot, record *session) (*meridianv1.SessionState, bool) {
@@ -63,6 +67,26 @@ func (t *Table) listRecords(c *call) {
 		page.NextPageToken = scope + strconv.Itoa(int(next))
 	}
 	c.response.Page = page
+}
+
+func (t *Table) describeWaiter(record *waiter, name string) *meridianv1.WaiterState {
+	owner := t.sessions.get(record.session)
+	return &meridianv1.WaiterState{Name: name, SessionId: owner.id, Label: t.getLabel(owner), Revision: int64(record.revision)}
+}
+
+// listCandidate returns the first waiter for the lock name whose session has label, if there is one.
+func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
+	lockIndex := t.findLock(name)
+	if lockIndex == 0 {
+		return nil
+	}
+	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
+		record := t.waiters.get(index)
+		if owner := t.sessions.get(record.session); !owner.hasEnded && equalsBytes(t.cells.pages, owner.label, label) {
+			return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
+		}
+	}
+	return nil
 }
 
 // scanPage returns the matching items from start, and the next slot or 0.

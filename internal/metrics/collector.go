@@ -46,6 +46,9 @@ func (o output) addSample(sample *Sample) {
 		if status.Consensus != nil {
 			o.addConsensus(status.Consensus, labels)
 		}
+		if status.StateSize != nil {
+			o.addStateSize(status.StateSize, prometheus.Labels{"group": status.Group})
+		}
 		o.addLeases(status)
 		o.addNamespaces(status)
 		if status.Role == meridianv1.Role_ROLE_GATEWAY {
@@ -62,6 +65,13 @@ func (o output) addConsensus(consensus *meridianv1.ConsensusStatus, labels prome
 	o.addGauge("raft_last_index", "Index of the last log entry.", labels, float64(consensus.LastIndex))
 	o.addGauge("raft_applied_index", "Index of the last applied entry.", labels, float64(consensus.AppliedIndex))
 	o.addGauge("raft_snapshot_index", "Index of the last saved snapshot.", labels, float64(consensus.SnapshotIndex))
+}
+
+func (o output) addStateSize(size *meridianv1.StateSize, labels prometheus.Labels) {
+	o.addGauge("state_bytes", "Size of the group's sessions, locks and waiters.", labels, float64(size.Bytes))
+	o.addGauge("state_max_bytes", "Limit on that size.", labels, float64(size.MaxBytes))
+	o.addGauge("state_largest_identity_bytes", "Size that belongs to the identity with the most.", labels, float64(size.LargestIdentityBytes))
+	o.addGauge("state_identity_share_bytes", "Size from which an identity can add no more.", labels, float64(size.IdentityShareBytes))
 }
 
 func (o output) addLeases(status *meridianv1.NodeStatus) {

@@ -208,7 +208,10 @@ func validateListQuery(query *meridianv1.ListQuery) error {
 	if len(query.PageToken) > maxPageTokenLength {
 		return newLengthError("list.page_token", len(query.PageToken), maxPageTokenLength)
 	}
-	return validateText("list.prefix", query.Prefix, MaxNameLength)
+	if query.CandidateLabel != "" && query.Kind != meridianv1.ListKind_LIST_KIND_WAITERS {
+		return fmt.Errorf("list.candidate_label must not be set with list.kind %s", query.Kind)
+	}
+	return cmp.Or(validateText("list.prefix", query.Prefix, MaxNameLength), validateText("list.candidate_label", query.CandidateLabel, MaxLabelLength))
 }
 
 // validateAdminRequest checks syntax and sizes. The recipient checks that the

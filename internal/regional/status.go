@@ -7,6 +7,7 @@ import (
 	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
@@ -40,6 +41,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		Group:          r.group,
 		DirectoryIndex: r.state.View().Index,
 		LogId:          r.state.LogID(),
+		StateSize:      r.state.GetStateSize(r.getIdentityName),
 		Consensus:      r.member.GetStatus(),
 		Counters: map[string]uint64{
 			"writes":              counters.Writes,
@@ -63,4 +65,14 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		status.Namespaces = append(status.Namespaces, described)
 	}
 	return status
+}
+
+// getIdentityName needs an access rule that names the identity, because the state has only its hash.
+func (r *Replica) getIdentityName(id protocol.IdentityID) string {
+	for _, rule := range r.environment.Config().Access {
+		if protocol.HashIdentity(rule.Identity) == id {
+			return rule.Identity
+		}
+	}
+	return fmt.Sprintf("%016x", uint64(id))
 }

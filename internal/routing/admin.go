@@ -15,6 +15,9 @@ import (
 
 const (
 	maxAdminCalls = 4096
+	// maxQueriesPerNode bounds one identity's status and directory queries for one node, per
+	// tick or unanswered, because each costs that node time for every namespace.
+	maxQueriesPerNode = 64
 	// maxAdminCallsPerIdentity keeps one identity's status queries from excluding operators.
 	maxAdminCallsPerIdentity = maxAdminCalls / 2
 	nodeCallTimeout          = 2 * time.Second
@@ -28,6 +31,13 @@ type adminRelay struct {
 	calls  []*adminCall
 	// lastVoter answered the last call for the global leader.
 	lastVoter string
+	// queryCounts has the queries that were unanswered at the last tick, or have started since.
+	queryCounts map[queryKey]int
+}
+
+type queryKey struct {
+	identity protocol.IdentityID
+	node     string
 }
 
 type adminCall struct {
@@ -48,6 +58,11 @@ type adminCall struct {
 
 func (a *adminRelay) startCall(connection *Connection, requestID uint64, request *meridianv1.AdminRequest) {
 	router := a.router
+	if a.countQuery(connection, request) > maxQueriesPerNode {
+		connection.sendResponse(requestID, newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+			"the identity has too many admin requests in progress for one node (%d)", maxQueriesPerNode))
+		return
+	}
 	call := &adminCall{
 		connection: connection,
 		requestID:  requestID,
@@ -65,6 +80,16 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 	}
 	a.calls = append(a.calls, call)
 	a.sendCall(call)
+}
+
+// countQuery returns the new count for request, or 0 if it is an operator's action.
+func (a *adminRelay) countQuery(connection *Connection, request *meridianv1.AdminRequest) int {
+	if request.GetGetNodeStatus() == nil && request.GetGetDirectory() == nil {
+		return 0
+	}
+	key := queryKey{connection.options.Identity, request.Node}
+	a.queryCounts[key]++
+	return a.queryCounts[key]
 }
 
 func (a *adminRelay) hasCapacity(connection *Connection) bool {
@@ -154,6 +179,10 @@ func (a *adminRelay) sendCall(call *adminCall) {
 }
 
 func (a *adminRelay) tick() {
+	clear(a.queryCounts)
+	for _, call := range a.calls {
+		a.countQuery(call.connection, call.message.Request)
+	}
 	now := a.router.now
 	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
 		if now.Sub(call.startedAt) >= call.timeout {

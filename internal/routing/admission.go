@@ -37,7 +37,7 @@ func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
 		if kind != peerpb.BatchKind_BATCH_KIND_WRITE || !protocol.HasPriority(request.Operation) {
 			return false
 		}
-		run.Items, run.Cost, run.RequestCount = item, protocol.SegmentHeaderSize+flowcontrol.GetRequestCost(request.Operation, len(item)), 1
+		run.Items, run.Cost, run.RequestCount = item, protocol.SegmentHeaderSize+flowcontrol.GetRequestCost(request, len(item)), 1
 		return g.flow.Enqueue(kind, run, true)
 	}, func(namespace string) *meridianv1.Response { return g.describeFullWindow(kind, namespace) })
 }

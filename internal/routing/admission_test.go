@@ -66,3 +66,15 @@ func TestUnreachableGroupFailsItsBacklog(t *testing.T) {
 	f.advanceClock(f.config.Timing.UnreachableTimeout)
 	require.Equal(t, floodSize, len(client.takeResponses()))
 }
+
+func TestOneIdentityCannotOccupyANodeWithStatusQueries(t *testing.T) {
+	f := newFixture(t)
+	flooder, operator := f.connect(), f.connect()
+	operator.connection.options.Identity++
+	for range 2 {
+		flooder.send(slices.Repeat([]*meridianv1.Request{newStatusQuery("west-2")}, 1000)...)
+		f.advanceClock(actor.TickInterval)
+	}
+	operator.send(newStatusQuery("west-2"))
+	require.Len(t, takeSent[*peerpb.Envelope_AdminCall](f), maxQueriesPerNode+1)
+}

@@ -63,7 +63,7 @@ func NewRouter(environment actor.Environment) *Router {
 		batches:     map[uint64]*batch{},
 	}
 	r.watches = newWatchTable(r)
-	r.admin = &adminRelay{router: r}
+	r.admin = &adminRelay{router: r, queryCounts: map[queryKey]int{}}
 	return r
 }
 

@@ -97,7 +97,7 @@ func (s *Submission) AddAdmittedRequest(connection *Connection, request *meridia
 	s.data = append(s.data, item...)
 	last.itemsSize += len(item)
 	last.requestCount++
-	last.cost += flowcontrol.GetRequestCost(request.Operation, len(item))
+	last.cost += flowcontrol.GetRequestCost(request, len(item))
 
 	isWaiting := request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && request.Wait
 	if isWaiting || request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {

@@ -77,7 +77,7 @@ func (t *watchTable) sendRequest(request *meridianv1.Request, pending feedReques
 	pending.feedID, pending.sentAt = pending.feed.id, t.router.now
 	t.requests[request.Id], t.requestIDs = pending, append(t.requestIDs, request.Id)
 	t.item = protocol.AppendItem(t.item[:0], request)
-	cost := len(t.item) + stateCount*flowcontrol.GetRequestCost(meridianv1.Operation_OPERATION_WATCH, 0)
+	cost := len(t.item) + stateCount*flowcontrol.StateCost
 	t.router.forward(request.Namespace, peerpb.BatchKind_BATCH_KIND_READ, protocol.Segment{Identity: identity, Items: t.item}, cost, 1)
 }
 

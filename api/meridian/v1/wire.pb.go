@@ -995,9 +995,12 @@ type ListQuery struct {
 	Prefix   string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Empty, or the previous page's next_page_token.
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// LIST_KIND_WAITERS: only the first waiter with this label is needed, of the lock whose
+	// whole name is prefix. That takes no scan. An earlier release ignores this field.
+	CandidateLabel string `protobuf:"bytes,5,opt,name=candidate_label,json=candidateLabel,proto3" json:"candidate_label,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListQuery) Reset() {
@@ -1054,6 +1057,13 @@ func (x *ListQuery) GetPageSize() uint32 {
 func (x *ListQuery) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListQuery) GetCandidateLabel() string {
+	if x != nil {
+		return x.CandidateLabel
 	}
 	return ""
 }
@@ -1372,13 +1382,14 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12!\n" +
 	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\"\x8a\x01\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\"\xb3\x01\n" +
 	"\tListQuery\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\xcb\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12'\n" +
+	"\x0fcandidate_label\x18\x05 \x01(\tR\x0ecandidateLabel\"\xcb\x01\n" +
 	"\bListPage\x12,\n" +
 	"\x05locks\x18\x01 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x122\n" +
 	"\awaiters\x18\x02 \x03(\v2\x18.meridian.v1.WaiterStateR\awaiters\x125\n" +

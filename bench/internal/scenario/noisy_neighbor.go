@@ -3,12 +3,19 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/clusterstatus"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/floodtest"
 	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -20,18 +27,25 @@ const (
 )
 
 func addFloodIdentity(cfg *config.Config) {
-	cfg.Access = append(cfg.Access, config.AccessRule{Identity: floodIdentity, Namespaces: []string{hotRegion}, Rights: []string{"lock"}})
+	cfg.Access = append(cfg.Access, config.AccessRule{Identity: floodIdentity, Namespaces: []string{config.Wildcard}, Rights: []string{"lock"}})
 }
 
-// newFloodTarget returns the hot namespace, as floodIdentity reaches it from region.
-func (t *trial) newFloodTarget(region string) (floodtest.Target, error) {
+// openFloodSession connects floodIdentity to the gateways of region, with the hot namespace as its target.
+func (t *trial) openFloodSession(ctx context.Context, region string) (floodtest.Target, *client.Session, error) {
 	directory := t.cluster.CertificateDirectory()
-	settings, err := t.cluster.GetClientSettings(region)
-	if err := errors.Join(err, pki.IssueClientCertificate(directory, floodIdentity, time.Hour)); err != nil {
-		return floodtest.Target{}, err
-	}
+	settings, settingsErr := t.cluster.GetClientSettings(region)
+	issueErr := pki.IssueClientCertificate(directory, floodIdentity, time.Hour)
 	tlsConfig, err := client.LoadTLS(settings.CAFile, pki.GetCertificatePath(directory, floodIdentity), pki.GetKeyPath(directory, floodIdentity))
-	return floodtest.Target{Config: client.Config{Endpoints: settings.Endpoints, TLS: tlsConfig}, Namespace: hotRegion, LockCount: t.scaleCount(60_000)}, err
+	target := floodtest.Target{Config: client.Config{Endpoints: settings.Endpoints, TLS: tlsConfig}, Namespace: hotRegion, LockCount: t.scaleCount(60_000)}
+	if err := errors.Join(settingsErr, issueErr, err); err != nil {
+		return target, nil, err
+	}
+	pool, err := cohort.OpenPool(ctx, target.Config, 1, 1)
+	if err != nil {
+		return target, nil, err
+	}
+	t.pools = append(t.pools, pool)
+	return target, pool.Sessions[0], nil
 }
 
 // noisyNeighbor runs each flood in turn from floodRegion, beside another identity's
@@ -39,16 +53,7 @@ func (t *trial) newFloodTarget(region string) (floodtest.Target, error) {
 type noisyNeighbor struct{ floodRegion string }
 
 func (n noisyNeighbor) run(ctx context.Context, t *trial) error {
-	target, err := t.newFloodTarget(n.floodRegion)
-	if err != nil {
-		return err
-	}
-	holder, err := client.Connect(ctx, target.Config)
-	if err != nil {
-		return err
-	}
-	defer holder.Close()
-	session, err := holder.NewSession()
+	target, session, err := t.openFloodSession(ctx, n.floodRegion)
 	if err != nil {
 		return err
 	}
@@ -87,4 +92,54 @@ func (n noisyNeighbor) run(ctx context.Context, t *trial) error {
 	t.outcome.expectZero("grants that the flooding identity lost", lostCount)
 	t.recordHealthyUsage(usage)
 	return nil
+}
+
+// runFullGroup lets one identity add state through many namespaces until it is refused,
+// beside another identity's traffic. Each replica needs about 2 GiB of memory.
+func runFullGroup(ctx context.Context, t *trial) error {
+	const namespaceCount, maxLockCount, concurrency, fillDuration = 36, 1 << 20, 256, time.Minute
+	_, session, err := t.openFloodSession(ctx, hotRegion)
+	if err != nil {
+		return err
+	}
+	neighbor, err := t.openPool(ctx, 1, 1, "neighbor")
+	if err != nil {
+		return err
+	}
+	operator := neighbor.Clients[0]
+	getNamespace := func(index int) string { return fmt.Sprint("filled-", index%namespaceCount) }
+	if err := load.RunConcurrently(ctx, namespaceCount, namespaceCount, func(ctx context.Context, index int) error {
+		creation := &meridianv1.CreateNamespace{Name: getNamespace(index), Group: hotRegion}
+		_, err := operator.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: creation}})
+		return err
+	}); err != nil {
+		return err
+	}
+
+	var fillEnd time.Duration
+	value := client.WithValue(make([]byte, protocol.MaxValueSize))
+	measured, usage, err := t.runMeasuredLoad(ctx, baseline+fillDuration, []string{"--rate=30000"}, func() error {
+		t.sleepUntil(ctx, baseline)
+		refusal := load.RunConcurrently(ctx, maxLockCount, concurrency, func(ctx context.Context, index int) error {
+			_, err := session.TryAcquire(ctx, fmt.Sprint(getNamespace(index), "/", index), value)
+			return err
+		})
+		if !errors.Is(refusal, client.ErrResourceExhausted) {
+			return fmt.Errorf("expected the filling identity to reach its share: %w", refusal)
+		}
+		t.logProgress("the filling identity got: %v", refusal)
+		fillEnd = min(time.Since(t.startTime), baseline+fillDuration)
+		_, err := neighbor.AcquireLocks(ctx, cohort.NewLocks(hotRegion+"/neighbor-", 10_000, 0))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	t.outcome.ExpectAtMost("local acquire p99 while the group fills, ms", getLocalP99(measured, baseline, fillEnd, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))
+	t.recordHealthyUsage(usage)
+	report, err := clusterstatus.BuildReport(ctx, operator)
+	if err == nil && !slices.ContainsFunc(report.Warnings, func(warning clusterstatus.Warning) bool { return warning.Code == "state_nearly_full" }) {
+		err = fmt.Errorf("expected the warning state_nearly_full, got %v", report.Warnings)
+	}
+	return err
 }

@@ -1,0 +1,23 @@
+package lockstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func TestCandidateQueryMatchesTheWholeNameAndLabel(t *testing.T) {
+	f := newFixture(t)
+	for sessionID := range uint64(3) {
+		f.acquire(1+sessionID, "leader")
+	}
+	listCandidate := func(name string, sessionID uint64) []*meridianv1.WaiterState {
+		query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_WAITERS, Prefix: name, CandidateLabel: getSessionLabel(sessionID)}
+		return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, List: query}).Page.Waiters
+	}
+	require.EqualValues(t, 3, listCandidate("leader", 3)[0].SessionId)
+	require.Empty(t, listCandidate("leader", 1), "the holder is no candidate")
+	require.Empty(t, listCandidate("lead", 3))
+}

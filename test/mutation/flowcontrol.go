@@ -1,0 +1,14 @@
+package main
+
+// These guards keep watches correct, and clients from harming each other.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"feed-incarnation", "routing/watchtable.go", "response.Incarnation != feed.incarnation || ", ""},
+		{"feed-gap", "routing/feed.go", "missingCount > protocol.FeedHistoryLength", "false"},
+		{"feed-value-digest", "lockstate/feed.go", "bytes.Equal(digest[:], request.Value)", "bytes.Equal(digest[:0], nil)"},
+		{"feed-needs-lease", "lockstate/feed.go", " && context.getLeaseMilliseconds(t) > 0", ""},
+		{"delayed-unwatch", "lockstate/feed.go", " && s.requestID < c.request.Id", ""},
+		{"group-share-version", "lockstate/capacity.go", "c.version >= groupShareVersion", "true"},
+		{"link-epoch", "regional/gateways.go", "link.epoch = now", "_ = now"},
+	}...)
+}
