@@ -31,7 +31,7 @@ const (
 func TestMain(m *testing.M) {
 	var err error
 	switch {
-	case len(os.Args) == 6 && os.Args[2] == "--config":
+	case len(os.Args) >= 6 && os.Args[2] == "--config":
 		err = runMockNode(os.Args[1], os.Args[3], os.Args[5])
 	case len(os.Args) == 3 && os.Args[1] == "supervise":
 		err = runSupervisor(os.Args[2])
