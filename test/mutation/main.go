@@ -18,7 +18,7 @@ func main() {
 	directedCount := flag.Int("directed", 10, "the number of seeds for each directed scenario")
 	randomCount := flag.Int("random", 2000, "the number of seeds for the random scenario")
 	flag.Parse()
-	if err := runMutations(*pattern, []stage{{"directed", *directedCount}, {"random", *randomCount}}); err != nil {
+	if err := runMutations(*pattern, []stage{{"directed", *directedCount}, {"random-overload", 3 * *directedCount}, {"random", *randomCount}}); err != nil {
 		fmt.Fprintln(os.Stderr, "mutation:", err)
 		os.Exit(1)
 	}

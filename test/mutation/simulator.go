@@ -8,9 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 )
+
+// livenessPattern matches the violations that cost only time.
+var livenessPattern = regexp.MustCompile(": (liveness|availability|isolation) at ")
 
 // stage is one invocation of the simulator.
 type stage struct {
@@ -53,7 +57,7 @@ func (s stage) run(executable string, acceptsLiveness bool) (string, error) {
 	}
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		violation, found := strings.CutPrefix(lines.Text(), "VIOLATION ")
-		if found && (acceptsLiveness || !strings.Contains(violation, ": liveness at ")) {
+		if found && (acceptsLiveness || !livenessPattern.MatchString(violation)) {
 			_, _ = command.Process.Kill(), command.Wait() // It may have exited already.
 			return violation, nil
 		}

@@ -121,7 +121,7 @@ func (g *grant) recordEnd(cause error) {
 		return
 	}
 	s.countEvent("lost grants")
-	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !s.getHistory(g.Namespace).hasForcedRelease {
+	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !s.getHistory(g.Namespace).hasForcedRelease && !s.hasDiscardedHistory {
 		s.failCheck(checkDurability, "%s was lost %s before its deadline: %v", g, remainder, cause)
 	}
 }

@@ -36,6 +36,12 @@ func newGroupHistory() groupHistory {
 
 // checkMember runs after each step of a replica or voter.
 func (s *simulation) checkMember(r *role) {
+	if s.hasDiscardedHistory {
+		if r.voter != nil && r.member.IsLeader() {
+			s.directory = r.voter.Directory()
+		}
+		return
+	}
 	g, term, applied := r.group, r.member.Term(), r.member.Applied()
 	if r.member.IsLeader() && r.checkedTerm != term {
 		if other := g.leadersByTerm[term]; other != nil {

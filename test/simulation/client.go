@@ -12,7 +12,11 @@ import (
 	"github.com/cinderholt/meridian/internal/routing"
 )
 
-const connectionCheckInterval = 150 * time.Millisecond
+const (
+	connectionCheckInterval = 150 * time.Millisecond
+	// clientIdentity is that of every client but the flooder.
+	clientIdentity = 1
+)
 
 var errConnectionLost = errors.New("simulated connection loss")
 
@@ -34,6 +38,8 @@ type client struct {
 	watches []*watch
 	// unfinishedCallCount excludes watches.
 	unfinishedCallCount int
+	// lastError is that of the last call that failed.
+	lastError error
 }
 
 // connection is an ordered, reliable stream between a client and a gateway.
@@ -49,7 +55,7 @@ func (s *simulation) newClient(name string, gateways []*node) *client {
 	c.core = clientcore.New(c.clock.read(), s.random.deriveRandom())
 	c.runStep(c.reconnect)
 	s.pollUntil(connectionCheckInterval, func() bool {
-		if current := c.connection; current == nil || current.gateway.isStopped || current.gateway.isPaused() && s.random.drawBool(0.3) {
+		if current := c.connection; current == nil || current.gateway.isStopped || current.gateway.node.isPaused() && s.random.drawBool(0.3) {
 			c.runStep(c.reconnect)
 		}
 		c.checkLossNotices()
@@ -75,6 +81,9 @@ func (c *client) trackCall(done func(error)) clientcore.Handler {
 	c.unfinishedCallCount++
 	return clientcore.HandlerFunc(func(err error) {
 		c.unfinishedCallCount--
+		if err != nil {
+			c.lastError = err
+		}
 		done(err)
 	})
 }
@@ -106,7 +115,7 @@ func (c *client) sendRequests(frame []byte) {
 	if s.options.TracesMessages {
 		s.traceFrame(c.name, current.gateway.String(), &meridianv1.RequestFrame{}, frame)
 	}
-	c.sendToGateway(func() { s.requireNoError(current.gateway.router.SubmitFrame(current.route, frame)) })
+	c.sendToGateway(func() { current.gateway.submitFrame(current.route, frame) })
 }
 
 func (c *client) sendToGateway(input func()) {
@@ -117,7 +126,8 @@ func (c *client) sendToGateway(input func()) {
 
 func (c *client) deliverResponses(source *connection, frame []byte) {
 	s := c.simulation
-	source.responseArrivalAt = max(source.responseArrivalAt, s.now+s.drawLANDelay())
+	source.gateway.chargeCopy(len(frame))
+	source.responseArrivalAt = max(source.responseArrivalAt, s.now+source.gateway.stepWork+s.drawLANDelay())
 	c.postAfter(source.responseArrivalAt-s.now, func() {
 		if c.connection != source {
 			return
@@ -147,7 +157,8 @@ func (c *client) reconnect() {
 	}
 	opened := &connection{gateway: gateway}
 	opened.route = gateway.router.NewConnection(routing.ConnectionOptions{
-		Deliver: func(items []byte) { c.deliverResponses(opened, slices.Clone(items)) },
+		Identity: clientIdentity,
+		Deliver:  func(items []byte) { c.deliverResponses(opened, slices.Clone(items)) },
 	})
 	c.connection = opened
 	c.core.SetConnected(c.clock.read())

@@ -148,7 +148,7 @@ func (a *singleUseAcquisition) handleOutcome(response *meridianv1.Response, subm
 	case isGranted:
 		a.holdGrant(response.Token)
 	case response.Status == meridianv1.Status_STATUS_LOCKED, response.Status == meridianv1.Status_STATUS_NOT_HELD:
-		a.cancel()
+		a.finish() // The ID is used, so the caller need not cancel its other copies.
 	}
 }
 

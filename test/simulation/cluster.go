@@ -61,6 +61,7 @@ func (s *simulation) startCluster() {
 	}
 	s.global = s.addGroup(config.GlobalGroup, roleVoter, "global", s.config.ListVoters(), len(founders.ListVoters()))
 	s.connectNodes()
+	s.setWallClocks()
 	for _, n := range s.nodes {
 		n.saveDiskImage()
 		n.start()
@@ -107,6 +108,23 @@ func (g *group) findLeader() (leader *role) {
 		}
 	}
 	return leader
+}
+
+func (g *group) hasMajority(matches func(*node) bool) bool {
+	count := 0
+	for _, n := range g.nodes {
+		if matches(n) {
+			count++
+		}
+	}
+	return 2*count > len(g.nodes)
+}
+
+func (s *simulation) drawMajority(g *group) (majority []*node) {
+	for _, index := range s.random.Perm(len(g.nodes))[:len(g.nodes)/2+1] {
+		majority = append(majority, g.nodes[index])
+	}
+	return majority
 }
 
 func (g *group) getSpare() *node { return g.nodes[g.founderCount] }

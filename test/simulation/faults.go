@@ -22,6 +22,7 @@ var faults = []fault{
 	{"node pause", 3, func(s *simulation, n *node) { n.pauseUntil(s.drawFaultEnd()) }},
 	{"unnoticed pause", 3, func(s *simulation, n *node) { s.pauseUnnoticed(n, s.selectRegion(s.drawRegion()), s.drawFaultEnd()) }},
 	{"clock rate change", 1, func(s *simulation, n *node) { n.clock.setRate(s.drawBoundRate()) }},
+	{"wall clock jump", 2, (*simulation).jumpWallClock},
 
 	{"disk error", 2, func(_ *simulation, n *node) { n.armDiskFault(func() error { return syscall.EIO }) }},
 	{"full disk", 1, func(s *simulation, n *node) { n.fullUntil = s.drawFaultEnd() }},

@@ -31,7 +31,7 @@ func (n *node) executeCall(request *meridianv1.Request, handle responseHandler) 
 	}
 	if gateway.adapter == nil {
 		gateway.adapter = &adapter{gateway: gateway, handlersByID: map[uint64]func(*meridianv1.Response){}}
-		gateway.adapter.route = gateway.router.NewConnection(routing.ConnectionOptions{Deliver: gateway.adapter.dispatchResponses})
+		gateway.adapter.route = gateway.router.NewConnection(routing.ConnectionOptions{Identity: clientIdentity, Deliver: gateway.adapter.dispatchResponses})
 	}
 	gateway.post(func() { gateway.adapter.transmit(request.CloneVT(), maxAdapterAttempts, handle) })
 }
@@ -49,7 +49,7 @@ func (a *adapter) transmit(request *meridianv1.Request, attemptCount int, handle
 			s.scheduleAfter(s.drawLANDelay(), func() { handle(response, submittedAt) })
 		}
 	}
-	s.requireNoError(a.gateway.router.SubmitFrame(a.route, protocol.AppendItem(nil, request)))
+	a.gateway.submitFrame(a.route, protocol.AppendItem(nil, request))
 }
 
 func (a *adapter) dispatchResponses(items []byte) {

@@ -12,9 +12,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// livenessTimeout is below the time for which a client renews an unused
+// defaultLivenessTimeout is below the time for which a client renews an unused
 // attachment, whose expiry would otherwise hide an orphan lock.
-const livenessTimeout = 30 * time.Second
+const defaultLivenessTimeout = 30 * time.Second
 
 // waitUntil runs the simulation until check returns nil.
 func (s *simulation) waitUntil(check func() error) {
@@ -29,8 +29,8 @@ func (s *simulation) waitUntil(check func() error) {
 			drift := s.timing.MaxClockDrift
 			recoveryWait = drift.Stretch(drift.Stretch(clock.FromMilliseconds(round.WaitMs)))
 		}
-		if s.now-startedAt > livenessTimeout+recoveryWait {
-			s.failCheck(checkLiveness, "after %s, %v", livenessTimeout+recoveryWait, err)
+		if s.now-startedAt > s.livenessTimeout+recoveryWait {
+			s.failCheck(checkLiveness, "after %s, %v", s.livenessTimeout+recoveryWait, err)
 		}
 	}
 }

@@ -53,8 +53,8 @@ type rule struct {
 
 // link is one direction between two nodes. Without a fault, each lane is in order.
 type link struct {
-	delay         time.Duration
-	lastArrivalAt [peerpb.Lane_LANE_BULK + 1]time.Duration
+	delay                       time.Duration
+	lastArrivalAt, queueEmptyAt [peerpb.Lane_LANE_BULK + 1]time.Duration
 }
 
 type network struct {
@@ -166,6 +166,7 @@ func (n *node) receiveEnvelope(envelope *peerpb.Envelope) {
 			if r.simulation.options.TracesMessages {
 				r.simulation.tracef("message %s > %s %v", envelope.From, r, &peerpb.Envelope{Body: envelope.Body})
 			}
+			r.chargeEnvelope(envelope)
 			r.actor.Receive(envelope)
 		})
 	}

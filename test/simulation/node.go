@@ -13,10 +13,11 @@ import (
 // node is a machine, and the server process that runs on it.
 type node struct {
 	*config.Node
-	simulation *simulation
-	index      int
-	groups     []*group
-	clock      *driftingClock
+	simulation     *simulation
+	index          int
+	groups         []*group
+	clock          *driftingClock
+	wallClockError time.Duration
 	// config is the node's file. It changes only while the process is stopped.
 	config *config.Config
 	// disk is replaced by a copy when the process stops, so the rest of an
@@ -26,10 +27,10 @@ type node struct {
 	// markers belong to the machine, so they are in no image of its disk.
 	markers vfs.MemoryMarkers
 
-	isRunning              bool
-	isDestroyed            bool
-	startedAt, pausedUntil time.Duration
-	relayCandidates        relay.Candidates[*node]
+	isRunning                        bool
+	isDestroyed                      bool
+	bootedAt, startedAt, pausedUntil time.Duration
+	relayCandidates                  relay.Candidates[*node]
 	// wanLinks is indexed by the destination's index.
 	wanLinks []*wanLink
 	// roles is indexed by meridianv1.Role, and empty while the process is stopped.
@@ -82,7 +83,7 @@ func (n *node) cutPower(restartAt time.Duration) {
 	n.kill(restartAt)
 	n.disk.Crash(n.simulation.random.Rand)
 	n.markers = nil
-	n.clock = n.simulation.newClock(true, n.isRemoteAcceptor())
+	n.clock, n.bootedAt = n.simulation.newClock(true, n.isRemoteAcceptor()), n.simulation.now
 }
 
 // destroy stops the node forever.
@@ -118,10 +119,10 @@ func (n *node) runWhenResumed(action func()) {
 }
 
 // handleFailure restarts a process that stopped itself because of an injected
-// disk error. Any other cause is a violation.
+// disk error, or to reject an incomplete restore. Any other cause is a violation.
 func (n *node) handleFailure(err error) {
 	s := n.simulation
-	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && !s.needsRestore {
 		s.failCheck(checkNoFailure, "%s: %v", n, err)
 	}
 	s.tracef("%s fails: %v", n, err)

@@ -148,6 +148,7 @@ func (s *simulation) startRepairs() {
 		// Only now, because a delayed request could otherwise meet a damaged disk.
 		if s.now >= s.faultsEndAt {
 			s.attestCurrentDisks()
+			s.repairWallClocks()
 		}
 		return false
 	})

@@ -10,6 +10,8 @@ import (
 	"github.com/cinderholt/meridian/internal/replication"
 )
 
+const witnessRegion = "witness"
+
 // parameters describes the cluster of one run.
 type parameters struct {
 	// groupSizes has the replica count of each region's group.
@@ -31,6 +33,10 @@ type parameters struct {
 	timing    config.Timing
 	tuning    replication.Tuning
 	clockMode clockMode
+	capacity  capacity
+	// needsWallClocks keeps the wall clocks of a majority of the voters correct. Tokens
+	// rest on them after an operator has discarded every record of the earlier ones.
+	needsWallClocks bool
 	// Each delay is the greatest without a fault. Network delays are one-way.
 	wanDelay, lanDelay, diskDelay, stepCost time.Duration
 	// encodesMessages gives each receiver a decoded copy, as a socket would.
@@ -107,7 +113,7 @@ func (p *parameters) buildConfig() *config.Config {
 		}
 	}
 	for i := range p.witnessCount {
-		addConfigNode(cfg, config.Node{Name: fmt.Sprint("witness", i), Region: "witness", Voter: true, Witness: true}, false)
+		addConfigNode(cfg, config.Node{Name: fmt.Sprint("witness", i), Region: witnessRegion, Voter: true, Witness: true}, false)
 	}
 	for i, policy := range p.policies {
 		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: formatNamespace(i), Group: formatRegion(i), Policy: policy})

@@ -81,6 +81,12 @@ func (r *role) openActor() (err error) {
 	return err
 }
 
+// submitFrame charges only a copy, because a gateway decodes frames on other threads.
+func (r *role) submitFrame(route *routing.Connection, frame []byte) {
+	r.chargeCopy(len(frame))
+	r.simulation.requireNoError(r.router.SubmitFrame(route, frame))
+}
+
 func (r *role) flushActor() {
 	r.actor.Flush()
 	if r.member != nil && !r.isStopped {
@@ -96,15 +102,17 @@ func (r *role) Node() *config.Node     { return r.node.Node }
 func (r *role) Config() *config.Config { return r.node.config }
 func (r *role) Logger() *slog.Logger   { return r.logger }
 func (r *role) Random() *rand.Rand     { return r.random }
-func (r *role) Now() clock.Instant     { return r.node.clock.read() }
-
-func (r *role) WallTime() time.Time {
-	return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(r.simulation.now)
+func (r *role) Now() clock.Instant {
+	return r.node.clock.read().Add(time.Duration(float64(r.stepWork) * r.node.clock.rate))
 }
 
 func (r *role) Send(envelope *peerpb.Envelope) {
-	if !r.isStopped {
-		envelope.From, envelope.FromRole = r.node.Name, r.kind
+	if r.isStopped {
+		return
+	}
+	if envelope.From, envelope.FromRole = r.node.Name, r.kind; r.simulation.capacity.isLimited() {
+		r.sendWithinCapacity(envelope)
+	} else {
 		r.simulation.sendEnvelope(r.node, envelope)
 	}
 }

@@ -1,5 +1,7 @@
 package simulation
 
+import "slices"
+
 // Scenario is a fault schedule. The seed chooses whatever it leaves open.
 type Scenario struct {
 	Name string
@@ -11,6 +13,18 @@ var Random = Scenario{"random", (*simulation).runRandomFaults}
 
 // RandomRejoins concentrates crashes and data loss in the rejoins of one group of either tier.
 var RandomRejoins = Scenario{"random-rejoins", (*simulation).runRandomRejoins}
+
+// RandomMistakes draws restores, reinitializations and rollbacks by a careless operator.
+var RandomMistakes = Scenario{"random-mistakes", (*simulation).runRandomMistakes}
+
+// RandomOutages draws faults that outlast a lease, and checks availability during them.
+var RandomOutages = Scenario{"random-outages", (*simulation).runRandomOutages}
+
+// RandomOverload draws a flood by one identity, and checks that it harms no other.
+var RandomOverload = Scenario{"random-overload", (*simulation).runRandomOverload}
+
+// Randomized lists the scenarios that draw their faults from the seed.
+var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomOutages, RandomOverload}
 
 // Directed lists the scenarios for sequences of faults that Random rarely draws.
 var Directed = []Scenario{
@@ -65,3 +79,6 @@ var Directed = []Scenario{
 	{"lapsing-destination", (*simulation).runLapsingDestination},
 	{"revoked-destination", (*simulation).runRevokedDestination},
 }
+
+// LongDirected lists the directed scenarios that outlast a default lease or the wait of a new global log.
+var LongDirected = slices.Concat(directedOutages, directedMistakes)

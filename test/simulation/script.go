@@ -133,9 +133,9 @@ func (s *simulation) waitForMessage(kind kindSet, action func()) {
 
 // waitForInstant returns before any message arrives that was sent when isMet became true.
 func (s *simulation) waitForInstant(description string, isMet func() bool) {
-	for deadline := s.now + livenessTimeout; !isMet(); s.runFor(s.lanDelay / 5) {
+	for deadline := s.now + s.livenessTimeout; !isMet(); s.runFor(s.lanDelay / 5) {
 		if s.now > deadline {
-			s.failCheck(checkLiveness, "after %s, expected that %s", livenessTimeout, description)
+			s.failCheck(checkLiveness, "after %s, expected that %s", s.livenessTimeout, description)
 		}
 	}
 }

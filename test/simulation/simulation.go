@@ -48,22 +48,25 @@ func (v *Violation) String() string {
 
 // The values of Violation.Check.
 const (
-	checkOneHolder  = "P1 one holder"
-	checkTokenOrder = "P2 token order"
-	checkDurability = "P3 durability"
-	checkReads      = "P4 linearizable reads"
-	checkLossNotice = "P5 loss notice"
-	checkHandover   = "P6 handover"
-	checkNoOrphan   = "orphan lock"
-	checkAgreement  = "replica agreement"
-	checkOneLeader  = "one leader per term"
-	checkLiveness   = "liveness"
-	checkNoFailure  = "unexpected failure"
+	checkOneHolder    = "P1 one holder"
+	checkTokenOrder   = "P2 token order"
+	checkDurability   = "P3 durability"
+	checkReads        = "P4 linearizable reads"
+	checkLossNotice   = "P5 loss notice"
+	checkHandover     = "P6 handover"
+	checkNoOrphan     = "orphan lock"
+	checkAgreement    = "replica agreement"
+	checkOneLeader    = "one leader per term"
+	checkAvailability = "availability"
+	checkIsolation    = "isolation"
+	checkLiveness     = "liveness"
+	checkNoFailure    = "unexpected failure"
 )
 
 type simulation struct {
 	scheduler
 	parameters
+	seed    uint64
 	options Options
 	result  Result
 	random  generator
@@ -72,9 +75,10 @@ type simulation struct {
 	nodes       []*node
 	nodesByName map[string]*node
 	// groups has the regional groups in region order, the spare group if any, and then global.
-	groups  []*group
-	global  *group
-	network network
+	groups            []*group
+	global            *group
+	network           network
+	correctWallClocks nodeSet
 	// directory is the newest that any voter has applied.
 	directory *meridianv1.Directory
 
@@ -85,17 +89,25 @@ type simulation struct {
 	// operations is the subset that the workload of this run uses.
 	operations []func(*client)
 	// faultsEndAt is when the last random fault and the workload end.
-	faultsEndAt time.Duration
+	faultsEndAt     time.Duration
+	livenessTimeout time.Duration
+	// hasDiscardedHistory is set once an operator has emptied or rolled back a majority's
+	// disks. A group then has several logs, so only clients' observations can be compared.
+	hasDiscardedHistory bool
+	// needsRestore is set while the cluster may wait for the operator to correct a mistake.
+	needsRestore bool
 }
 
 // Run simulates the scenario with seed, until its end or the first violation.
 func (c Scenario) Run(seed uint64, options Options) (result Result) {
 	s := &simulation{
-		options:     options,
-		result:      Result{Counters: map[string]int{}},
-		random:      generator{rand.New(rand.NewPCG(seed, 0))},
-		nodesByName: map[string]*node{},
-		namespaces:  map[string]*namespaceHistory{},
+		seed:            seed,
+		options:         options,
+		livenessTimeout: defaultLivenessTimeout,
+		result:          Result{Counters: map[string]int{}},
+		random:          generator{rand.New(rand.NewPCG(seed, 0))},
+		nodesByName:     map[string]*node{},
+		namespaces:      map[string]*namespaceHistory{},
 	}
 	defer func() {
 		result = s.result

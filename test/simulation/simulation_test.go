@@ -13,19 +13,31 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func runSeed(t *testing.T, scenario Scenario, seed uint64) map[string]int {
+	t.Helper()
+	result := scenario.Run(seed, Options{})
+	if result.Violation != nil {
+		t.Fatalf("go run ./test/simulation/cmd/simulate -trace %s", result.Violation)
+	}
+	return result.Counters
+}
+
 func runSeeds(t *testing.T, scenario Scenario, seedCount uint64) map[string]int {
 	t.Helper()
 	totals := map[string]int{}
 	for seed := range seedCount {
-		result := scenario.Run(seed, Options{})
-		if result.Violation != nil {
-			t.Fatalf("go run ./test/simulation/cmd/simulate -trace %s", result.Violation)
-		}
-		for name, count := range result.Counters {
+		for name, count := range runSeed(t, scenario, seed) {
 			totals[name] += count
 		}
 	}
 	return totals
+}
+
+func requireEvents(t *testing.T, totals map[string]int, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		require.Positive(t, totals[name], name)
+	}
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -34,13 +46,11 @@ func TestRandomFaults(t *testing.T) {
 	for _, kind := range faults {
 		require.Positive(t, totals["fault: "+kind.name], kind.name)
 	}
-	for _, name := range []string{
+	requireEvents(t, totals,
 		"grants", "lost grants", "reads", "validated tokens", "proclamations", "forced releases", "completed moves", "aborted moves",
 		"expired leases", "dropped tables", "damaged disks", "durability checks", "replaced members", "destroyed regions",
 		"relayed links", "added groups", "removed groups", "assignments to an added group", "single-use grants", "late single-use acquires",
-	} {
-		require.Positive(t, totals[name], name)
-	}
+	)
 }
 
 func TestRandomRejoins(t *testing.T) {
@@ -50,13 +60,35 @@ func TestRandomRejoins(t *testing.T) {
 	require.Positive(t, totals["rejoin steps of a ROLE_VOTER"])
 }
 
+func TestRandomMistakes(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomMistakes, 10), "restores", "rollbacks of a majority", "grants after a mistake")
+}
+
+func TestRandomOutages(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomOutages, 12), obligationMachineDown, obligationSplit, obligationNoGlobalQuorum)
+}
+
+func TestFloodHarmsNoOtherIdentity(t *testing.T) {
+	t.Parallel()
+	for index := range floodKinds {
+		t.Run(floodKinds[index].name, func(t *testing.T) {
+			t.Parallel()
+			requireEvents(t, runSeed(t, RandomOverload, uint64(index)), "flood: "+floodKinds[index].name, "cycles of a flooder's neighbor")
+		})
+	}
+}
+
 func TestDirectedScenarios(t *testing.T) {
 	t.Parallel()
-	for _, scenario := range Directed {
-		t.Run(scenario.Name, func(t *testing.T) {
-			t.Parallel()
-			runSeeds(t, scenario, 10)
-		})
+	for seedCount, scenarios := range map[uint64][]Scenario{10: Directed, 3: LongDirected} {
+		for _, scenario := range scenarios {
+			t.Run(scenario.Name, func(t *testing.T) {
+				t.Parallel()
+				runSeeds(t, scenario, seedCount)
+			})
+		}
 	}
 }
 

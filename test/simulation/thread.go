@@ -9,6 +9,8 @@ type thread struct {
 	stepCost  time.Duration
 	flush     func()
 	busyUntil time.Duration
+	// stepWork is the processor time that the current step has used, beyond stepCost.
+	stepWork time.Duration
 	// Invariant: a drain is scheduled if mailbox is not empty.
 	mailbox   []func()
 	isStopped bool
@@ -51,8 +53,11 @@ func (t *thread) runInputs(inputs ...func()) {
 	if !t.isStopped {
 		t.flush()
 	}
+	t.stepWork = 0
+}
+
+func (t *thread) chargeWork(work time.Duration) {
+	t.stepWork, t.busyUntil = t.stepWork+work, t.busyUntil+work
 }
 
 func (t *thread) pauseUntil(end time.Duration) { t.busyUntil = max(t.busyUntil, end) }
-
-func (t *thread) isPaused() bool { return t.busyUntil > t.scheduler.now+t.stepCost }

@@ -61,9 +61,12 @@ func (s *simulation) drawLockName() string {
 	return lockNames[s.random.IntN(1+s.random.IntN(len(lockNames)))]
 }
 
+func (s *simulation) getLongestTTL() time.Duration {
+	return max(clock.FromMilliseconds(s.directory.GetDurationMs()), protocol.MinSessionTTL)
+}
+
 func (s *simulation) drawTTL() time.Duration {
-	longest := max(clock.FromMilliseconds(s.directory.GetDurationMs()), protocol.MinSessionTTL)
-	return drawItem(s.random, protocol.MinSessionTTL, longest)
+	return drawItem(s.random, protocol.MinSessionTTL, s.getLongestTTL())
 }
 
 func (s *simulation) drawReleaseTime() time.Duration {

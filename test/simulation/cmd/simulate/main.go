@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"github.com/cinderholt/meridian/test/simulation"
 )
@@ -50,12 +51,13 @@ func main() {
 }
 
 func selectScenarios(name string) ([]simulation.Scenario, error) {
-	all := append([]simulation.Scenario{simulation.Random, simulation.RandomRejoins}, simulation.Directed...)
+	directed := slices.Concat(simulation.Directed, simulation.LongDirected)
+	all := slices.Concat(simulation.Randomized, directed)
 	switch name {
 	case "all":
 		return all, nil
 	case "directed":
-		return simulation.Directed, nil
+		return directed, nil
 	}
 	names := []string{"all", "directed"}
 	for _, scenario := range all {

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/peerpb"
+)
+
+const (
+	// messageCostInBytes is an actor's work for one message, besides its size.
+	messageCostInBytes = 256
+	// A byte that is only copied is cheaper than one that is decoded, logged and applied.
+	copyCostDivisor = 8
+	// maxLinkQueueDelay is when the transport drops a message that it has not sent.
+	maxLinkQueueDelay = 3 * time.Second
+)
+
+// capacity limits the speed of actors and links. The zero value is unlimited.
+type capacity struct {
+	// costPerByte is the processor time that a replica needs for one byte of input.
+	costPerByte time.Duration
+	// Each bandwidth is that of one lane of one link, in bytes per second.
+	lanBandwidth, wanBandwidth int
+}
+
+func (c capacity) isLimited() bool { return c != capacity{} }
+
+// chargeBytes makes the current step of r longer.
+func (r *role) chargeBytes(size int) {
+	r.chargeWork(time.Duration(messageCostInBytes+size) * r.simulation.capacity.costPerByte)
+}
+
+func (r *role) chargeCopy(size int) { r.chargeBytes(size / copyCostDivisor) }
+
+func (r *role) chargeEnvelope(envelope *peerpb.Envelope) {
+	switch {
+	case !r.simulation.capacity.isLimited():
+	case r.kind == roleGateway:
+		r.chargeCopy(envelope.SizeVT())
+	default:
+		r.chargeBytes(envelope.SizeVT())
+	}
+}
+
+// sendWithinCapacity sends envelope after the work of the current step, and after
+// the earlier messages of its lane.
+func (r *role) sendWithinCapacity(envelope *peerpb.Envelope) {
+	s, size := r.simulation, envelope.SizeVT()
+	r.chargeCopy(size)
+	departureAt := s.now + r.stepWork
+	if to := s.nodesByName[envelope.To]; to != nil && to != r.node {
+		bandwidth, queueEmptyAt := s.capacity.wanBandwidth, &s.network.links[r.node.index][to.index].queueEmptyAt[envelope.Lane]
+		if to.Region == r.node.Region {
+			bandwidth = s.capacity.lanBandwidth
+		}
+		if *queueEmptyAt-departureAt > maxLinkQueueDelay {
+			s.countEvent("messages dropped by a full link")
+			return
+		}
+		departureAt = max(departureAt, *queueEmptyAt) + time.Duration(size)*time.Second/time.Duration(bandwidth)
+		*queueEmptyAt = departureAt
+	}
+	s.scheduleAt(departureAt, func() { s.sendEnvelope(r.node, envelope) })
+}

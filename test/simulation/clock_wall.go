@@ -1,0 +1,43 @@
+package simulation
+
+import "time"
+
+const (
+	maxWallClockError = 20 * 365 * 24 * time.Hour
+	// maxWallClockSkew is the error of a wall clock that counts as correct.
+	maxWallClockSkew = 10 * time.Second
+)
+
+var runStartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func (r *role) WallTime() time.Time {
+	return runStartTime.Add(r.simulation.now + r.node.wallClockError)
+}
+
+// jumpWallClock sets the wall clock of n to any time, unless the run needs it to be correct.
+func (s *simulation) jumpWallClock(n *node) {
+	limit := drawItem(s.random, maxWallClockSkew, maxWallClockError)
+	if s.correctWallClocks.contains(n) {
+		limit = maxWallClockSkew
+	}
+	n.wallClockError = drawItem[time.Duration](s.random, -1, 1) * s.random.drawLogDuration(maxWallClockSkew/16, limit)
+}
+
+// setWallClocks runs before the nodes start.
+func (s *simulation) setWallClocks() {
+	if s.needsWallClocks {
+		s.correctWallClocks = newNodeSet(s.drawMajority(s.global)...)
+	}
+	for _, n := range s.nodes {
+		s.jumpWallClock(n)
+	}
+}
+
+// repairWallClocks ends that fault only if the global log is recovering, since nothing else may need the time.
+func (s *simulation) repairWallClocks() {
+	if s.directory.GetRecovery() != nil {
+		for _, n := range s.nodes {
+			n.wallClockError = 0
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+var directedMistakes = []Scenario{
+	{"restore-after-longer-duration", (*simulation).runRestoreAfterLongerDuration},
+	{"init-without-backup", (*simulation).runInitWithoutBackup},
+	{"repeated-restore", (*simulation).runRepeatedRestore},
+	{"reinitialized-voters", (*simulation).runReinitializedVoters},
+	{"region-left-running", (*simulation).runRegionLeftRunning},
+	{"init-on-live-members", (*simulation).runInitOnLiveMembers},
+	{"group-rollback", (*simulation).runGroupRollback},
+	{"global-rollback", (*simulation).runGlobalRollback},
+	{"cluster-rollback", (*simulation).runClusterRollback},
+	{"false-disk-attestation", (*simulation).runFalseDiskAttestation},
+	{"false-destruction", (*simulation).runFalseDestruction},
+}
+
+// startMistakeScript starts three regions whose clients contend for a lock under any policy.
+func (s *simulation) startMistakeScript() {
+	s.configureScript(drawItem(s.random, 1, 3), 1, 1)
+	s.policies = []string{drawItem(s.random, "any-peer", "majority", "pinned")}
+	s.needsWallClocks = true
+	s.startScript()
+	s.startRepairs()
+	s.startLongHolders()
+	s.runFor(time.Second)
+}
+
+// advanceHistory raises the duration and the tokens, and may move the namespace.
+func (s *simulation) advanceHistory() {
+	s.setDuration(drawItem(s.random, scriptDuration, longestDuration))
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: s.drawRegion()})
+	s.runFor(3 * time.Second)
+	held := s.holdLock(s.drawRegion(), s.getLongestTTL())
+	s.pollUntil(time.Second/2, func() bool {
+		if s.now >= s.faultsEndAt {
+			held.client.runStep(func() { held.release("") })
+		}
+		return s.now >= s.faultsEndAt
+	})
+	s.addContender(s.drawRegion())
+}
+
+// runRestoreAfterLongerDuration restores a backup that predates a longer duration.
+func (s *simulation) runRestoreAfterLongerDuration() {
+	s.startMistakeScript()
+	backup := s.directory
+	s.setDuration(longestDuration)
+	s.runFor(3 * time.Second)
+	s.restoreCluster(restorePlan{backup: backup})
+	s.finishMistakes()
+}
+
+// runInitWithoutBackup starts a new cluster at once, with or without a higher generation.
+func (s *simulation) runInitWithoutBackup() {
+	s.startMistakeScript()
+	s.advanceHistory()
+	s.restoreCluster(restorePlan{keepsGeneration: drawItem(s.random, 0, allNodes)})
+	s.finishMistakes()
+}
+
+// runRepeatedRestore restores one backup twice with one generation.
+func (s *simulation) runRepeatedRestore() {
+	s.startMistakeScript()
+	backup := s.directory
+	s.restoreCluster(restorePlan{backup: backup})
+	s.runFor(s.getRecoveryTime())
+	s.advanceHistory()
+	s.restoreCluster(restorePlan{backup: backup, keepsGeneration: allNodes})
+	s.finishMistakes()
+}
+
+// runReinitializedVoters starts a new global log while the replicas follow the old one.
+func (s *simulation) runReinitializedVoters() {
+	s.startMistakeScript()
+	backup := drawItem(s.random, nil, s.directory)
+	s.advanceHistory()
+	s.reinitializeNodes(s.global.nodes, backup)
+	for range 20 { // The new log's index overtakes the old one's.
+		s.runFor(time.Second)
+		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: s.drawRegion()})
+		s.setDuration(drawDelegationDuration(s.random))
+	}
+	s.runFor(s.getRecoveryTime())
+	s.finishMistakes()
+}
+
+// runRegionLeftRunning restores every region but the owner, which is cut off and returns later.
+func (s *simulation) runRegionLeftRunning() {
+	s.startMistakeScript()
+	backup, owner := s.directory, s.selectRegion("b")
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.runFor(3 * time.Second)
+	// The new voters elect a leader only once all of them run.
+	owner &^= newNodeSet(s.global.nodes...)
+	cuts := s.separateNodes(owner, ^owner, allKinds)
+	s.restoreCluster(restorePlan{backup: backup, leftRunning: owner, keepsGeneration: drawItem(s.random, 0, allNodes)})
+	s.runFor(s.getRecoveryTime())
+	s.removeRules(cuts...)
+	s.runFor(s.getRecoveryTime())
+	s.finishMistakes()
+}
+
+// runInitOnLiveMembers empties a majority of a running group of either tier, and runs init on it.
+func (s *simulation) runInitOnLiveMembers() {
+	s.startMistakeScript()
+	s.advanceHistory()
+	g := drawItem(s.random, s.groups[0], s.global)
+	s.reinitializeNodes(g.nodes[:len(g.nodes)/2+1], nil)
+	s.separateNodes(newNodeSet(g.nodes[len(g.nodes)/2+1:]...), newNodeSet(g.nodes...), allKinds)
+	s.runFor(5 * time.Second)
+	s.attestAllDisksCurrent(g)
+	s.runFor(s.getRecoveryTime())
+	s.finishMistakes()
+}
+
+// runRollback restores the disks of the nodes that selectNodes returns. No operator helps afterwards.
+func (s *simulation) runRollback(selectNodes func() []*node) {
+	s.startMistakeScript()
+	image := s.saveClusterImage()
+	s.advanceHistory()
+	s.rollBackDisks(selectNodes(), image, s.random.drawBool(0.5))
+	s.runFor(3 * time.Second)
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: s.drawRegion()})
+	s.finishMistakes()
+}
+
+func (s *simulation) runGroupRollback() {
+	s.runRollback(func() []*node { return s.findGroup(s.getScriptNamespace().Group).nodes })
+}
+
+func (s *simulation) runGlobalRollback() { s.runRollback(func() []*node { return s.global.nodes }) }
+
+func (s *simulation) runClusterRollback() { s.runRollback(func() []*node { return s.nodes }) }
+
+// runFalseDiskAttestation attests a rolled back majority as current while the only current disk is down.
+func (s *simulation) runFalseDiskAttestation() {
+	s.startMistakeScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.advanceHistory()
+	for _, n := range g.nodes[len(g.nodes)/2+1:] {
+		n.kill(s.now + scriptDuration*2)
+	}
+	s.rollBackDisks(g.nodes[:len(g.nodes)/2+1], image, s.random.drawBool(0.5))
+	s.runFor(time.Second + exchangeTime)
+	s.attestAllDisksCurrent(g)
+	s.runFor(scriptDuration)
+	s.finishMistakes()
+}
+
+// runFalseDestruction attests the running owner as destroyed.
+func (s *simulation) runFalseDestruction() {
+	s.startMistakeScript()
+	s.attestLiveRegionDestroyed("a")
+	s.finishMistakes()
+}
