@@ -5,10 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"strings"
 )
 
 var failedTestPattern = regexp.MustCompile(`(?m)^--- (FAIL: \w+)`)
+
+// treePattern matches the first directory of a path, inside internal/ or beside it.
+var treePattern = regexp.MustCompile(`^(\.\./)?[^/]+`)
 
 // findFailingTest returns the first test of the mutated package tree that fails, or "".
 func findFailingTest(m *mutation) (string, error) {
@@ -21,7 +23,7 @@ func findFailingTest(m *mutation) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	tree, _, _ := strings.Cut(m.file, "/")
+	tree := treePattern.FindString(m.file)
 	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "./internal/"+tree+"/...").CombinedOutput()
 	if match := failedTestPattern.FindSubmatch(output); match != nil {
 		return string(match[1]), nil
