@@ -147,3 +147,16 @@ func TestDeactivationDropsTheVoteOfAWriteInProgress(t *testing.T) {
 	n.CompleteWrite(write)
 	require.Empty(t, n.sent)
 }
+
+func TestBurstOfHeartbeatResponsesCausesOneAppend(t *testing.T) {
+	n := startNode(3)
+	n.winElection(t)
+	for range 2 {
+		n.advanceTime(n.HeartbeatInterval())
+		n.sent = nil
+		for range 100 {
+			n.receive(raftpb.MsgHeartbeatResp, 2, &peerpb.RaftMessage{})
+		}
+		require.Len(t, n.takeSent(MessageAppend), 1)
+	}
+}

@@ -7,6 +7,7 @@
 //	writes.go    An append is reported to the library before it is durable.
 //	progress.go  A member that lost entries rejects a heartbeat's commit index,
 //	             and the leader then lowers that member's match index.
+//	probes.go    A burst of heartbeat responses causes only one append.
 //	reads.go     A group of one voter confirms no read before a commit in its term.
 //	timelines.go A leader of a later timeline may lack a follower's committed entries.
 package raftadapter
@@ -97,6 +98,7 @@ type Node struct {
 
 	pendingWrite      Write
 	deactivationCount int
+	sentAppends       map[uint64]sentAppend
 	reads             readState
 	election          electionState
 }
@@ -105,7 +107,7 @@ type Node struct {
 // and LoadEntries, and then calls Restart.
 func New(options Options, hardState storage.HardState) *Node {
 	return &Node{
-		options: options, environment: options.Environment, log: &memoryLog{}, hardState: hardState,
+		options: options, environment: options.Environment, log: &memoryLog{}, hardState: hardState, sentAppends: map[uint64]sentAppend{},
 		membership: &peerpb.Membership{}, reads: readState{lastID: options.Environment.Random().Uint64()},
 	}
 }
@@ -236,6 +238,9 @@ func (n *Node) stepLibrary(message *raftpb.Message) {
 }
 
 func (n *Node) sendMessage(message *raftpb.Message) {
+	if message.GetType() == MessageAppend && len(message.GetEntries()) > 0 && !n.recordAppend(message) {
+		return
+	}
 	if message.GetType() == MessageVoteResponse && !message.GetReject() {
 		n.resetElectionTimer(n.environment.Now())
 	}
