@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -198,4 +200,25 @@ func TestMarkerDetectsAForgottenVote(t *testing.T) {
 	require.False(t, leader.member.hasReachedMarker(marker))
 	marker.Term, marker.Vote = marker.Term+1, 0
 	require.False(t, leader.member.hasReachedMarker(marker))
+}
+
+func TestDelayedMessagesOfAnEarlierInitializationHaveNoEffect(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	followers[0].restartMember()
+	var delayed []*peerpb.Envelope
+	for range 50 {
+		require.True(t, leader.member.Propose([]byte("old")))
+		g.runFor(actor.TickInterval)
+		delayed = append(delayed, g.inFlight...)
+	}
+	for _, node := range append(followers, leader) {
+		node.initializeMember()
+	}
+	g.waitForLeader().commit("new")
+
+	g.inFlight = append(g.inFlight, delayed...)
+	require.True(t, g.waitForLeader().member.IsHistoryProven())
+	for _, node := range g.nodes {
+		require.Equal(t, "new", node.state)
+	}
 }

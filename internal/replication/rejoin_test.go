@@ -64,3 +64,13 @@ func TestNodeWithSecondMemberIDReturnsToItsVotingOne(t *testing.T) {
 	require.Equal(t, "follower", node.member.GetStatus().State)
 	require.Len(t, leader.member.Membership().Members, 3)
 }
+
+// A voter may learn of the candidate's next incarnation while its vote waits for a sync.
+func TestVoteForAnEarlierStartIsDropped(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	candidate, vote := leader.member, &peerpb.RaftMessage{Type: int32(raftadapter.MessageVoteResponse), To: leader.member.getID()}
+	followers[0].member.addRecoveryFields(leader.name, vote)
+	require.True(t, candidate.admitRaftMessage(followers[0].name, vote))
+	vote.CandidateStartId++
+	require.False(t, candidate.admitRaftMessage(followers[0].name, vote))
+}

@@ -83,12 +83,10 @@ func (s *simulation) runCommitBetweenReplies() {
 	s.removeRules(lateAppends)
 	s.waitForCondition("the lock is granted", func() bool { return isGranted })
 
-	// The leader's disk has everything that it synced, so the attestation is true.
+	// The leader's disk has everything that it synced, so it resumes from its marker.
 	s.removeRules(s.network.rules...)
 	s.separateNodes(late, newNodeSet(g.nodes...), allKinds)
-	leaderNode.cutPower(s.now)
-	s.runFor(exchangeTime)
-	s.attestDiskCurrent(leaderNode.roles[g.role])
+	leaderNode.kill(s.now)
 	s.runFor(scriptDuration)
 	s.finishScript()
 }

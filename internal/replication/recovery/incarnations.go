@@ -141,10 +141,13 @@ func (m *Machine) resumeFromMarker(local Local) bool {
 	return isConfirmed
 }
 
+// IsOwnNonce reports whether nonce is that of a query of this process.
+func (m *Machine) IsOwnNonce(nonce uint64) bool { return nonce-m.startID <= m.round.nonce-m.startID }
+
 // checkNonce reports a reply to a query that this process never sent. Replies go to
 // the node's configured address, so a second process elsewhere never recovers.
 func (m *Machine) checkNonce(nonce uint64, from string, now clock.Instant) {
-	if nonce-m.startID > m.round.nonce-m.startID && now >= m.nextDuplicateReportAt {
+	if !m.IsOwnNonce(nonce) && now >= m.nextDuplicateReportAt {
 		m.nextDuplicateReportAt = now.Add(duplicateReportInterval)
 		m.addAction(ReportDuplicate{from})
 	}
