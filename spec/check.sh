@@ -7,6 +7,7 @@ set -euo pipefail
 export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS'
 export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
+export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
 quick_cases='
 restore 0                4
 restore ALL_REPORTED     4
@@ -59,7 +60,26 @@ acceptors CONFIRM_STORED          1 1 0
 acceptors REPLICA_CATCH_UP        1 1 0
 acceptors RESTART_PROMISE         1 1 0
 acceptors ACK_CURRENT_LOG         1 1 0
-acceptors ACCEPTORS_IN_TERMS      1 0 1'
+acceptors ACCEPTORS_IN_TERMS      1 0 1
+recovery 0                   2 2 2 1
+recovery 0                   3 2 2 0
+recovery ALL_REPLIES         1 2 2 0
+recovery SECOND_ROUND        2 2 2 0
+recovery ADOPT_TERM          1 2 2 0
+recovery VOTE_FLOOR          1 2 2 0
+recovery REJOIN_COMMIT       2 2 2 0
+recovery MARKER_POSITION     1 2 2 0
+recovery MARKER_RECOVERED    1 2 2 0
+recovery MARKER_FLOOR        2 2 2 0
+recovery MARKER_UNPROVEN     3 2 2 0
+recovery INCARNATION_ROUNDS  2 2 2 1
+recovery INCARNATION_REJOIN  2 2 3 1
+recovery INCARNATION_WITNESS 3 2 2 1
+recovery UNPROVEN_MAJORITY   2 2 2 0
+recovery UNPROVEN_FLOOR      2 2 2 0
+recovery UNPROVEN_TERM       2 2 2 0
+recovery UNPROVEN_VOTE       2 2 2 0
+recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
 restore 0 5
@@ -72,7 +92,10 @@ delegation 0 1 1 5 0 1
 delegation 0 2 1 5 0 1
 delegation 0 1 1 4 1 1
 acceptors 0 1 0 1
-acceptors 0 3 1 0'
+acceptors 0 3 1 0
+recovery 0 4 2 2 0
+recovery 0 3 2 3 1
+recovery 0 3 3 3 0'
 
 check_case() {
   local model=$1 options=("OMIT=$2") outcome=incomplete expected=counterexample

@@ -15,8 +15,9 @@ confirmation of the attested nodes, and the locks of their namespaces are lost.
 It is rejected while one of them answers. If one is only partitioned, or ever
 runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
 
-	diskCurrentRisk = `The node will vote without hearing from every member. If its disk was restored
-or rolled back, ACKNOWLEDGED GRANTS CAN BE LOST AND A LOCK CAN HAVE TWO HOLDERS.
+	diskCurrentRisk = `The node will vote without hearing from every member. The group cannot verify
+the disk, so it continues as after a power failure, which is safe in any case:
+A REGIONAL GROUP LOSES ALL OF ITS LOCKS, and waits until they have expired.
 Start the missing members instead if that is possible.`
 )
 

@@ -113,7 +113,7 @@ func TestInvalidCommandLinesNameTheCause(t *testing.T) {
 		"delegation set-duration 15":                    "unit",
 		"attest destroyed --region east":                "TWO HOLDERS",
 		"attest destroyed --region east --confirm west": "--confirm east",
-		"attest disk-current node --role voter":         "TWO HOLDERS",
+		"attest disk-current node --role voter":         "LOSES ALL OF ITS LOCKS",
 	} {
 		require.Contains(t, runCommandLine(t, record, commandLine, exitUsage), expected, commandLine)
 	}

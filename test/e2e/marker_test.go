@@ -78,3 +78,31 @@ func TestInitOnAMemberOfALiveGroupLosesNoLock(t *testing.T) {
 	c.recoverNodes(node.Name)
 	load.requireNoLockLost()
 }
+
+// Every disk of a group returns to a copy that lacks a grant whose holder still runs.
+func TestRestoredGroupRepeatsNoToken(t *testing.T) {
+	const path = "us-east/restored"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
+	replicas, copyDirectory := c.Config().ListReplicas(usEast), t.TempDir()
+	copyDisks := func(c *testCluster, copyDisk func(target, backupDirectory string) error) {
+		require.NoError(c.t, c.Kill(replicas...))
+		for _, replica := range replicas {
+			require.NoError(c.t, copyDisk(replica, copyDirectory))
+		}
+	}
+	for name, rebootedNodes := range map[string][]string{"behind the markers": nil, "after a reboot": replicas} {
+		c.runStep(name, func(t *testing.T, c *testCluster) {
+			copyDisks(c, c.SaveDisk)
+			c.recoverNodes(replicas...)
+			forgotten := c.acquireLock(usEast, path)
+
+			copyDisks(c, c.RestoreDisk)
+			require.NoError(t, c.EmulateReboot(rebootedNodes...))
+			require.NoError(t, c.StartNodes(c.ctx, replicas...))
+			next := c.acquireLock(usEast, path)
+			require.False(t, forgotten.Valid())
+			require.Greater(t, next.Token(), forgotten.Token())
+			require.NoError(t, next.Release(c.ctx))
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (s *simulation) runReturningMachine() {
 	var cuts []*rule
 	if s.random.drawBool(0.5) {
 		// The lagging member learns of the second machine only with its rejoin entry.
-		cuts = s.separateNodes(newNodeSet(moved), newNodeSet(lagging), allKinds)
+		cuts = s.separateNodes(newNodeSet(moved, g.getSpare()), newNodeSet(lagging), allKinds)
 	}
 	moved.kill(s.now)
 	firstDisk, firstMarkers := moved.disk.Clone(), moved.markers
@@ -64,5 +64,6 @@ func (s *simulation) runReturningMachine() {
 	moved.kill(s.now + exchangeTime)
 	moved.disk, moved.markers = firstDisk, firstMarkers
 	s.removeRules(cuts...)
+	s.dropMessages(newNodeSet(g.getSpare()), allNodes, kindRecovery)
 	s.requireNoOtherLeader(g, leader, followers)
 }

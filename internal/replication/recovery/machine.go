@@ -96,11 +96,15 @@ func (m *Machine) Tick(local Local, now clock.Instant) []Action {
 // ReceiveQuery answers the node called from, even while this member is inactive.
 func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, query Query) []Action {
 	m.learnIncarnations(query.Incarnations, now) // Guard INCARNATION_ROUNDS
+	membership := m.getNewestMembership(local)
+	if !local.hasEmptyLog() {
+		membership.Lineage = local.Membership.Lineage
+	}
 	m.addAction(SendReply{from, Reply{
 		Nonce:        query.Nonce,
 		Term:         local.Term,
 		Last:         getReportedPosition(local),
-		Membership:   m.getNewestMembership(local),
+		Membership:   membership,
 		Committed:    m.getNewestCommitted(local),
 		IsLeader:     local.IsLeader && m.isActive,
 		StartID:      m.startID,
@@ -121,7 +125,9 @@ func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, repl
 		return m.takeActions()
 	}
 	m.round.replies[from] = reply
-	if m.reportedCommitted.Position.IsBehind(reply.Committed.Position) {
+	// A node without a log passes on what it has heard, possibly from an earlier initialization.
+	correctsLineage := reply.Membership.Lineage != m.reportedMembership.Lineage && (reply.IsLeader || local.Membership.Lineage != 0 && reply.Membership.Lineage != 0)
+	if correctsLineage || m.reportedCommitted.Position.IsBehind(reply.Committed.Position) {
 		m.reportedCommitted, m.reportedMembership = reply.Committed, reply.Membership
 	}
 	m.adoptCommitIndex(local)
@@ -170,15 +176,21 @@ func (m *Machine) takeActions() (actions []Action) {
 	return actions
 }
 
+// isReportNewer reports whether reportedCommitted continues the member's own log.
+func (m *Machine) isReportNewer(local Local) bool {
+	lineage := local.Membership.Lineage
+	return local.Applied.IsBehind(m.reportedCommitted.Position) && (lineage == 0 || lineage == m.reportedMembership.Lineage)
+}
+
 func (m *Machine) getNewestMembership(local Local) Membership {
-	if m.reportedMembership.Index > local.Membership.Index && local.Applied.IsBehind(m.reportedCommitted.Position) {
+	if m.reportedMembership.Index > local.Membership.Index && m.isReportNewer(local) {
 		return m.reportedMembership
 	}
 	return local.Membership
 }
 
 func (m *Machine) getNewestCommitted(local Local) CommittedEntry {
-	if local.Applied.IsBehind(m.reportedCommitted.Position) {
+	if m.isReportNewer(local) {
 		return m.reportedCommitted
 	}
 	return CommittedEntry{local.Applied, local.Term}

@@ -127,3 +127,15 @@ func TestVoteIsForOneStartOfItsCandidate(t *testing.T) {
 	require.EqualValues(t, 7, m.GetCandidateStartID("b"))
 	require.True(t, m.RecordCampaign("b", testTerm+1, 8))
 }
+
+// A node that is not a member may pass on what it heard before the group was initialized again.
+func TestMembershipOfAnotherLineageIsForgotten(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.receiveReply("spare", func(reply *Reply) {
+		reply.Membership, reply.Committed.Position = Membership{Index: 99, Lineage: 1}, raftlog.Position{Term: 9, Index: 99}
+	})
+	m.local.Membership.Lineage = 2
+	require.False(t, m.IsJoining(m.local))
+	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm, func(reply *Reply) { reply.Membership.Lineage = 2 })
+	require.True(t, m.IsActive())
+}

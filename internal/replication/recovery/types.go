@@ -26,8 +26,10 @@ type Membership struct {
 	// Index is that of the last change.
 	Index   raftlog.Index
 	Members []Member
-	// FoundingHash and Lineage are passed on to other nodes, and not interpreted.
-	FoundingHash, Lineage uint64
+	// FoundingHash is passed on to other nodes, and not interpreted.
+	FoundingHash uint64
+	// Lineage identifies one initialization of the group. It is 0 until a leader has set it.
+	Lineage uint64
 }
 
 func (m Membership) findMember(matches func(Member) bool) *Member {
