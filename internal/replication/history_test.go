@@ -222,3 +222,18 @@ func TestDelayedMessagesOfAnEarlierInitializationHaveNoEffect(t *testing.T) {
 		require.Equal(t, "new", node.state)
 	}
 }
+
+func TestMajorityThatStartsAtDifferentTimesElectsWithoutATimeout(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	leader.isIsolated = true
+	for delay := time.Duration(0); delay < time.Second; delay += 3 * actor.TickInterval {
+		followers[0].isIsolated = true
+		followers[1].restartMember()
+		g.runFor(delay)
+		followers[0].isIsolated = false
+		followers[0].restartMember()
+		g.runFor(leader.member.options.ElectionTimeout / 2)
+		require.True(t, followers[0].member.IsLeader() || followers[1].member.IsLeader(), "delay %s", delay)
+		g.runFor(exchangeTime)
+	}
+}

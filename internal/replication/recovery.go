@@ -82,7 +82,7 @@ func (m *Member) activate(action recovery.Activate) {
 		m.counters.rejoins++
 	}
 	m.node.Abstain(action.MemberID, action.Term, m.node.HardState().Commit)
-	m.node.StartElectionTimer()
+	m.node.StartElectionTimer(m.recovery.CountBetterCandidates(m.describeLocal()))
 	m.environment.Logger().Info("recovered", "rule", action.Rule, "term", m.Term(), "last_index", m.node.LastPosition().Index,
 		"is_history_proven", m.IsHistoryProven())
 }

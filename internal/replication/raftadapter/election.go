@@ -13,6 +13,8 @@ import (
 
 const (
 	heartbeatsPerTimeout = 6
+	// heartbeatsPerCandidate separates the first campaigns of members that start together.
+	heartbeatsPerCandidate = 2
 	// maxCampaignBackoff multiplies the timeout, for disks that need longer
 	// than one timeout to sync a vote.
 	maxCampaignBackoff = 16
@@ -25,8 +27,10 @@ type electionState struct {
 	lastLeaderContactAt clock.Instant
 	lastHeartbeatAt     clock.Instant
 	lastTickAt          clock.Instant
-	failedCampaigns     int
-	leaderChangeCount   uint64
+	// retriesEndAt is 0 once the member has seen a leader or an election.
+	retriesEndAt      clock.Instant
+	failedCampaigns   int
+	leaderChangeCount uint64
 }
 
 // HeartbeatInterval returns the time between a leader's heartbeats.
@@ -40,12 +44,18 @@ func (n *Node) LastLeaderContactAt() clock.Instant { return n.election.lastLeade
 // LeaderChangeCount returns how often the node has learned of a leader.
 func (n *Node) LeaderChangeCount() uint64 { return n.election.leaderChangeCount }
 
-// StartElectionTimer schedules a first campaign that waits only for its jitter.
-// Where there is a leader, its followers refuse the pre-vote.
-func (n *Node) StartElectionTimer() {
+// StartElectionTimer schedules the first campaigns of a member that has just become
+// active, after those of betterCandidateCount others. They wait for no timeout: where
+// there is a leader, its followers refuse the pre-vote. They are repeated for one
+// timeout, because the other members may become active later.
+func (n *Node) StartElectionTimer(betterCandidateCount int) {
 	now := n.environment.Now()
+	if n.options.CampaignsLast {
+		betterCandidateCount += heartbeatsPerTimeout / heartbeatsPerCandidate
+	}
 	n.election.lastLeaderContactAt = now
-	n.resetElectionTimer(now.Add(-n.options.ElectionTimeout))
+	n.election.campaignAt = now.Add(time.Duration(betterCandidateCount*heartbeatsPerCandidate) * n.HeartbeatInterval())
+	n.election.retriesEndAt = n.election.campaignAt.Add(n.options.ElectionTimeout)
 }
 
 func (n *Node) resetElectionTimer(now clock.Instant) {
@@ -54,7 +64,7 @@ func (n *Node) resetElectionTimer(now clock.Instant) {
 	if n.options.CampaignsLast {
 		delay += timeout
 	}
-	n.election.campaignAt = now.Add(delay)
+	n.election.campaignAt, n.election.retriesEndAt = now.Add(delay), 0
 }
 
 func (n *Node) recordLeaderContact(message *raftpb.Message) {
@@ -103,7 +113,11 @@ func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (was
 		_ = n.raw.ForgetLeader()
 	}
 	if now >= n.election.campaignAt && !isWriting {
-		n.resetElectionTimer(now)
+		if now < n.election.retriesEndAt {
+			n.election.campaignAt = now.Add(n.HeartbeatInterval())
+		} else {
+			n.resetElectionTimer(now)
+		}
 		if mayCampaign {
 			_ = n.raw.Campaign() // A learner ignores it.
 		}

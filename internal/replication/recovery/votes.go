@@ -30,3 +30,19 @@ func (m *Machine) RecordCampaign(node string, term raftlog.Term, startID uint64)
 
 // GetCandidateStartID returns the start that a vote for node is for.
 func (m *Machine) GetCandidateStartID(node string) uint64 { return m.campaigns[node].startID }
+
+// CountBetterCandidates counts the voters that have recently replied with a longer
+// log, or with an equal one and a lower ID. Members that start together campaign in
+// that order, which avoids a split vote without a random delay.
+func (m *Machine) CountBetterCandidates(local Local) (count int) {
+	for _, member := range local.Membership.Members {
+		reply, hasReply := m.round.replies[member.Node]
+		if !hasReply {
+			reply = m.round.previousReplies[member.Node]
+		}
+		if !member.IsLearner && (local.Last.IsBehind(reply.Last) || local.Last == reply.Last && member.ID < local.MemberID) {
+			count++
+		}
+	}
+	return count
+}
