@@ -68,6 +68,7 @@ func TestDatabaseHasOneTable(t *testing.T) {
 	} {
 		runSubtest(name, func(f fixture, _ *pgx.Conn) {
 			connection := f.runStatements(setup)
+			f.requireMark(connection, 5)
 			require.NoError(f, pgfence.CreateTable(f.Context(), connection))
 			f.requireMark(connection, 5)
 		})
