@@ -31,6 +31,18 @@ type role struct {
 	actor actor.Actor
 	// member is nil for the gateway.
 	member *replication.Member
+	outbox *transport.Outbox
+}
+
+// flushingActor ends each flush of an actor with the writes of its outbox.
+type flushingActor struct {
+	actor.Actor
+	outbox *transport.Outbox
+}
+
+func (a flushingActor) Flush() {
+	a.Actor.Flush()
+	a.outbox.Flush()
 }
 
 // Server is a running node.
@@ -68,7 +80,7 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 		return nil, errors.Join(err, s.close())
 	}
 	for _, opened := range s.roles {
-		s.loops.Go(func() { opened.loop.Run(s.lifetime, opened.actor) })
+		s.loops.Go(func() { opened.loop.Run(s.lifetime, flushingActor{opened.actor, opened.outbox}) })
 	}
 	if err := s.startHTTP(); err != nil {
 		return nil, errors.Join(err, s.close())
@@ -106,10 +118,12 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		{meridianv1.Role_ROLE_GATEWAY, "gateway", s.node.IsGateway(), s.openGateway},
 	} {
 		if candidate.isEnabled {
-			enabled := &role{loop: actor.NewLoop(actor.LoopOptions{
+			enabled := &role{}
+			enabled.loop = actor.NewLoop(actor.LoopOptions{
 				Role: candidate.kind, Node: s.node.Name, Config: s.drift.getEffectiveConfig,
-				Logger: s.logger.With("role", candidate.name), Send: s.sendEnvelope, Fail: s.cancel,
-			})}
+				Logger: s.logger.With("role", candidate.name), Fail: s.cancel,
+				Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(enabled.outbox, envelope) },
+			})
 			s.roles[candidate.kind] = enabled
 			openers = append(openers, func() error { return candidate.open(enabled) })
 		}
@@ -122,6 +136,9 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, func() error { s.transport.Close(); return nil })
+	for _, enabled := range s.roles {
+		enabled.outbox = s.transport.NewOutbox()
+	}
 	for _, open := range openers {
 		if err := open(); err != nil {
 			return err
@@ -163,12 +180,15 @@ func (s *Server) openGateway(opened *role) (err error) {
 	return nil
 }
 
-func (s *Server) sendEnvelope(envelope *peerpb.Envelope) {
+func (s *Server) sendEnvelope(outbox *transport.Outbox, envelope *peerpb.Envelope) {
 	s.drift.writeSetting(envelope)
-	if envelope.To == s.node.Name {
+	switch {
+	case envelope.To == s.node.Name:
 		s.deliverEnvelope(envelope)
-	} else {
-		s.transport.Send(envelope)
+	case envelope.GetReplication() != nil:
+		s.transport.Send(envelope) // The other members work on it while this one applies entries.
+	default:
+		outbox.Add(envelope)
 	}
 }
 

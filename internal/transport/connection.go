@@ -26,6 +26,8 @@ type connection struct {
 	// unacknowledgedSince is when bytes first arrived after the last signal, or
 	// zero. It belongs to the reader.
 	unacknowledgedSince time.Time
+	// messages is the buffer of the current write.
+	messages []message
 
 	// The link's mutex guards the other fields. hasWork wakes the writer.
 	hasWork *sync.Cond

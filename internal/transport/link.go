@@ -24,7 +24,7 @@ const (
 	connectionTimeout = 20 * time.Second
 	// idleTimeout is how long after its last message a link dials and probes.
 	idleTimeout = 30 * time.Second
-	// maxInlineSize is the largest message that its sender writes. On a busy server
+	// maxInlineSize is the largest queue that its sender writes. On a busy server
 	// the writer goroutine waits longer for a processor than such a write takes.
 	maxInlineSize = 128 << 10
 )
@@ -54,22 +54,18 @@ type link struct {
 	lastLateAnswerAt time.Time
 }
 
-// routeMessage sends an envelope of the local node, directly or through the relay.
-func (l *link) routeMessage(m message) {
+// routeMessage passes an envelope of the local node to the relay, or queues it for
+// flushQueue. A queue above maxWaitingSize goes to the writer at once.
+func (l *link) routeMessage(m message, maxWaitingSize int) (needsFlush bool) {
 	l.mutex.Lock()
 	l.lastSentAt, l.lastUsedAt = m.createdAt, m.createdAt
-	switch relay, connection := l.relay.Relay(), l.connection; {
-	case relay != nil:
+	if relay := l.relay.Relay(); relay != nil {
 		l.mutex.Unlock()
 		l.sendThroughRelay(relay, m)
-	case connection != nil && connection.isIdle && !connection.needsWriterLocked() && m.size <= maxInlineSize:
-		next := connection.beginWriteLocked([]message{m}, m.createdAt)
-		l.mutex.Unlock()
-		connection.writeInline(next)
-	default:
-		l.enqueueLocked(m)
-		l.mutex.Unlock()
+		return false
 	}
+	defer l.mutex.Unlock()
+	return l.enqueueLocked(m, maxWaitingSize)
 }
 
 // sendDirectly bypasses the link's relay, so that no message takes two relays.
@@ -77,19 +73,37 @@ func (l *link) sendDirectly(m message) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastUsedAt = time.Now()
-	l.enqueueLocked(m)
+	l.enqueueLocked(m, 0)
 }
 
-func (l *link) enqueueLocked(m message) {
-	wasEmpty := l.queue.isEmpty()
+func (l *link) enqueueLocked(m message, maxWaitingSize int) (needsFlush bool) {
 	switch {
 	case !l.queue.push(m):
 		l.transport.counters.droppedFull.Add(1)
 	case l.connection == nil:
 		l.peer.isUsed.Store(true)
 		l.startDialLocked(l.lastUsedAt)
-	case wasEmpty:
+	case l.queue.size > maxWaitingSize:
 		l.connection.hasWork.Signal()
+	default:
+		return true
+	}
+	return false
+}
+
+// flushQueue writes a short queue on the caller's goroutine, and never blocks.
+func (l *link) flushQueue() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c := l.connection
+	if c == nil || !c.isIdle {
+		return // The next connection, or the end of the current write, takes the queue.
+	}
+	if !l.queue.isEmpty() && l.queue.size <= maxInlineSize && !c.isWriteDue {
+		c.writeInlineLocked()
+	}
+	if c.needsWriterLocked() {
+		c.hasWork.Signal()
 	}
 }
 

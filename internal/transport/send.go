@@ -14,9 +14,8 @@ type batch struct {
 
 // writeBatches returns nil when the connection is closed.
 func (c *connection) writeBatches() error {
-	var buffer []message
 	for {
-		next, isOpen := c.waitForBatch(buffer[:0])
+		next, isOpen := c.waitForBatch()
 		if !isOpen {
 			return nil
 		}
@@ -26,24 +25,18 @@ func (c *connection) writeBatches() error {
 		if err != nil {
 			return err
 		}
-		buffer = next.messages
-		clear(buffer)
 	}
 }
 
 // waitForBatch returns what the writer must write next, once there is something.
-// It appends the messages to buffer.
-func (c *connection) waitForBatch(buffer []message) (next batch, isOpen bool) {
+func (c *connection) waitForBatch() (next batch, isOpen bool) {
 	l := c.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for c.isIdle = true; !c.isIdle || !c.needsWriterLocked(); {
 		c.hasWork.Wait()
 	}
-	if l.connection == c {
-		buffer = l.queue.popBatch(buffer, targetWriteSize)
-	}
-	return c.beginWriteLocked(buffer, time.Now()), !c.isClosed
+	return c.beginWriteLocked(), !c.isClosed
 }
 
 func (c *connection) needsWriterLocked() bool {
@@ -51,11 +44,16 @@ func (c *connection) needsWriterLocked() bool {
 	return c.isClosed || c.isWriteDue || l.connection == c && (!l.queue.isEmpty() || l.isPingRequested)
 }
 
-// beginWriteLocked gives the caller the stream, and adds the signals that are due.
-func (c *connection) beginWriteLocked(messages []message, now time.Time) batch {
-	next := batch{messages: messages, includesAcknowledgement: c.owesAcknowledgement}
+// beginWriteLocked gives the caller the stream, and what is due on it.
+func (c *connection) beginWriteLocked() batch {
+	l, next := c.link, batch{includesAcknowledgement: c.owesAcknowledgement}
 	c.isIdle, c.isWriteDue, c.owesAcknowledgement = false, false, false
-	if l := c.link; l.connection == c && (l.isPingRequested || now.Sub(l.lastPingAt) >= pingInterval) {
+	if l.connection != c {
+		return next
+	}
+	c.messages = l.queue.popBatch(c.messages[:0], targetWriteSize)
+	next.messages = c.messages
+	if now := time.Now(); l.isPingRequested || now.Sub(l.lastPingAt) >= pingInterval {
 		next.includesPing, l.lastPingAt, l.isPingRequested = true, now, false
 		l.expectAnswerLocked(now)
 	}
@@ -70,21 +68,19 @@ func (c *connection) flushAcknowledgementLocked() {
 	}
 }
 
-// writeInline writes next on the sender's goroutine, and leaves to the writer what
-// the socket does not accept at once.
-func (c *connection) writeInline(next batch) {
+// writeInlineLocked releases the link's mutex while it writes. It leaves to the
+// writer what the socket does not accept at once.
+func (c *connection) writeInlineLocked() {
+	next := c.beginWriteLocked()
+	c.link.mutex.Unlock()
 	frames := c.encodeBatch(next)
 	isComplete := c.stream.tryWrite(*frames)
 	releaseBuffer(frames)
-
 	c.link.mutex.Lock()
-	defer c.link.mutex.Unlock()
 	c.isIdle, c.isWriteDue = true, c.isWriteDue || !isComplete
-	if c.needsWriterLocked() {
-		c.hasWork.Signal()
-	}
 }
 
+// encodeBatch also clears next.messages.
 func (c *connection) encodeBatch(next batch) *[]byte {
 	// maxOverhead covers a message's header and both signals.
 	const maxOverhead = 3*protocol.FrameHeaderSize + 1
@@ -96,6 +92,7 @@ func (c *connection) encodeBatch(next batch) *[]byte {
 		}
 		*frames = protocol.AppendMessageFrame(*frames, m, m.size)
 	}
+	clear(next.messages)
 	if next.includesAcknowledgement {
 		*frames = protocol.AppendFrame(*frames, c.signals.peerPing)
 	}

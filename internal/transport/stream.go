@@ -201,7 +201,11 @@ func (s *batchingSocket) endBatch() error {
 }
 
 func (s *batchingSocket) flushLocked() error {
-	_, err := s.Conn.Write(*s.batch)
+	// An ordinary write would wake the runtime's monitor thread, even for a ping.
+	rest, err := s.direct.TryWrite(*s.batch)
+	if err == nil && len(rest) > 0 {
+		_, err = s.Conn.Write(rest)
+	}
 	*s.batch = (*s.batch)[:0]
 	return err
 }

@@ -95,6 +95,13 @@ func Start(options Options) (*Transport, error) {
 // Send queues envelope for the node envelope.To, and never blocks. envelope.From
 // must be the local node. The caller must not modify envelope afterwards.
 func (t *Transport) Send(envelope *peerpb.Envelope) {
+	if l := t.enqueueEnvelope(envelope, maxInlineSize); l != nil {
+		l.flushQueue()
+	}
+}
+
+// enqueueEnvelope returns the link that the caller must flush, or nil.
+func (t *Transport) enqueueEnvelope(envelope *peerpb.Envelope, maxWaitingSize int) *link {
 	destination := t.findPeer(envelope.To)
 	outgoing := newMessage(kindEnvelope, envelope)
 	var err error
@@ -106,10 +113,13 @@ func (t *Transport) Send(envelope *peerpb.Envelope) {
 	case outgoing.size > maxMessageSize:
 		err = fmt.Errorf("size (%d bytes) must not exceed %d bytes", outgoing.size, maxMessageSize)
 	default:
-		destination.links[envelope.Lane].routeMessage(outgoing)
-		return
+		if l := destination.links[envelope.Lane]; l.routeMessage(outgoing, maxWaitingSize) {
+			return l
+		}
+		return nil
 	}
 	t.rejectEnvelope(envelope, err)
+	return nil
 }
 
 // Close discards queued envelopes and closes the listener and all connections.
