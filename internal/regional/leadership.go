@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/clock"
@@ -17,11 +18,15 @@ import (
 const (
 	// fullEntrySize is the size at which an entry takes no more commands.
 	fullEntrySize = 128 << 10
-	// Commands wait, and so form larger entries, while maxPartialEntries are
-	// unapplied. Full entries may fill a deeper pipeline.
-	maxPartialEntries = 4
-	maxFullEntries    = 16
+	// maxUnappliedEntries bounds the pipeline of full entries. Smaller ones are paced.
+	maxUnappliedEntries = 16
 )
+
+// proposal describes an entry that the leader has not applied yet.
+type proposal struct {
+	commandCount int
+	proposedAt   clock.Instant
+}
 
 // leadership is what a replica keeps only for one term as leader.
 type leadership struct {
@@ -32,11 +37,12 @@ type leadership struct {
 	version        uint32
 	versionReports replication.VersionReports
 
-	pendingCommands     []*statepb.Command
-	pendingSize         int
-	unappliedEntryCount int
-	reclaims            reclaimPacer
-	reads, renewals     readQueue
+	pendingCommands []*statepb.Command
+	pendingSize     int
+	proposals       []proposal
+	pacer           flowcontrol.Pacer
+	reclaims        reclaimPacer
+	reads, renewals readQueue
 	// renewalCopies arrived on the bulk lane of a slow link, and are answered on it.
 	renewalCopies readQueue
 	links         map[string]*gatewayLink
@@ -131,21 +137,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 	if !r.state.MayNeedReclaim() {
 		r.leadership.reclaims = reclaimPacer{}
 	}
-	for leader := r.leadership; ; hasProposed = true {
-		maxEntries := maxPartialEntries
-		switch {
-		case leader.pendingSize >= fullEntrySize:
-			maxEntries = maxFullEntries
-		case len(leader.pendingCommands) > 0:
-		case r.state.MayNeedReclaim():
-			maxEntries = 1
-		default:
-			return hasProposed
-		}
-		if leader.unappliedEntryCount >= maxEntries {
-			return hasProposed
-		}
-
+	for leader := r.leadership; r.isEntryDue(); hasProposed = true {
 		count, size := 0, 0
 		for ; count < len(leader.pendingCommands) && size < fullEntrySize; count++ {
 			size += leader.pendingCommands[count].SizeVT()
@@ -161,6 +153,30 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		clear(leader.pendingCommands[:count])
 		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
-		leader.unappliedEntryCount++
+		leader.recordProposal(count, r.environment.Now())
+	}
+	return hasProposed
+}
+
+func (r *Replica) isEntryDue() bool {
+	switch leader := r.leadership; {
+	case leader.pendingSize >= fullEntrySize:
+		return len(leader.proposals) < maxUnappliedEntries
+	case len(leader.pendingCommands) > 0:
+		return leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+	default:
+		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
+	}
+}
+
+func (l *leadership) recordProposal(commandCount int, now clock.Instant) {
+	l.proposals = append(l.proposals, proposal{commandCount, now})
+	l.pacer.AddBatch(commandCount, now)
+}
+
+func (l *leadership) finishOldestProposal(now clock.Instant) {
+	if len(l.proposals) > 0 {
+		l.pacer.RemoveBatch(l.proposals[0].commandCount, now.Sub(l.proposals[0].proposedAt))
+		l.proposals = slices.Delete(l.proposals, 0, 1)
 	}
 }

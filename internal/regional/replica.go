@@ -150,6 +150,9 @@ func (r *Replica) Tick() {
 
 // Flush implements actor.Actor.
 func (r *Replica) Flush() {
+	if r.leadership != nil {
+		r.proposeCommands() // The followers sync this entry while the leader applies earlier ones.
+	}
 	for {
 		// Applying an entry makes room for the next proposal.
 		r.member.Flush()
@@ -166,7 +169,7 @@ func (r *Replica) Apply(index uint64, data []byte) {
 		return
 	}
 	if r.leadership != nil {
-		r.leadership.unappliedEntryCount--
+		r.leadership.finishOldestProposal(r.context.Now)
 		r.outbox.flush(peerpb.Lane_LANE_DATA)
 	}
 }

@@ -95,7 +95,7 @@ func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
 	g.requireSettledVersion(1)
 	g.oldNode = ""
 	leader := g.requireSettledVersion(lockstate.LatestVersion)
-	require.Zero(t, g.replicas[leader].leadership.unappliedEntryCount)
+	require.Empty(t, g.replicas[leader].leadership.proposals)
 
 	require.True(t, g.replicas[leader].member.TransferLeadership(nil))
 	require.NotEqual(t, leader, g.requireSettledVersion(lockstate.LatestVersion))

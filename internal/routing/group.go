@@ -13,15 +13,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// A local group is congested while its last batch took congestedLatency or more. The
-// region's gateways then share regionCongestedBatches unanswered batches of that kind,
-// with at least minCongestedBatches for each.
-const (
-	congestedLatency       = 5 * time.Millisecond
-	regionCongestedBatches = 24
-	minCongestedBatches    = 2
-)
-
 // group holds the requests for one regional group. Groups share no queue and no
 // window, so a slow one delays no other.
 type group struct {
@@ -43,12 +34,9 @@ type batchQueue struct {
 	lastConnection protocol.ConnectionID
 	lastIdentity   protocol.IdentityID
 	// open describes segments.
-	open            batchContent
-	unansweredCount int
-	isCongested     bool
-	latencies       LatencyHistogram
-	// sealedAt is when the last batch was created.
-	sealedAt          clock.Instant
+	open              batchContent
+	pacer             flowcontrol.Pacer
+	latencies         LatencyHistogram
 	highestAnsweredID uint64
 }
 
@@ -100,14 +88,21 @@ func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
 	queue.open.backlogDelay = max(queue.open.backlogDelay, g.router.now.Sub(run.ArrivedAt))
 }
 
-// flushBatch seals the open segments, or leaves them for a congested group's next
-// reply or the next tick. Otherwise many gateways send one packet per request, and
-// saturate the leader's network long before its CPU (journal/separate-machines.md).
-func (g *group) flushBatch(kind peerpb.BatchKind) {
-	queue := &g.queues[kind]
-	if !queue.isCongested || queue.unansweredCount < max(minCongestedBatches, regionCongestedBatches/g.router.countLocalGateways()) {
-		g.sealBatch(kind)
+// flushBatches seals the open writes and reads once either is due, so that they share
+// a packet. Otherwise they wait for the next request, reply or tick.
+func (g *group) flushBatches() {
+	if g.isBatchDue(peerpb.BatchKind_BATCH_KIND_WRITE) || g.isBatchDue(peerpb.BatchKind_BATCH_KIND_READ) {
+		g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
+		g.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
 	}
+}
+
+// isBatchDue paces only sparse requests for a local group. Bulk requests have waited
+// for a window already, and a fraction of a remote group's latency is too long.
+func (g *group) isBatchDue(kind peerpb.BatchKind) bool {
+	queue := &g.queues[kind]
+	return len(queue.segments) > 0 && (!g.isLocal() || queue.open.usage[flowcontrol.Bulk] > 0 ||
+		queue.pacer.IsDue(flowcontrol.GetGatewayPacing(g.router.countLocalGateways()), g.router.environment.Now()))
 }
 
 func (r *Router) countLocalGateways() int {
@@ -123,7 +118,7 @@ func (r *Router) countLocalGateways() int {
 func (g *group) sealDueBatches() {
 	g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
 	g.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
-	if g.router.environment.Now().Sub(g.queues[peerpb.BatchKind_BATCH_KIND_RENEW].sealedAt) >= g.flow.GetControlInterval() {
+	if g.router.environment.Now().Sub(g.queues[peerpb.BatchKind_BATCH_KIND_RENEW].pacer.SentAt()) >= g.flow.GetControlInterval() {
 		g.sealBatch(peerpb.BatchKind_BATCH_KIND_RENEW)
 	}
 }
@@ -147,8 +142,7 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 		HasBulk:   queue.open.usage[flowcontrol.Bulk] > 0,
 	}}
 	queue.segments, queue.open = queue.segments[:0], batchContent{}
-	queue.sealedAt = sealed.createdAt
-	queue.unansweredCount++
+	queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)
 	g.batches = append(g.batches, sealed)
 	router.batches[sealed.message.Id] = sealed
 	router.counters.batchCount++
@@ -212,7 +206,6 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
 		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
 		queue.latencies.addRequests(batch.backlogDelay+latency, batch.requestCount)
-		queue.isCongested = latency >= congestedLatency && g.isLocal()
 		queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
 		if batch.isRetransmitted {
 			latency = 0
@@ -235,7 +228,7 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 
 func (g *group) finishBatch(batch *batch) {
 	g.flow.ReleaseUsage(batch.message.Kind, batch.usage)
-	g.queues[batch.message.Kind].unansweredCount--
+	g.queues[batch.message.Kind].pacer.RemoveBatch(batch.requestCount, g.router.environment.Now().Sub(batch.createdAt))
 	delete(g.router.batches, batch.message.Id)
 	batch.message = nil
 }

@@ -36,7 +36,7 @@ func (g *group) checkBatches() {
 		}
 	}
 	for kind := range flowcontrol.KindCount {
-		if g.leader != "" && g.flow.HasUnansweredRequests(kind) && now.Sub(g.queues[kind].sealedAt) >= probeInterval {
+		if g.leader != "" && g.flow.HasUnansweredRequests(kind) && now.Sub(g.queues[kind].pacer.SentAt()) >= probeInterval {
 			g.createBatch(kind)
 		}
 	}

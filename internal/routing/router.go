@@ -179,8 +179,7 @@ func (r *Router) Flush() {
 	r.watches.sendReads()
 	for _, group := range r.groups {
 		group.drainBacklogs()
-		group.flushBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
-		group.flushBatch(peerpb.BatchKind_BATCH_KIND_READ)
+		group.flushBatches()
 	}
 }
 

@@ -47,28 +47,24 @@ func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 	require.Empty(t, client.takeResponses())
 }
 
-func TestOnlyCongestedLocalGroupLimitsUnansweredBatches(t *testing.T) {
+func TestOnlyABusyLocalGroupGetsPacedBatches(t *testing.T) {
 	const requestCount = 10
 	for _, test := range []struct {
-		namespace          string
-		gatewayCount       int
-		latency            time.Duration
-		expectedBatchCount int
+		namespace                        string
+		gatewayCount, expectedBatchCount int
 	}{
-		{"east", 30, congestedLatency - 1, requestCount},
-		{"east", 30, congestedLatency, minCongestedBatches},
-		{"east", 3, congestedLatency, regionCongestedBatches / 3},
-		{"west", 30, congestedLatency, requestCount},
+		{"east", 3, requestCount},
+		{"east", 30, 2},
+		{"west", 30, requestCount},
 	} {
 		f := newFixture(t)
 		f.router.windowConfig, f.router.localGatewayCount = f.router.environment.Config(), test.gatewayCount
-		client := f.connect()
-		client.send(newAcquire(test.namespace))
-		f.now = f.now.Add(test.latency)
+		f.connect().send(newAcquire(test.namespace))
+		f.now = f.now.Add(time.Millisecond)
 		f.answerBatches(f.takeBatches(), nil)
 
 		for range requestCount {
-			client.send(newAcquire(test.namespace))
+			f.connect().send(newAcquire(test.namespace))
 		}
 		batches := f.takeBatches()
 		require.Len(t, batches, test.expectedBatchCount, test)

@@ -1,0 +1,73 @@
+package flowcontrol
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+)
+
+const (
+	// A sample moves a Pacer's latency by 1/smoothingDivisor of their difference.
+	smoothingDivisor = 4
+	// maxPacedLatency keeps one stall from delaying the batches that follow it.
+	maxPacedLatency = 40 * time.Millisecond
+
+	// A region's gateways send regionUnpacedRequests without delay, in equal parts.
+	regionUnpacedRequests = 48
+	minPipelineDepth      = 2
+	maxPipelineDepth      = 4
+)
+
+// Pacing says when a Pacer delays a batch (journal/batch-pacing.md).
+type Pacing struct {
+	// No batch waits while fewer than UnpacedItems are unanswered.
+	UnpacedItems int
+	// Depth is the number of batches that are otherwise sent per latency.
+	Depth int
+}
+
+// GetGatewayPacing returns the pacing of requests from one of gatewayCount gateways
+// to a leader in their region.
+func GetGatewayPacing(gatewayCount int) Pacing {
+	share := max(regionUnpacedRequests/gatewayCount, minPipelineDepth)
+	return Pacing{UnpacedItems: share, Depth: min(share, maxPipelineDepth)}
+}
+
+// GetLeaderPacing returns the pacing of a leader's commands into log entries.
+func GetLeaderPacing() Pacing { return Pacing{UnpacedItems: minPipelineDepth, Depth: minPipelineDepth} }
+
+// Pacer decides when a sender stops adding items to a batch and sends it.
+//
+// A message costs far more than an item in it. A busy sender therefore spaces its
+// batches by a fraction of their latency, so a receiver that slows down gets fewer.
+// It needs no timer: a batch waits only while another is unanswered, and the sender
+// asks again after each answer and each new item. The zero value is an idle sender.
+type Pacer struct {
+	// batchCount and itemCount are what is unanswered.
+	batchCount, itemCount int
+	sentAt                clock.Instant
+	latency               time.Duration
+}
+
+// IsDue reports whether the next batch should be sent now.
+func (p *Pacer) IsDue(pacing Pacing, now clock.Instant) bool {
+	if p.itemCount < pacing.UnpacedItems {
+		return true
+	}
+	// The limit applies during a stall, which latency does not reflect yet.
+	return p.batchCount < 2*pacing.Depth && now.Sub(p.sentAt) >= p.latency/time.Duration(pacing.Depth)
+}
+
+// SentAt returns the time of the last AddBatch.
+func (p *Pacer) SentAt() clock.Instant { return p.sentAt }
+
+// AddBatch records that a batch was sent.
+func (p *Pacer) AddBatch(itemCount int, now clock.Instant) {
+	p.batchCount, p.itemCount, p.sentAt = p.batchCount+1, p.itemCount+itemCount, now
+}
+
+// RemoveBatch records that a batch was answered or abandoned, latency after it was sent.
+func (p *Pacer) RemoveBatch(itemCount int, latency time.Duration) {
+	p.batchCount, p.itemCount = p.batchCount-1, p.itemCount-itemCount
+	p.latency += (min(latency, maxPacedLatency) - p.latency) / smoothingDivisor
+}
