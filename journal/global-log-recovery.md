@@ -30,7 +30,8 @@ namespace of a region that was cut off. Such a namespace's old owner has no runn
 their namespaces. `spec/restore.pml` finds a counterexample without each of its ten guards, and none with them in 3.8 million states
 (five directories).
 
-The price is that a power failure of the whole cluster costs 73 s and all locks. A shorter wait cannot be proved, because the lost
+The price is that a power failure of the whole cluster costs all locks and a wait of 73 s: in one run of `meridian dev reboot` on
+all five regions, the first grant came after 79 s. A shorter wait cannot be proved, because the lost
 entries may have raised the duration.
 
 ## Tokens
