@@ -44,7 +44,11 @@ type Run struct {
 	ArrivedAt clock.Instant
 }
 
-func (r *Run) getSize() int { return protocol.SegmentHeaderSize + len(r.Items) }
+// getSize returns what r counts against maxBacklogSize. That bounds a backlog's memory,
+// and through the cost also the time that it takes to drain.
+func (r *Run) getSize() int {
+	return protocol.SegmentHeaderSize + max(len(r.Items), r.Cost/costPerBacklogByte)
+}
 
 // Usage is the cost that some requests take from the window of each class.
 type Usage [classCount]int
@@ -71,6 +75,8 @@ type kindState struct {
 	identityCosts map[protocol.IdentityID]int
 	// pacedUntil is when the bulk runs that were sent are paid for at the shared rate.
 	pacedUntil clock.Instant
+	// sharedLinkCost is the part of a shared remote group's bulk window that is on the link.
+	sharedLinkCost int
 	// deliveredCost sums the answered batches, with exponential decay.
 	deliveredCost int
 }
@@ -86,6 +92,9 @@ func NewController(isRemote bool) *Controller {
 
 // SetDemand takes the leader's latest report.
 func (c *Controller) SetDemand(demand Demand) { c.demand = demand }
+
+// IsShared reports whether several identities use the group.
+func (c *Controller) IsShared() bool { return c.demand.IsShared }
 
 // Tick must be called every actor.TickInterval.
 func (c *Controller) Tick(now clock.Instant) {
@@ -208,11 +217,30 @@ func (c *Controller) RemoveExpiredRuns(kind peerpb.BatchKind, now clock.Instant)
 	return expired
 }
 
-// RecordAnswer takes a batch that the leader has answered. latency is 0 if it is
+// RecordAnswer takes an answered batch, before ReleaseUsage. latency is 0 if it is
 // ambiguous, because the batch was sent more than once.
 func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency time.Duration) {
 	c.kinds[kind].deliveredCost += usage[Sparse] + usage[Bulk]
 	c.peak = max(c.peak, latency)
+	if usage[Bulk] > 0 && c.probesLink(kind) {
+		c.adjustSharedLinkCost(&c.kinds[kind], usage[Bulk], latency)
+	}
+}
+
+// probesLink reports whether the bulk window of kind must stay below the link's capacity,
+// which is unknown, because other identities would wait behind the excess.
+func (c *Controller) probesLink(kind peerpb.BatchKind) bool {
+	return c.isRemote && c.demand.IsShared && kind != peerpb.BatchKind_BATCH_KIND_RENEW
+}
+
+// adjustSharedLinkCost grows a full window by a quarter per round trip while answers
+// take little more than the minimum round trip, and halves it per round trip otherwise.
+func (c *Controller) adjustSharedLinkCost(state *kindState, answeredCost int, latency time.Duration) {
+	if latency == 0 || latency > c.minRoundTrip+max(c.minRoundTrip/4, maxCommitDelay) {
+		state.sharedLinkCost = max(state.sharedLinkCost-answeredCost/2, 0)
+	} else if !state.backlogs[Bulk].isEmpty() {
+		state.sharedLinkCost = min(state.sharedLinkCost+answeredCost/4, 2*state.unanswered[Bulk])
+	}
 }
 
 // ReleaseUsage frees the windows of a batch that was answered or has failed.
@@ -258,6 +286,9 @@ func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
 	}
 	if kind == peerpb.BatchKind_BATCH_KIND_READ {
 		maxWindow = maxBulkReadWindow
+	}
+	if c.probesLink(kind) {
+		maxWindow = min(maxWindow, sharedQueueCost+c.kinds[kind].sharedLinkCost)
 	}
 	groupWindow := min(queueCost+int(rate*c.minRoundTrip.Seconds()), maxGroupWindow)
 	return min(groupWindow/c.countBulkGateways(), maxWindow)

@@ -129,10 +129,34 @@ func TestGatewaysDivideTheBulkWindow(t *testing.T) {
 func TestRemoteFloodOfASharedGroupIsPaced(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	f := newFixture(roundTrip, Demand{IsShared: true})
+	f.kinds[write].sharedLinkCost = maxBulkWindow
 	for elapsed := time.Duration(0); elapsed < 2*roundTrip; elapsed += time.Millisecond {
 		f.submitUntilRejected(newRun(1, 1, Quantum))
 		require.InDelta(t, sharedQueueCost+sharedRate*min(elapsed, roundTrip).Seconds(), sumUsage(f.sent)[Bulk], 2*Quantum)
 		f.now = f.now.Add(time.Millisecond)
+	}
+}
+
+func TestRemoteFloodOfASharedGroupUsesTheLinkWithoutDoublingItsLatency(t *testing.T) {
+	const roundTrip, duration = 100 * time.Millisecond, 10 * time.Second
+	for _, linkRate := range []int{1 << 20, 8 << 20} {
+		f := newFixture(roundTrip, Demand{IsShared: true})
+		var sendTimes, answerTimes []clock.Instant
+		linkFreeAt, deliveredCost := f.now, 0
+		for range duration / time.Millisecond {
+			f.submitUntilRejected(newRun(1, 1, Quantum))
+			for len(sendTimes) < len(f.sent) {
+				linkFreeAt = max(linkFreeAt, f.now).Add(time.Second * Quantum / time.Duration(linkRate))
+				sendTimes, answerTimes = append(sendTimes, f.now), append(answerTimes, linkFreeAt.Add(roundTrip))
+			}
+			require.Less(t, linkFreeAt.Sub(f.now), roundTrip, "link rate %d", linkRate)
+			for f.now = f.now.Add(time.Millisecond); len(f.sent) > 0 && answerTimes[0] <= f.now; deliveredCost += Quantum {
+				f.RecordAnswer(write, sumUsage(f.sent[:1]), f.now.Sub(sendTimes[0]))
+				f.ReleaseUsage(write, sumUsage(f.sent[:1]))
+				f.sent, sendTimes, answerTimes = f.sent[1:], sendTimes[1:], answerTimes[1:]
+			}
+		}
+		require.Greater(t, float64(deliveredCost), 0.7*float64(linkRate)*duration.Seconds(), "link rate %d", linkRate)
 	}
 }
 

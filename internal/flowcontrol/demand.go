@@ -26,11 +26,27 @@ type Demand struct {
 	BulkGatewayCount int
 }
 
-// DemandTracker derives the Demand from the batches that a leader receives. The zero value is ready.
-type DemandTracker struct {
+// SharingTracker detects that several identities are active. The zero value is ready.
+type SharingTracker struct {
 	lastIdentity                   protocol.IdentityID
 	lastIdentityUntil, sharedUntil clock.Instant
-	bulkUntil                      map[string]clock.Instant
+}
+
+// AddIdentity takes a request at the time now.
+func (t *SharingTracker) AddIdentity(identity protocol.IdentityID, now clock.Instant) {
+	if identity != t.lastIdentity {
+		t.sharedUntil = t.lastIdentityUntil
+	}
+	t.lastIdentity, t.lastIdentityUntil = identity, now.Add(identityTimeout)
+}
+
+// IsShared reports whether two identities are active at the time now.
+func (t *SharingTracker) IsShared(now clock.Instant) bool { return now < t.sharedUntil }
+
+// DemandTracker derives the Demand from the batches that a leader receives. The zero value is ready.
+type DemandTracker struct {
+	sharing   SharingTracker
+	bulkUntil map[string]clock.Instant
 }
 
 // AddBatch takes a batch that arrived at the time now.
@@ -42,18 +58,14 @@ func (t *DemandTracker) AddBatch(batch *peerpb.Batch, now clock.Instant) {
 		t.bulkUntil[strings.Clone(batch.Gateway)] = now.Add(bulkTimeout)
 	}
 	for segment, rest, err := protocol.CutSegment(batch.Segments); err == nil; segment, rest, err = protocol.CutSegment(rest) {
-		if segment.Identity == 0 {
-			continue // The gateway's own requests.
+		if segment.Identity != 0 { // A gateway's own requests have no identity.
+			t.sharing.AddIdentity(segment.Identity, now)
 		}
-		if segment.Identity != t.lastIdentity {
-			t.sharedUntil = t.lastIdentityUntil
-		}
-		t.lastIdentity, t.lastIdentityUntil = segment.Identity, now.Add(identityTimeout)
 	}
 }
 
 // GetDemand returns the demand at the time now.
 func (t *DemandTracker) GetDemand(now clock.Instant) Demand {
 	maps.DeleteFunc(t.bulkUntil, func(_ string, until clock.Instant) bool { return until <= now })
-	return Demand{IsShared: now < t.sharedUntil, BulkGatewayCount: len(t.bulkUntil)}
+	return Demand{IsShared: t.sharing.IsShared(now), BulkGatewayCount: len(t.bulkUntil)}
 }

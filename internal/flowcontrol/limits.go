@@ -42,7 +42,8 @@ const (
 
 	// maxBacklogSize bounds the bytes that one identity has in the backlog. A connection
 	// with less than Quantum there may use twice as much, and requests with priority three times.
-	maxBacklogSize = 4 << 20
+	maxBacklogSize     = 4 << 20
+	costPerBacklogByte = 16
 	// maxBacklogDelay is when a request in the backlog is rejected.
 	maxBacklogDelay = 5 * time.Second
 
@@ -58,7 +59,7 @@ const (
 const (
 	// While one identity uses the group, the bulk window is exclusiveQueueCost, which
 	// saturates the leader, plus what exclusiveRate puts on the link.
-	exclusiveQueueCost = 3 << 20
+	exclusiveQueueCost = 6 << 20
 	exclusiveRate      = 128 << 20
 	// While several do, it keeps the leader's queue below 1 ms, and bulk traffic is paced
 	// at sharedRate, in cost per second.
@@ -73,6 +74,8 @@ const (
 )
 
 const (
+	// maxCommitDelay is the longest that a healthy leader takes to answer a batch.
+	maxCommitDelay = 20 * time.Millisecond
 	// slowDelay is four of the longest healthy round trips.
 	slowDelay = time.Second
 	// On a slow link, both classes together are limited to what it delivered in about the

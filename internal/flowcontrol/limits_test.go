@@ -46,6 +46,7 @@ func TestLimitsAreConsistent(t *testing.T) {
 	}{
 		{"a client leaves retransmission to its gateway", RequestTimeout + time.Second, protocol.ResponseTimeout},
 		{"a request from the backlog can be retransmitted", maxBacklogDelay + MinRetransmissionTimeout, RequestTimeout},
+		{"a full backlog drains before it expires", time.Second * maxBacklogSize * costPerBacklogByte / sharedRate, maxBacklogDelay},
 		{"the backlog outlasts a search for a leader", timing.UnreachableTimeout, maxBacklogDelay},
 		{"a slow link's window drains before its requests time out", maxBacklogDelay + deliveryPeriod, RequestTimeout},
 		{"a link that has a full window stays slow", slowDelay, deliveryPeriod},

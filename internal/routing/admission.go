@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"strings"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
@@ -33,13 +35,44 @@ func (g *group) admitRun(kind peerpb.BatchKind, meter *flowcontrol.Meter, segmen
 // shedRequests rejects the requests of run, except for writes that free resources.
 // Renewals need no such exception, because they have their own backlog.
 func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
-	g.router.admitOrRefuse(run.Segment, func(request *meridianv1.Request, item []byte) bool {
+	rejected, describeFailure := run.Segment, g.getOverloadDescriber(kind)
+	run.Items, run.Cost, run.RequestCount = g.router.overload.priorityItems[:0], protocol.SegmentHeaderSize, 0
+	g.router.admitOrRefuse(rejected, func(request *meridianv1.Request, item []byte) bool {
 		if kind != peerpb.BatchKind_BATCH_KIND_WRITE || !protocol.HasPriority(request.Operation) {
 			return false
 		}
-		run.Items, run.Cost, run.RequestCount = item, protocol.SegmentHeaderSize+flowcontrol.GetRequestCost(request, len(item)), 1
-		return g.flow.Enqueue(kind, run, true)
-	}, func(namespace string) *meridianv1.Response { return g.describeFullWindow(kind, namespace) })
+		run.Items, run.Cost, run.RequestCount = append(run.Items, item...), run.Cost+flowcontrol.GetRequestCost(request, len(item)), run.RequestCount+1
+		return true
+	}, describeFailure)
+	g.router.overload.priorityItems = run.Items
+	if run.RequestCount > 0 && !g.flow.Enqueue(kind, run, true) {
+		g.router.refuseSegment(run.Segment, describeFailure)
+	}
+}
+
+// overloadScratch keeps the rejection of a flood cheap.
+type overloadScratch struct {
+	priorityItems []byte
+	// failure describes cause.
+	cause   overloadCause
+	failure *meridianv1.Response
+}
+
+type overloadCause struct {
+	group         *group
+	namespace     string
+	isLinkLimited bool
+}
+
+func (g *group) getOverloadDescriber(kind peerpb.BatchKind) func(namespace string) *meridianv1.Response {
+	return func(namespace string) *meridianv1.Response {
+		scratch, cause := &g.router.overload, overloadCause{g, namespace, g.flow.IsLinkLimited(kind)}
+		if cause != scratch.cause {
+			cause.namespace = strings.Clone(namespace)
+			scratch.cause, scratch.failure = cause, g.describeFullWindow(kind, namespace)
+		}
+		return scratch.failure
+	}
 }
 
 // drainBacklogs adds the waiting requests that now fit in their windows to the next batches.
@@ -58,7 +91,7 @@ func (g *group) drainBacklogs() {
 // checkBacklogs runs once per tick.
 func (g *group) checkBacklogs() {
 	for kind := range flowcontrol.KindCount {
-		g.expireBacklog(kind, g.router.now, func(namespace string) *meridianv1.Response { return g.describeFullWindow(kind, namespace) })
+		g.expireBacklog(kind, g.router.now, g.getOverloadDescriber(kind))
 	}
 }
 

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
@@ -45,8 +46,14 @@ func (r *Router) admitOrRefuse(
 		r.refusals = protocol.AppendItem(r.refusals, failure)
 		r.counters.countRefusal(failure.Status)
 	})
-	if connection := r.connections[segment.Connection]; connection != nil {
+	if connection := r.connections[segment.Connection]; connection != nil && r.isShared() {
 		connection.localCost.Add(int64(cost))
 	}
 	r.deliver(segment.Connection, r.refusals)
+}
+
+// isShared reports whether rejections take processor time from another identity. If not,
+// a pause in reading would only delay the overloaded client's own releases and renewals.
+func (r *Router) isShared() bool {
+	return r.sharing.IsShared(r.now) || slices.ContainsFunc(r.groups, func(g *group) bool { return g.flow.IsShared() })
 }

@@ -46,7 +46,9 @@ type Router struct {
 	counters      counters
 	counterSource func(counters map[string]uint64)
 	// meter covers the requests that belong to no open connection.
-	meter flowcontrol.Meter
+	meter    flowcontrol.Meter
+	sharing  flowcontrol.SharingTracker
+	overload overloadScratch
 	// refusals is scratch space for response items.
 	refusals []byte
 }
@@ -98,6 +100,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 		connection.id = protocol.ConnectionID(r.allocateID())
 		r.connections[connection.id] = connection
 	}
+	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
 		connection.localCost.Add(int64(flowcontrol.GetLocalCost(run.cost, run.requestCount)))
 		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })

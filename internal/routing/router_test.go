@@ -18,7 +18,7 @@ import (
 )
 
 // floodSize is a number of acquires that exceeds the windows and the backlog.
-const floodSize = 350_000
+const floodSize = 500_000
 
 func TestFrameBecomesOneBatchPerGroupAndKind(t *testing.T) {
 	f := newFixture(t)
