@@ -12,6 +12,6 @@ func init() {
 	livenessMutations = append(livenessMutations, []mutation{
 		{"oracle-relay", "relay/relay.go", "return candidates.selectRound(destinationRegion, s.roundCount)", "return nil"},
 		{"oracle-remote-directory", "directory/follower.go", "\t\tf.queryRemoteReplicas()\n", ""},
-		{"flood-shared-window", "flowcontrol/demand.go", "IsShared: now < t.sharedUntil", "IsShared: false"},
+		{"flood-shared-window", "flowcontrol/demand.go", "IsShared: t.sharing.IsShared(now)", "IsShared: false"},
 	}...)
 }
