@@ -1,6 +1,7 @@
 package global
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -61,7 +62,12 @@ func (s stateMachine) CaptureSnapshot() func(io.Writer) error {
 	}
 }
 
-func (s stateMachine) RestoreSnapshot(data []byte) error {
+func (s stateMachine) StartRestore() (io.Writer, func() error) {
+	var buffer bytes.Buffer
+	return &buffer, func() error { return s.replaceState(buffer.Bytes()) }
+}
+
+func (s stateMachine) replaceState(data []byte) error {
 	state, err := delegation.DecodeState(data)
 	if err != nil {
 		return err

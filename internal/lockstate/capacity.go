@@ -11,8 +11,8 @@ const (
 	sessionOverhead = 112
 	lockOverhead    = 48
 
-	// maxGroupSize keeps a snapshot within one peer message of 1 GiB. A group with
-	// a larger one could never replace a replica.
+	// maxGroupSize bounds the memory of a replica, and the time to replace one. It is
+	// part of the rules for applying an entry, so a change needs a new format version.
 	maxGroupSize = 896 << 20
 	// An identity may grow until it has shareFactor times the bytes that are free, over all
 	// of the group's namespaces. So one alone can use three quarters of the group, and each

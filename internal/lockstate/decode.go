@@ -8,46 +8,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
-
-// Restore returns the state that a snapshot describes. Every session gets a
-// full TTL from now.
-func Restore(snapshot []byte, now clock.Instant) (*State, error) {
-	s := New()
-	var table *Table
-	hasHeader := false
-	err := readRecords(snapshot, func() *Table { return table }, func(record *statepb.Record) (err error) {
-		switch {
-		case !hasHeader:
-			if err := s.setVersion(record.Header.GetVersion()); err != nil {
-				return err
-			}
-			hasHeader, s.unstableTermCount, s.logID = true, record.Header.UnstableTermCount, record.Header.LogId
-			s.historyID, s.historySeenAt = record.Header.HistoryId, now
-			return s.setView(record.Header.View)
-		case record.TableStart != nil:
-			table, err = s.startTable(record.TableStart)
-			return err
-		case table == nil:
-			return errors.New("a record precedes its table")
-		default:
-			return table.loadRecord(record)
-		}
-	})
-	if err != nil {
-		return nil, fmt.Errorf("lock state snapshot: %w", err)
-	}
-	for _, table := range s.tables {
-		table.renewAllPresences(now)
-		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
-	}
-	s.recountCapacity()
-	return s, nil
-}
 
 func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
 	table, name := newTable(), strings.Clone(start.Namespace)

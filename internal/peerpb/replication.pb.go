@@ -87,6 +87,8 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RecoveryQuery
 	//	*ReplicationMessage_RecoveryReply
 	//	*ReplicationMessage_JoinRequest
+	//	*ReplicationMessage_SnapshotChunkRequest
+	//	*ReplicationMessage_SnapshotChunk
 	Body          isReplicationMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -172,6 +174,24 @@ func (x *ReplicationMessage) GetJoinRequest() *JoinRequest {
 	return nil
 }
 
+func (x *ReplicationMessage) GetSnapshotChunkRequest() *SnapshotChunk {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_SnapshotChunkRequest); ok {
+			return x.SnapshotChunkRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetSnapshotChunk() *SnapshotChunk {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_SnapshotChunk); ok {
+			return x.SnapshotChunk
+		}
+	}
+	return nil
+}
+
 type isReplicationMessage_Body interface {
 	isReplicationMessage_Body()
 }
@@ -192,6 +212,15 @@ type ReplicationMessage_JoinRequest struct {
 	JoinRequest *JoinRequest `protobuf:"bytes,5,opt,name=join_request,json=joinRequest,proto3,oneof"`
 }
 
+type ReplicationMessage_SnapshotChunkRequest struct {
+	// Has no data.
+	SnapshotChunkRequest *SnapshotChunk `protobuf:"bytes,6,opt,name=snapshot_chunk_request,json=snapshotChunkRequest,proto3,oneof"`
+}
+
+type ReplicationMessage_SnapshotChunk struct {
+	SnapshotChunk *SnapshotChunk `protobuf:"bytes,7,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Raft) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_RecoveryQuery) isReplicationMessage_Body() {}
@@ -199,6 +228,10 @@ func (*ReplicationMessage_RecoveryQuery) isReplicationMessage_Body() {}
 func (*ReplicationMessage_RecoveryReply) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_JoinRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_SnapshotChunkRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_SnapshotChunk) isReplicationMessage_Body() {}
 
 // RaftMessage mirrors the Raft library's message, without its allocation per
 // field, and keeps the wire format independent of the library's version.
@@ -507,7 +540,9 @@ type RaftSnapshot struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// A length-prefixed Membership, then the state machine's encoding.
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Replaces data if the recipient must request further chunks.
+	FirstChunk    *SnapshotChunk `protobuf:"bytes,4,opt,name=first_chunk,json=firstChunk,proto3" json:"first_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +598,83 @@ func (x *RaftSnapshot) GetData() []byte {
 	return nil
 }
 
+func (x *RaftSnapshot) GetFirstChunk() *SnapshotChunk {
+	if x != nil {
+		return x.FirstChunk
+	}
+	return nil
+}
+
+// SnapshotChunk is a part of RaftSnapshot.data.
+type SnapshotChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The length and the CRC-32C of the whole data, which identify the snapshot.
+	TotalSize     int64  `protobuf:"varint,1,opt,name=total_size,json=totalSize,proto3" json:"total_size,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset        int64  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChunk) Reset() {
+	*x = SnapshotChunk{}
+	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChunk) ProtoMessage() {}
+
+func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
+func (*SnapshotChunk) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SnapshotChunk) GetTotalSize() int64 {
+	if x != nil {
+		return x.TotalSize
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // RecoveryQuery asks a member for the state that a starting node may have
 // acknowledged and then lost.
 type RecoveryQuery struct {
@@ -577,7 +689,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +701,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +714,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -647,7 +759,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +771,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +784,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -766,7 +878,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +890,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +903,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Marker) GetTerm() uint64 {
@@ -876,7 +988,7 @@ type CommittedEntry struct {
 
 func (x *CommittedEntry) Reset() {
 	*x = CommittedEntry{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1000,7 @@ func (x *CommittedEntry) String() string {
 func (*CommittedEntry) ProtoMessage() {}
 
 func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1013,7 @@ func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedEntry.ProtoReflect.Descriptor instead.
 func (*CommittedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommittedEntry) GetTerm() uint64 {
@@ -941,7 +1053,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1065,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1078,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetMemberId() uint64 {
@@ -1011,7 +1123,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1135,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1148,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1095,7 +1207,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1219,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_peerpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1232,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1162,13 +1274,15 @@ var File_internal_peerpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
-	"!internal/peerpb/replication.proto\x12\rmeridian.peer\"\xb3\x02\n" +
+	"!internal/peerpb/replication.proto\x12\rmeridian.peer\"\xd0\x03\n" +
 	"\x12ReplicationMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x120\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1a.meridian.peer.RaftMessageH\x00R\x04raft\x12E\n" +
 	"\x0erecovery_query\x18\x03 \x01(\v2\x1c.meridian.peer.RecoveryQueryH\x00R\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\x04 \x01(\v2\x1c.meridian.peer.RecoveryReplyH\x00R\rrecoveryReply\x12?\n" +
-	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequestB\x06\n" +
+	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequest\x12T\n" +
+	"\x16snapshot_chunk_request\x18\x06 \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\x14snapshotChunkRequest\x12E\n" +
+	"\x0esnapshot_chunk\x18\a \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\rsnapshotChunkB\x06\n" +
 	"\x04body\"\xd2\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1197,11 +1311,19 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"L\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x8b\x01\n" +
 	"\fRaftSnapshot\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x7f\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12=\n" +
+	"\vfirst_chunk\x18\x04 \x01(\v2\x1c.meridian.peer.SnapshotChunkR\n" +
+	"firstChunk\"v\n" +
+	"\rSnapshotChunk\x12\x1d\n" +
+	"\n" +
+	"total_size\x18\x01 \x01(\x03R\ttotalSize\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x7f\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
@@ -1280,7 +1402,7 @@ func file_internal_peerpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_peerpb_replication_proto_goTypes = []any{
 	(Proof)(0),                 // 0: meridian.peer.Proof
 	(*ReplicationMessage)(nil), // 1: meridian.peer.ReplicationMessage
@@ -1288,34 +1410,38 @@ var file_internal_peerpb_replication_proto_goTypes = []any{
 	(*Incarnation)(nil),        // 3: meridian.peer.Incarnation
 	(*RaftEntry)(nil),          // 4: meridian.peer.RaftEntry
 	(*RaftSnapshot)(nil),       // 5: meridian.peer.RaftSnapshot
-	(*RecoveryQuery)(nil),      // 6: meridian.peer.RecoveryQuery
-	(*RecoveryReply)(nil),      // 7: meridian.peer.RecoveryReply
-	(*Marker)(nil),             // 8: meridian.peer.Marker
-	(*CommittedEntry)(nil),     // 9: meridian.peer.CommittedEntry
-	(*JoinRequest)(nil),        // 10: meridian.peer.JoinRequest
-	(*Membership)(nil),         // 11: meridian.peer.Membership
-	(*Member)(nil),             // 12: meridian.peer.Member
+	(*SnapshotChunk)(nil),      // 6: meridian.peer.SnapshotChunk
+	(*RecoveryQuery)(nil),      // 7: meridian.peer.RecoveryQuery
+	(*RecoveryReply)(nil),      // 8: meridian.peer.RecoveryReply
+	(*Marker)(nil),             // 9: meridian.peer.Marker
+	(*CommittedEntry)(nil),     // 10: meridian.peer.CommittedEntry
+	(*JoinRequest)(nil),        // 11: meridian.peer.JoinRequest
+	(*Membership)(nil),         // 12: meridian.peer.Membership
+	(*Member)(nil),             // 13: meridian.peer.Member
 }
 var file_internal_peerpb_replication_proto_depIdxs = []int32{
 	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
-	6,  // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
-	7,  // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
-	10, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
-	4,  // 4: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
-	5,  // 5: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
-	3,  // 6: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
-	3,  // 7: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
-	11, // 8: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	9,  // 9: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
-	3,  // 10: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
-	0,  // 11: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
-	3,  // 12: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
-	12, // 13: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
+	8,  // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
+	11, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
+	6,  // 4: meridian.peer.ReplicationMessage.snapshot_chunk_request:type_name -> meridian.peer.SnapshotChunk
+	6,  // 5: meridian.peer.ReplicationMessage.snapshot_chunk:type_name -> meridian.peer.SnapshotChunk
+	4,  // 6: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
+	5,  // 7: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
+	3,  // 8: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
+	6,  // 9: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
+	3,  // 10: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
+	12, // 11: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	10, // 12: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	3,  // 13: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
+	0,  // 14: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
+	3,  // 15: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
+	13, // 16: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_replication_proto_init() }
@@ -1328,6 +1454,8 @@ func file_internal_peerpb_replication_proto_init() {
 		(*ReplicationMessage_RecoveryQuery)(nil),
 		(*ReplicationMessage_RecoveryReply)(nil),
 		(*ReplicationMessage_JoinRequest)(nil),
+		(*ReplicationMessage_SnapshotChunkRequest)(nil),
+		(*ReplicationMessage_SnapshotChunk)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1335,7 +1463,7 @@ func file_internal_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_replication_proto_rawDesc), len(file_internal_peerpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

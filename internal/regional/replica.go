@@ -177,13 +177,16 @@ func (r *Replica) Apply(index uint64, data []byte) {
 // CaptureSnapshot implements replication.StateMachine.
 func (r *Replica) CaptureSnapshot() func(io.Writer) error { return r.state.CaptureSnapshot() }
 
-// RestoreSnapshot implements replication.StateMachine.
-func (r *Replica) RestoreSnapshot(data []byte) error {
-	state, err := lockstate.Restore(data, r.environment.Now())
-	if err == nil {
-		r.state = state
+// StartRestore implements replication.StateMachine.
+func (r *Replica) StartRestore() (io.Writer, func() error) {
+	decoder := &lockstate.SnapshotDecoder{}
+	return decoder, func() error {
+		state, err := decoder.FinishState(r.environment.Now())
+		if err == nil {
+			r.state = state
+		}
+		return err
 	}
-	return err
 }
 
 // refreshContext reads the clock and the leases for the responses that follow. A

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -67,9 +68,12 @@ func (n *testNode) CaptureSnapshot() func(io.Writer) error {
 	}
 }
 
-func (n *testNode) RestoreSnapshot(data []byte) error {
-	n.state = string(data)
-	return nil
+func (n *testNode) StartRestore() (io.Writer, func() error) {
+	var buffer bytes.Buffer
+	return &buffer, func() error {
+		n.state = buffer.String()
+		return nil
+	}
 }
 
 func (n *testNode) RunInBackground(work func() error, done func(error)) {

@@ -34,8 +34,8 @@ func (h raftHost) ApplyMembership(membership *peerpb.Membership) {
 	h.changes.isPending, h.changes.call = false, nil
 }
 
-func (h raftHost) RestoreSnapshot(position raftlog.Position, data []byte) error {
-	return h.restoreSnapshot(position, data)
+func (h raftHost) RestoreSnapshot(position raftlog.Position, _ []byte) error {
+	return h.restoreIncomingSnapshot(position)
 }
 
 func (h raftHost) ObserveRole() {

@@ -27,10 +27,11 @@ type StateMachine interface {
 	// Apply applies a committed entry. data may be retained but not modified.
 	Apply(index uint64, data []byte)
 	// CaptureSnapshot returns a function that writes the current state. That
-	// function runs in the background, possibly twice, while later entries are applied.
+	// function runs in the background while later entries are applied.
 	CaptureSnapshot() func(io.Writer) error
-	// RestoreSnapshot replaces the state.
-	RestoreSnapshot(data []byte) error
+	// StartRestore returns a decoder, to which a snapshot is written in the background,
+	// and a function that then replaces the state with it, if it is called at all.
+	StartRestore() (decoder io.Writer, replaceState func() error)
 	// SetLeadership reports that the member leads and has applied every entry
 	// of earlier terms, or that it no longer leads, which leaves the outcome of
 	// its pending proposals unknown.
@@ -43,10 +44,12 @@ type Tuning struct {
 	// SnapshotInterval is the least log size between snapshots, in bytes.
 	SnapshotInterval int
 	// RetainedLogSize is how many bytes of applied entries stay in memory for
-	// lagging members. A leader keeps up to maxRetentionFactor times as many for
-	// a member that is catching up.
+	// lagging members. For a member that is catching up, a leader keeps up to
+	// maxRetentionFactor times as many, or the size of a snapshot if that is more.
 	RetainedLogSize int
 	SegmentSize     int64
+	// SnapshotChunkSize is the most bytes of a snapshot in one message.
+	SnapshotChunkSize int
 	// DefersCommitNotices lets followers learn the commit index from the next
 	// append or heartbeat, which halves the messages per entry. It is for groups
 	// whose followers act on nothing that they apply (journal/raft-driver.md).
@@ -57,6 +60,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.SnapshotInterval = cmp.Or(t.SnapshotInterval, 256<<10)
 	t.RetainedLogSize = cmp.Or(t.RetainedLogSize, 256<<10)
 	t.SegmentSize = cmp.Or(t.SegmentSize, 1<<20)
+	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
 	return t
 }
 
@@ -90,6 +94,8 @@ type Member struct {
 	marker    markerFile
 	writer    writerState
 	snapshots snapshotState
+	sender    snapshotSender
+	receiver  snapshotReceiver
 	changes   changeState
 	counters  counters
 }
@@ -124,6 +130,7 @@ func (m *Member) Tick() {
 		}
 	}
 	m.node.ExpireReads(now)
+	m.retryChunkRequest(now)
 	if m.node.Role() == raftadapter.RoleLeader {
 		// Not only once isLeader is set: the term's first commit may need a snapshot.
 		m.expireSnapshotTransfers(now)

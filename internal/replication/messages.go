@@ -13,6 +13,8 @@ type peer struct {
 	lastEmptyAppendAt clock.Instant
 	// snapshotDeadline is when an unacknowledged snapshot counts as lost.
 	snapshotDeadline clock.Instant
+	// needsWholeSnapshot is set for a release that has neither incarnations nor chunks.
+	needsWholeSnapshot bool
 }
 
 func (m *Member) registerPeer(id uint64, node string) *peer {
@@ -38,6 +40,10 @@ func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
 		m.receiveRecoveryReply(from, body.RecoveryReply)
 	case *peerpb.ReplicationMessage_JoinRequest:
 		m.receiveJoinRequest(from, body.JoinRequest)
+	case *peerpb.ReplicationMessage_SnapshotChunkRequest:
+		m.answerChunkRequest(from, body.SnapshotChunkRequest)
+	case *peerpb.ReplicationMessage_SnapshotChunk:
+		m.receiveChunk(body.SnapshotChunk)
 	}
 }
 
@@ -46,13 +52,13 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 		return
 	}
 	m.observeHistory(message)
-	m.registerPeer(message.From, from).lastHeardAt = m.environment.Now()
-	var snapshotMembership *peerpb.Membership
+	sender := m.registerPeer(message.From, from)
+	sender.lastHeardAt, sender.needsWholeSnapshot = m.environment.Now(), message.FromIncarnation == 0
 	if message.Snapshot != nil {
-		// A snapshot without a membership is ignored.
-		snapshotMembership, _, _ = decodeSnapshotHeader(message.Snapshot.Data)
+		m.startIncomingSnapshot(from, message)
+		return
 	}
-	m.node.Step(message, snapshotMembership)
+	m.node.Step(message, nil)
 }
 
 func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
@@ -75,7 +81,7 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 		}
 	case raftadapter.MessageSnapshot:
 		lane = peerpb.Lane_LANE_BULK
-		destination.snapshotDeadline = m.environment.Now().Add(m.getSnapshotTimeout(message.Snapshot))
+		m.attachFirstChunk(destination, message.Snapshot)
 	}
 	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}})
 }

@@ -76,7 +76,7 @@ func Open(options Options) (*Member, error) {
 		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
 	}, recovered.HardState)
 	if recovered.Snapshot.Index > 0 {
-		if err := m.restoreSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {
+		if err := m.loadSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
 		}
 	}

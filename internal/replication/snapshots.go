@@ -1,12 +1,9 @@
 package replication
 
 import (
-	"bytes"
 	"fmt"
 	"io"
-	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 	"github.com/cinderholt/meridian/internal/replication/raftadapter"
@@ -18,9 +15,7 @@ const (
 	// Each member extends its snapshot interval by up to maxJitterPercent. Otherwise
 	// all would save at the same index, and no quorum would have idle disks.
 	maxJitterPercent   = 50
-	maxRetentionFactor = 32
-	// minSnapshotBytesPerSecond is the slowest transfer that is not repeated.
-	minSnapshotBytesPerSecond = 4 << 20
+	maxRetentionFactor = 4
 )
 
 // capture is the state at one log position, not yet encoded.
@@ -37,25 +32,6 @@ func (c *capture) write(writer io.Writer) error {
 	return c.writeState(writer)
 }
 
-type byteCounter int
-
-func (c *byteCounter) Write(data []byte) (int, error) {
-	*c += byteCounter(len(data))
-	return len(data), nil
-}
-
-// encode measures the snapshot first. Growing a large buffer is one copy that the
-// runtime cannot preempt, so a garbage collection would stop the process until it ends.
-func (c *capture) encode() ([]byte, error) {
-	var size byteCounter
-	if err := c.write(&size); err != nil {
-		return nil, err
-	}
-	buffer := bytes.NewBuffer(make([]byte, 0, size))
-	err := c.write(buffer)
-	return buffer.Bytes(), err
-}
-
 type snapshotState struct {
 	savedIndex     raftlog.Index
 	savedSize      int
@@ -63,40 +39,70 @@ type snapshotState struct {
 	// unsaved waits for the local log to be durable up to its position.
 	unsaved  *capture
 	isSaving bool
-	// outgoingIndex is the index of the snapshot that is being built or held for
-	// a lagging member, or 0. outgoingDeadline is when an unused one is dropped.
-	outgoingIndex    raftlog.Index
-	outgoingDeadline clock.Instant
 }
 
 func (m *Member) captureState() *capture {
 	return &capture{m.node.Applied(), m.Membership(), m.options.StateMachine.CaptureSnapshot()}
 }
 
-func (m *Member) restoreSnapshot(position raftlog.Position, data []byte) error {
-	membership, state, err := decodeSnapshotHeader(data)
+// stagedSnapshot is a snapshot that is decoded beside the current state.
+type stagedSnapshot struct {
+	position     raftlog.Position
+	size         int
+	membership   *peerpb.Membership
+	decoder      io.Writer
+	replaceState func() error
+}
+
+func (m *Member) stageSnapshot(position raftlog.Position) *stagedSnapshot {
+	staged := &stagedSnapshot{position: position}
+	staged.decoder, staged.replaceState = m.options.StateMachine.StartRestore()
+	return staged
+}
+
+// decodeChunk may run in the background. The first chunk has the whole membership.
+func (s *stagedSnapshot) decodeChunk(data []byte) (err error) {
+	if s.size += len(data); s.membership == nil {
+		s.membership, data, err = decodeSnapshotHeader(data)
+	}
 	if err == nil {
-		err = m.options.StateMachine.RestoreSnapshot(state)
+		_, err = s.decoder.Write(data)
 	}
 	if err != nil {
-		return fmt.Errorf("restore the snapshot at index %d: %w", position.Index, err)
+		return fmt.Errorf("decode the snapshot at index %d: %w", s.position.Index, err)
 	}
-	m.node.ResetLog(position, membership)
-	m.setMembership(membership)
-	m.snapshots.savedIndex, m.snapshots.savedSize = position.Index, len(data)
-	m.snapshots.unsaved, m.snapshots.unsavedLogSize = nil, 0
+	return nil
+}
+
+func (m *Member) loadSnapshot(position raftlog.Position, data []byte) error {
+	staged := m.stageSnapshot(position)
+	if err := staged.decodeChunk(data); err != nil {
+		return err
+	}
+	return m.restoreSnapshot(staged)
+}
+
+func (m *Member) restoreSnapshot(staged *stagedSnapshot) error {
+	if err := staged.replaceState(); err != nil {
+		return fmt.Errorf("restore the snapshot at index %d: %w", staged.position.Index, err)
+	}
+	m.node.ResetLog(staged.position, staged.membership)
+	m.setMembership(staged.membership)
+	m.snapshots.savedIndex, m.snapshots.savedSize = staged.position.Index, staged.size
+	m.snapshots.unsaved, m.snapshots.unsavedLogSize, m.sender = nil, 0, snapshotSender{}
 	return nil
 }
 
 func (m *Member) maintainSnapshots() {
+	m.releaseIncomingSnapshot()
+	m.prepareOutgoingSnapshot()
 	m.saveSnapshot()
-	m.buildOutgoingSnapshot()
 	m.compactMemoryLog()
 }
 
 func (m *Member) saveSnapshot() {
 	state := &m.snapshots
-	if state.isSaving {
+	if state.isSaving || m.isSnapshotFileInUse() {
 		return
 	}
 	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
@@ -117,47 +123,8 @@ func (m *Member) saveSnapshot() {
 		state.isSaving = false
 		state.savedIndex, state.savedSize = max(state.savedIndex, unsaved.position.Index), int(size)
 		m.counters.snapshots++
+		m.offerSnapshot(unsaved)
 	})
-}
-
-// buildOutgoingSnapshot encodes the current state rather than reading the saved
-// snapshot, so the log between the two need not stay in memory.
-func (m *Member) buildOutgoingSnapshot() {
-	state := &m.snapshots
-	if state.outgoingIndex != 0 {
-		isBuilt := state.outgoingDeadline != clock.Never
-		if isBuilt && (!m.node.HasOfferedSnapshot() || m.environment.Now() > state.outgoingDeadline) {
-			state.outgoingIndex = 0
-			m.node.DropOfferedSnapshot()
-		}
-		return
-	}
-	if !m.node.IsSnapshotRequested() {
-		return
-	}
-	captured := m.captureState()
-	state.outgoingIndex, state.outgoingDeadline = captured.position.Index, clock.Never
-	var data []byte
-	m.runDiskWork("encode a snapshot", func() (err error) {
-		data, err = captured.encode()
-		return err
-	}, func() {
-		m.node.OfferSnapshot(captured.position, captured.membership, data)
-		state.outgoingDeadline = m.environment.Now().Add(4 * m.options.ElectionTimeout)
-	})
-}
-
-func (m *Member) getSnapshotTimeout(snapshot *peerpb.RaftSnapshot) time.Duration {
-	return 4*m.options.ElectionTimeout + time.Duration(len(snapshot.GetData()))*time.Second/minSnapshotBytesPerSecond
-}
-
-func (m *Member) expireSnapshotTransfers(now clock.Instant) {
-	for _, member := range m.Membership().Members {
-		if destination := m.peers[member.Id]; destination.snapshotDeadline != 0 && now > destination.snapshotDeadline {
-			destination.snapshotDeadline = 0
-			m.node.ReportSnapshotLost(member.Id)
-		}
-	}
 }
 
 func (m *Member) compactMemoryLog() {
@@ -166,18 +133,18 @@ func (m *Member) compactMemoryLog() {
 		return
 	}
 	unneededIndex := m.node.Applied().Index
-	if m.snapshots.outgoingIndex != 0 {
-		unneededIndex = min(unneededIndex, m.snapshots.outgoingIndex)
+	if outgoing := m.sender.capture; outgoing != nil {
+		unneededIndex = min(unneededIndex, outgoing.position.Index)
 	}
 	if m.node.Role() == raftadapter.RoleLeader {
 		now := m.environment.Now()
 		m.node.VisitProgress(func(progress raftadapter.Progress) {
-			// A member is silent while it restores a large snapshot.
 			if progress.PendingSnapshot != 0 || m.isResponsive(progress.MemberID, now) {
 				unneededIndex = min(unneededIndex, max(progress.Match, progress.PendingSnapshot))
 			}
 		})
 	}
 	m.node.CompactLog(unneededIndex, retainedSize)
-	m.node.CompactLog(m.node.Applied().Index, maxRetentionFactor*retainedSize)
+	// A member that lags by more than the size of a snapshot catches up faster from one.
+	m.node.CompactLog(m.node.Applied().Index, max(maxRetentionFactor*retainedSize, m.snapshots.savedSize))
 }

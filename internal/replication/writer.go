@@ -34,13 +34,16 @@ func (m *Member) startWrite() {
 	hardState, last := m.node.HardState(), m.node.LastPosition()
 	m.runDiskWork("write the log", func() error {
 		if snapshot := write.Snapshot; snapshot != nil {
-			if err := m.store.InstallSnapshot(hardState, raftlog.NewPosition(snapshot.Term, snapshot.Index), snapshot.Data); err != nil {
+			if err := m.store.InstallIncomingSnapshot(hardState, raftlog.NewPosition(snapshot.Term, snapshot.Index)); err != nil {
 				return err
 			}
 		}
 		return m.store.Append(hardState, write.Entries)
 	}, func() {
 		m.writer.startedAt, m.writer.durable = 0, last
+		if write.Snapshot != nil {
+			m.receiver.incoming = nil
+		}
 		m.marker.recordSync(hardState, last)
 		m.node.CompleteWrite(write)
 		m.prepareSpareSegment()

@@ -79,7 +79,7 @@ func (s *Store) classifyFiles(startSequence uint64) (lastSequence uint64, obsole
 		switch sequence, isSegment := parseSegmentName(name); {
 		case isSegment && sequence >= startSequence:
 			lastSequence = sequence
-		case isSegment || name == temporarySnapshotName || strings.HasSuffix(name, spareSuffix):
+		case isSegment || name == temporarySnapshotName || name == incomingSnapshotName || strings.HasSuffix(name, spareSuffix):
 			obsoleteNames = append(obsoleteNames, name)
 		}
 	}

@@ -43,55 +43,36 @@ func (s *Store) SaveSnapshot(position raftlog.Position, writeData func(io.Writer
 	return size, nil
 }
 
-// InstallSnapshot atomically and durably replaces the snapshot, the whole log and
-// the hard state. After an error the outcome is unknown, and every later call fails.
-func (s *Store) InstallSnapshot(state HardState, position raftlog.Position, data []byte) error {
-	if err := s.beginOperation(); err != nil {
-		return err
-	}
-	defer s.operations.Done()
-
-	// Recovery will start at the current end of the log, so the rename of the
-	// snapshot also discards every record.
-	header := snapshotHeader{position, state, s.active.header.Sequence, s.active.endOffset}
-	_, err := s.replaceSnapshot(header, func(writer io.Writer) error {
-		_, err := writer.Write(data)
-		return err
-	})
-	if err != nil {
-		return s.recordFailure(fmt.Errorf("install snapshot at index %d: %w", position.Index, err))
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.hardState, s.lastIndex = state, position.Index
-	s.segments[0].startOffset, s.segments[0].maxIndex = header.StartOffset, 0
-	return nil
-}
-
 func (s *Store) replaceSnapshot(header snapshotHeader, writeData func(io.Writer) error) (size int64, err error) {
 	// The cleanup after an earlier failure may have failed too.
 	if err := s.options.FS.RemoveAll(s.getPath(temporarySnapshotName)); err != nil {
 		return 0, err
 	}
+	var digest dataDigest
 	err = s.writeBulkFile(temporarySnapshotName, func(writer io.Writer) (err error) {
-		size, err = encodeSnapshot(writer, s.options.Identity, header, writeData)
+		digest, err = encodeSnapshot(writer, s.options.Identity, header, writeData)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	if err := s.publishFile(temporarySnapshotName, snapshotName); err != nil {
-		return 0, errors.Join(err, s.options.FS.RemoveAll(s.getPath(temporarySnapshotName)))
+	return digest.size, s.publishSnapshot(temporarySnapshotName, header, digest)
+}
+
+// publishSnapshot makes a durable file the snapshot, and recycles the segments that it covers.
+func (s *Store) publishSnapshot(name string, header snapshotHeader, digest dataDigest) (err error) {
+	if err := s.publishFile(name, snapshotName); err != nil {
+		return errors.Join(err, s.options.FS.RemoveAll(s.getPath(name)))
 	}
 
 	s.mutex.Lock()
 	obsolete := s.segments[:header.StartSequence-s.segments[0].sequence]
-	s.snapshotIndex, s.segments = header.Position.Index, s.segments[len(obsolete):]
+	s.snapshotIndex, s.snapshotDigest, s.segments = header.Position.Index, digest, s.segments[len(obsolete):]
 	s.mutex.Unlock()
 	for _, segment := range obsolete {
 		err = errors.Join(err, s.recycleSegment(segment))
 	}
-	return size, err
+	return err
 }
 
 // dataDigest accumulates the snapshot trailer.
@@ -106,16 +87,19 @@ func (d *dataDigest) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func encodeSnapshot(writer io.Writer, identity Identity, header snapshotHeader, writeData func(io.Writer) error) (size int64, err error) {
+func (d *dataDigest) encodeTrailer() []byte {
+	return byteOrder.AppendUint32(byteOrder.AppendUint64(nil, uint64(d.size)), d.checksum)
+}
+
+func encodeSnapshot(writer io.Writer, identity Identity, header snapshotHeader, writeData func(io.Writer) error) (digest dataDigest, err error) {
 	if _, err := writer.Write(encodeHeader(snapshotMagic, identity, header)); err != nil {
-		return 0, err
+		return digest, err
 	}
-	var digest dataDigest
 	if err := writeData(io.MultiWriter(writer, &digest)); err != nil {
-		return 0, err
+		return digest, err
 	}
-	_, err = writer.Write(byteOrder.AppendUint32(byteOrder.AppendUint64(nil, uint64(digest.size)), digest.checksum))
-	return digest.size, err
+	_, err = writer.Write(digest.encodeTrailer())
+	return digest, err
 }
 
 func (s *Store) readSnapshot() (snapshotHeader, []byte, error) {

@@ -69,7 +69,8 @@ type Recovered struct {
 
 // Store is an open store. Methods block on the disk unless they say otherwise.
 // One Append, one SaveSnapshot and PrepareSpareSegment may run concurrently.
-// InstallSnapshot may run concurrently only with PrepareSpareSegment.
+// So may ReadSnapshotChunk and one WriteIncomingChunk. A snapshot may be installed
+// concurrently only with PrepareSpareSegment and ReadSnapshotChunk.
 type Store struct {
 	options       Options
 	directoryLock io.Closer
@@ -78,6 +79,8 @@ type Store struct {
 	// Only Append and InstallSnapshot use these.
 	active activeSegment
 	buffer []byte
+	// incomingDigest covers the chunks that WriteIncomingChunk has written.
+	incomingDigest dataDigest
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -86,6 +89,8 @@ type Store struct {
 	hardState HardState
 	// Invariant: snapshotIndex <= lastIndex, and both are durable.
 	snapshotIndex, lastIndex raftlog.Index
+	// snapshotDigest is zero until this process has written a snapshot.
+	snapshotDigest dataDigest
 	// segments are those that recovery reads, oldest first. The last is active.
 	segments         []segmentInfo
 	spares           []spareSegment

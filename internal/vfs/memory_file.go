@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"io"
 	"io/fs"
 	"slices"
 )
@@ -45,13 +46,17 @@ func (c *contents) setSize(size int) {
 	c.size = size
 }
 
+func (c *contents) readAt(data []byte, offset int) (byteCount int) {
+	for data = data[:max(0, min(len(data), c.size-offset))]; byteCount < len(data); {
+		value := c.getSector((offset + byteCount) / sectorSize)
+		byteCount += copy(data[byteCount:], value[(offset+byteCount)%sectorSize:])
+	}
+	return byteCount
+}
+
 func (c *contents) readAll() []byte {
 	data := make([]byte, c.size)
-	for index, value := range c.sectors {
-		if value != nil {
-			copy(data[index*sectorSize:], value[:])
-		}
-	}
+	c.readAt(data, 0)
 	return data
 }
 
@@ -99,6 +104,14 @@ func (h *memoryHandle) runOperation(operation Operation, action func(hasFault bo
 		action(fault != nil)
 		return fault
 	})
+}
+
+func (h *memoryHandle) ReadAt(data []byte, offset int64) (byteCount int, err error) {
+	err = h.runOperation(OperationRead, func(bool) { byteCount = h.node.visible.readAt(data, int(offset)) })
+	if err == nil && byteCount < len(data) {
+		err = io.EOF
+	}
+	return byteCount, err
 }
 
 func (h *memoryHandle) WriteAt(data []byte, offset int64) (byteCount int, err error) {

@@ -21,7 +21,7 @@ type osFS struct{}
 type osFile struct{ *os.File }
 
 func openOSFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

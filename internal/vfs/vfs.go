@@ -19,7 +19,7 @@ var ErrLocked = errors.New("directory is locked by another process")
 type FS interface {
 	// Create creates an empty file. It fails if path exists.
 	Create(path string) (File, error)
-	// Open opens an existing file for writing.
+	// Open opens an existing file.
 	Open(path string) (File, error)
 	// ReadFile returns a copy of a file's contents.
 	ReadFile(path string) ([]byte, error)
@@ -45,8 +45,9 @@ type FS interface {
 	GenerateSalt() uint64
 }
 
-// File is a file that is open for writing. It is not safe for concurrent use.
+// File is a file that is open for reading and writing. It is not safe for concurrent use.
 type File interface {
+	io.ReaderAt
 	io.WriterAt
 	io.Closer
 	// Truncate sets the size of the file.

@@ -75,6 +75,9 @@ func classifyReplicationMessage(message *peerpb.ReplicationMessage) kindSet {
 	if message.GetJoinRequest() != nil {
 		return kindJoin
 	}
+	if message.GetSnapshotChunk() != nil || message.GetSnapshotChunkRequest() != nil {
+		return kindSnapshot
+	}
 	if message.GetRaft() == nil {
 		return kindRecovery
 	}

@@ -63,6 +63,7 @@ func drawParameters(random generator) parameters {
 			SegmentSize:      drawItem[int64](random, 1<<10, 4<<10, 32<<10),
 		},
 	}
+	p.tuning.SnapshotChunkSize = int(p.tuning.SegmentSize / 4)
 	regionCount := drawItem(random, 2, 2, 3)
 	if random.drawBool(0.03) {
 		regionCount, p.witnessCount = 5, 2
