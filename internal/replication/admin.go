@@ -137,9 +137,9 @@ func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
 	}
 	local := m.describeLocal()
 	wasRecovering, awaitedNodes := m.recovery.IsRecovering(local), m.recovery.ListAwaitedNodes(local)
-	actions, err := m.recovery.Attest(local)
+	actions, err := m.recovery.Attest(local, m.environment.Now())
 	if err != nil {
-		return fmt.Errorf("the disk of %s in group %s %w", m.environment.Node().Name, m.options.Group, err)
+		return fmt.Errorf("%s of group %s was not attested: %w", m.environment.Node().Name, m.options.Group, err)
 	}
 	if wasRecovering {
 		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", awaitedNodes)

@@ -10,8 +10,11 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/raftlog"
 )
 
-// ErrJoining reports an attestation of a disk that has nothing to attest.
-var ErrJoining = errors.New("is empty or belongs to a replaced member; the node can only rejoin through a leader")
+// The reasons for which Attest fails.
+var (
+	ErrJoining   = errors.New("its disk is empty or belongs to a replaced member, so it can only rejoin through a leader")
+	ErrHasLeader = errors.New("its group has a leader, so it recovers by itself")
+)
 
 // Options describes a Machine.
 type Options struct {
@@ -38,6 +41,8 @@ type Machine struct {
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
 	round              round
+	// leaderExpiresAt is when the last reply of a leader no longer shows that there is one.
+	leaderExpiresAt clock.Instant
 	// joinRequestID identifies the outstanding JoinRequest, or is 0.
 	joinRequestID uint64
 	// campaigns has each node's latest request for a vote.
@@ -125,6 +130,9 @@ func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, repl
 		return m.takeActions()
 	}
 	m.round.replies[from] = reply
+	if reply.IsLeader {
+		m.leaderExpiresAt = now.Add(m.options.ElectionTimeout)
+	}
 	// A node without a log passes on what it has heard, possibly from an earlier initialization.
 	correctsLineage := reply.Membership.Lineage != m.reportedMembership.Lineage && (reply.IsLeader || local.Membership.Lineage != 0 && reply.Membership.Lineage != 0)
 	if correctsLineage || m.reportedCommitted.Position.IsBehind(reply.Committed.Position) {
@@ -150,11 +158,14 @@ func (m *Machine) learnIncarnations(known Incarnations, now clock.Instant) {
 // Attest ends a recovery on an operator's word, without the missing members. The
 // word may be false, so the history is then unproven. The member has no vote floor:
 // the log that reaches it may be gone.
-func (m *Machine) Attest(local Local) ([]Action, error) {
+func (m *Machine) Attest(local Local, now clock.Instant) ([]Action, error) {
 	if m.IsJoining(local) {
 		return nil, ErrJoining
 	}
 	if m.IsRecovering(local) {
+		if local.HasLeader || now < m.leaderExpiresAt {
+			return nil, ErrHasLeader
+		}
 		m.beginIncarnation(m.getNextTimelineStart(local))
 		m.activateUnproven(RuleAttestation, local, raftlog.Position{})
 	}

@@ -116,7 +116,7 @@ func TestMemberWithEmptyLogNeitherVotesNorIsAttested(t *testing.T) {
 	m.rejoin(testPosition, testTerm)
 	require.True(t, m.IsActive())
 	require.False(t, m.MaySupport(m.local, testPosition))
-	_, err := m.Attest(m.local)
+	_, err := m.Attest(m.local, m.now)
 	require.ErrorIs(t, err, ErrJoining)
 }
 
@@ -137,5 +137,16 @@ func TestMembershipOfAnotherLineageIsForgotten(t *testing.T) {
 	m.local.Membership.Lineage = 2
 	require.False(t, m.IsJoining(m.local))
 	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm, func(reply *Reply) { reply.Membership.Lineage = 2 })
+	require.True(t, m.IsActive())
+}
+
+func TestAttestationDoesNotDeposeALeader(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.receiveReply("b", markLeader)
+	_, err := m.Attest(m.local, m.now)
+	require.ErrorIs(t, err, ErrHasLeader)
+
+	_, err = m.Attest(m.local, m.now.Add(testTimeout))
+	require.NoError(t, err)
 	require.True(t, m.IsActive())
 }
