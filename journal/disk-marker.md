@@ -22,7 +22,9 @@ markers are asked for it. So the numbers live in the markers, and the disk forma
 reboot, so every query and reply carries all numbers, and a reply from a superseded incarnation does not count.
 
 A superseded process does not exit. The delayed query of a dead process can supersede a live one, and systemd would restart a real duplicate
-anyway. It recovers again in place, which only the process at the configured address can finish.
+anyway. It recovers again in place, which only the process at the configured address can finish. Once two nodes shared a connection in both
+directions, a duplicate received replies too, and the two processes superseded each other several times a second. A node now sends on a shared
+connection only if its process ID is the one that a dial of the configured address returned.
 
 Naming the recipient's incarnation in each Raft message also drops the delayed messages of a log that was initialized again, which had
 caused a panic in the library. A *disk* of that earlier log would still match by position, so the first leader commits a random lineage.

@@ -104,6 +104,10 @@ func (l *link) finishHandshake(startedAt time.Time, stream *stream, err error) *
 		l.recordDialFailureLocked(err)
 		return nil
 	}
+	l.peer.listeningProcessID.Store(stream.peerProcessID)
+	if l.adoptOfferedLocked() {
+		return nil
+	}
 	// A connection that answered during the attempt is slow, not broken.
 	if l.connection != nil && (l.unansweredSince.IsZero() || l.unansweredSince.After(startedAt)) {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
@@ -16,10 +17,12 @@ const (
 	// handshakeTimeout covers two round trips: TLS and hello.
 	handshakeTimeout      = 15 * time.Second
 	maxHandshakeFrameSize = 4096
+	processIDPrefix       = "\x00"
 )
 
-// hello is the dialler's first frame, as JSON. The acceptor's first frame is
-// empty, or gives the reason for a rejection as text. A preface precedes each.
+// hello is the dialler's first frame, as JSON. The acceptor's first frame gives the
+// reason for a rejection as text. Otherwise it is empty or, if the hello has a ProcessID,
+// processIDPrefix and the acceptor's own. A preface precedes each.
 type hello struct {
 	Cluster    string      `json:"cluster"`
 	Generation uint32      `json:"generation"`
@@ -28,12 +31,16 @@ type hello struct {
 	Lane       peerpb.Lane `json:"lane"`
 	// IsShared lets the acceptor send its own messages on the connection.
 	IsShared bool `json:"shared,omitempty"`
+	// ProcessID is random. It distinguishes two processes with one node name.
+	ProcessID string `json:"process,omitempty"`
 }
 
 // openStream makes the dialler's handshake on socket, and closes socket if it fails.
 func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*stream, error) {
 	stream := newStream(p.ctx, socket)
-	request := hello{Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p)}
+	request := hello{
+		Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p), ProcessID: t.processID,
+	}
 	if err := t.sendHello(stream, request); err != nil {
 		stream.close()
 		return nil, fmt.Errorf("handshake: %w", err)
@@ -61,7 +68,9 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 	if err != nil {
 		return err
 	}
-	if len(reason) > 0 {
+	if id, isAccepted := strings.CutPrefix(string(reason), processIDPrefix); isAccepted {
+		stream.peerProcessID = id
+	} else if len(reason) > 0 {
 		return fmt.Errorf("rejected by the peer: %#q", reason)
 	}
 	return stream.socket.SetDeadline(time.Time{})
@@ -82,7 +91,11 @@ func (t *Transport) answerHello(stream *stream) (*peer, hello, error) {
 		_ = writeFirstFrame(stream, []byte(err.Error())) // The rejection is the error to report.
 		return nil, hello{}, err
 	}
-	return sender, request, writeFirstFrame(stream, nil)
+	var answer []byte
+	if stream.peerProcessID = request.ProcessID; request.ProcessID != "" {
+		answer = []byte(processIDPrefix + t.processID)
+	}
+	return sender, request, writeFirstFrame(stream, answer)
 }
 
 func (t *Transport) readHello(stream *stream) (*peer, hello, error) {

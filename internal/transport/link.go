@@ -39,8 +39,10 @@ type link struct {
 	queue queue
 	// connection is the one that takes messages from queue, or nil.
 	connection *connection
-	dialer     dialState
-	relay      relayState
+	// offered is the last shared connection with input that is not adopted yet, or nil.
+	offered *connection
+	dialer  dialState
+	relay   relayState
 	// lastSentAt is the time of the local node's last envelope. lastUsedAt also
 	// counts probes and messages that are forwarded for other nodes.
 	lastSentAt, lastUsedAt time.Time
@@ -159,11 +161,25 @@ func (l *link) handleConnectionFailure(connection *connection, err error) {
 func (l *link) adoptConnection(shared *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.connection != shared && !shared.isClosed {
+	l.offered = shared
+	l.adoptOfferedLocked()
+}
+
+// adoptOfferedLocked reports whether the link now sends on the offered connection.
+// Only the process at the peer's configured address may receive its messages. Any
+// other process with that name would take turns with it in superseding the other.
+func (l *link) adoptOfferedLocked() bool {
+	shared := l.offered
+	if shared == nil || shared.isClosed || l.peer.listeningProcessID.Load() != shared.stream.peerProcessID {
+		return false
+	}
+	l.offered = nil
+	if l.connection != shared {
 		l.setConnectionLocked(shared)
 		l.recordAnswerLocked()
 		shared.hasWork.Signal()
 	}
+	return true
 }
 
 // setConnectionLocked leaves the previous connection open until connectionTimeout,

@@ -29,6 +29,8 @@ type peer struct {
 	// isUsed is set by the first message. Until then the links need no maintenance.
 	isUsed atomic.Bool
 	links  [laneCount]*link
+	// listeningProcessID is the string that identifies the process last reached at address.
+	listeningProcessID atomic.Value
 }
 
 func (t *Transport) newPeer(node *config.Node) *peer {

@@ -82,3 +82,16 @@ func TestDiallerThatDoesNotShareGetsOnlyEmptyFrames(t *testing.T) {
 		retryUntilDelivered(t, acceptor, dialler, dataLane)
 	}
 }
+
+func TestSecondProcessWithANodeNameReceivesNoMessage(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, "a1", "a2")
+	socket, err := net.Dial("tcp", nodes[0].findPeer("a2").address)
+	require.NoError(t, err)
+	stream := newStream(t.Context(), socket)
+	require.NoError(t, nodes[0].sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane, IsShared: true, ProcessID: "second"}))
+	require.NoError(t, stream.writeAll(protocol.AppendFrame(nil, nil)))
+	_, err = stream.frames.ReadFrame()
+	require.NoError(t, err)
+	nodes[0].waitForEnvelopes(t, nodes[1].sendData(nodes[0], dataLane, []byte("x")))
+}

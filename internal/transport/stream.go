@@ -51,6 +51,9 @@ func allocateResidentBuffer(capacity int) []byte {
 
 // stream is a TCP connection with optional TLS. It allows one reader and one writer.
 type stream struct {
+	// peerProcessID is set by the handshake. It is empty for a release without process IDs.
+	peerProcessID string
+
 	socket *batchingSocket
 	// tls is nil for plaintext.
 	tls *tls.Conn

@@ -10,6 +10,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,6 +51,7 @@ type Transport struct {
 	cluster      string
 	generation   uint32
 	name, region string
+	processID    string
 	credentials  *pki.Credentials
 	logger       *slog.Logger
 	deliver      func(*peerpb.Envelope)
@@ -83,6 +85,7 @@ func Start(options Options) (*Transport, error) {
 	t := &Transport{
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
+		processID: rand.Text(),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.topology.Store(&topology{})

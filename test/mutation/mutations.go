@@ -114,6 +114,7 @@ var unitTestMutations = []mutation{
 	{"no-vote-with-empty-log", "replication/recovery/votes.go", "return !local.hasEmptyLog() && ", "return "},
 	{"no-attested-empty-log", "replication/recovery/machine.go", " || local.hasEmptyLog()", ""},
 	{"vote-of-earlier-start", "replication/recovery.go", "message.CandidateStartId == m.recovery.StartID()", "true"},
+	{"connection-of-listening-process", "transport/link.go", "l.peer.listeningProcessID.Load() != shared.stream.peerProcessID", "false"},
 	{"repeated-probe", "replication/raftadapter/node.go", "!n.recordAppend(message)", "false"},
 	{"one-campaign-per-term", "replication/recovery/votes.go", "return startID == m.GetCandidateStartID(node)", "return true"},
 	{"MARKER_RECOVERED", "replication/recovery/incarnations.go", "m.hasMarker { // Guard", "true { // Guard"},
