@@ -17,8 +17,6 @@ const (
 	StateCost = protocol.MaxValueSize / responseBytesPerCost
 	// pageCost covers the largest page of a listing, and the scan that fills it.
 	pageCost = protocol.MaxPageBytes/responseBytesPerCost + 3*protocol.MaxScannedRecords
-	// adminCost covers a directory or a status with a thousand namespaces.
-	adminCost = 16 << 10
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
 	// CongestionCheckCost is its work to find that a watch's client is behind.
@@ -52,7 +50,7 @@ const (
 	maxBulkReadWindow = 4 << 20
 
 	// NotificationAllowance is the cost of the watch updates that an identity gets in one tick.
-	NotificationAllowance = 256 << 10
+	NotificationAllowance = 128 << 10
 )
 
 // The limits of one group, for one batch kind. The gateways with bulk traffic divide them equally.
@@ -63,8 +61,8 @@ const (
 	exclusiveRate      = 128 << 20
 	// While several do, it keeps the leader's queue below 1 ms, and bulk traffic is paced
 	// at sharedRate, in cost per second.
-	sharedQueueCost = 48 << 10
-	sharedRate      = 32 << 20
+	sharedQueueCost = 24 << 10
+	sharedRate      = 16 << 20
 	maxGroupWindow  = 16 << 20
 
 	// RemoteQueueLimit is the size of a leader's queue, in bytes, from which it rejects the
@@ -103,8 +101,6 @@ func GetRequestCost(request *meridianv1.Request, size int) int {
 		return size + pageCost
 	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_WATCH, meridianv1.Operation_OPERATION_FORCE_RELEASE:
 		return size + StateCost
-	case meridianv1.Operation_OPERATION_ADMIN:
-		return size + adminCost
 	default:
 		return size
 	}
@@ -113,7 +109,8 @@ func GetRequestCost(request *meridianv1.Request, size int) int {
 // GetLocalCost returns the cost of requestCount requests of size bytes in all, which a gateway answers itself.
 func GetLocalCost(size, requestCount int) int { return size + requestCount*deliveryCost }
 
-// GetNotificationCost returns the cost of sending state to one watch.
+// GetNotificationCost returns the cost of sending state to one watch. The router both
+// encodes and copies its bytes.
 func GetNotificationCost(state *meridianv1.LockState) int {
-	return deliveryCost + (len(state.GetName())+len(state.GetValue()))/responseBytesPerCost
+	return deliveryCost + 2*(len(state.GetName())+len(state.GetValue()))/responseBytesPerCost
 }
