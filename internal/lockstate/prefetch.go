@@ -71,6 +71,12 @@ func prefetchRecords(requests []decodedRequest) (sum uint32) {
 			}
 		}
 	}
+	// A new lock goes between the last and the first lock of its session.
+	for i := range count {
+		if target := &targets[i]; target.lock == 0 && target.neighbors.next != 0 {
+			target.neighbors.previous = target.table.locks.get(target.neighbors.next).holderLinks.previous
+		}
+	}
 	for i := range count {
 		if target := &targets[i]; target.neighbors.next != 0 {
 			locks := target.table.locks.pages
