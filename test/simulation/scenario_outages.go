@@ -30,7 +30,7 @@ var (
 		{"three sides", func(o *outage) { o.splitSites(3) }},
 		{"isolated region", (*outage).isolateOwner},
 		{"killed region", func(o *outage) { o.stopNodes(o.drawOwner(), (*node).kill) }},
-		{"region without power", func(o *outage) { o.stopNodes(o.drawOwner(), o.cutPowerIfTolerated) }},
+		{"region without power", func(o *outage) { o.stopNodes(o.drawOwner(), (*node).cutPower) }},
 		{"no global quorum", (*outage).endGlobalQuorum},
 	}
 	machineOutages = []outageFault{
@@ -151,11 +151,11 @@ func (o *outage) splitSites(sideCount int) {
 	}
 }
 
-// endGlobalQuorum kills every voter that has its own machine, or else kills the
+// endGlobalQuorum stops every voter that has its own machine, or else kills the
 // witnesses and splits the regions into pairs.
 func (o *outage) endGlobalQuorum() {
 	if o.hasSeparateVoters {
-		o.stopNodes(newNodeSet(o.global.nodes...), (*node).kill)
+		o.stopNodes(newNodeSet(o.global.nodes...), drawItem(o.random, (*node).kill, (*node).cutPower))
 		return
 	}
 	o.stopNodes(o.selectRegion(witnessRegion), (*node).kill)
@@ -171,20 +171,10 @@ func (o *outage) stopNodes(nodes nodeSet, stop func(n *node, restartAt time.Dura
 	}
 }
 
-// cutPowerIfTolerated kills n instead if no majority of the voters would keep its memory.
-func (o *outage) cutPowerIfTolerated(n *node, restartAt time.Duration) {
-	o.oracle.update()
-	if o.global.hasMajority(func(voter *node) bool { return voter != n && !o.oracle.machines[voter.index].isBehind[roleVoter] }) {
-		n.cutPower(restartAt)
-	} else {
-		n.kill(restartAt)
-	}
-}
-
 func (o *outage) stopOneMachinePerSite() {
 	for _, site := range o.oracle.sites {
 		n := drawItem(o.random, o.selectNodes(site.nodes.contains)...)
-		drawItem(o.random, (*node).kill, o.cutPowerIfTolerated, (*node).pauseUntil, func(n *node, _ time.Duration) {
+		drawItem(o.random, (*node).kill, (*node).cutPower, (*node).pauseUntil, func(n *node, _ time.Duration) {
 			o.separateUntilEnd(newNodeSet(n), ^newNodeSet(n))
 		})(n, o.end)
 	}
