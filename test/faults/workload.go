@@ -89,7 +89,10 @@ func recordHistory(ctx context.Context, config workload.Config, path, clockAddre
 		if err != nil {
 			return err
 		}
-		defer stopProbes()
+		defer func() {
+			poll.Sleep(ctx, config.MaxTTL) // The probes must also span the last recorded deadline.
+			stopProbes()
+		}()
 	}
 	clients, err := workload.Connect(ctx, config, writer.WriteRecord)
 	if err != nil {
@@ -97,9 +100,9 @@ func recordHistory(ctx context.Context, config workload.Config, path, clockAddre
 	}
 	defer clients.Close()
 
-	ctx, abort := context.WithCancel(ctx)
+	runCtx, abort := context.WithCancel(ctx)
 	defer abort()
-	loadCtx, stopLoad := context.WithCancel(ctx)
+	loadCtx, stopLoad := context.WithCancel(runCtx)
 	result := make(chan error, 1)
 	go func() {
 		defer stopLoad()
@@ -109,7 +112,7 @@ func recordHistory(ctx context.Context, config workload.Config, path, clockAddre
 		}
 		result <- err
 	}()
-	clients.Run(ctx, loadCtx)
+	clients.Run(runCtx, loadCtx)
 	return <-result
 }
 

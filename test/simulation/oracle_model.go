@@ -109,7 +109,7 @@ func (m *faultModel) update() {
 		}
 	}
 	for _, site := range m.sites {
-		if site.group != nil && site.group.hasMajority(func(n *node) bool { return m.simulation.now-n.startedAt < toleratedOutage }) {
+		if site.group != nil && site.group.hasMajority(func(n *node) bool { return n.startedAt > max(m.simulation.now-toleratedOutage, 0) }) {
 			site.majorityRestartedAt = m.simulation.now
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/clientcore"
 )
 
 var directedMistakes = []Scenario{
@@ -34,8 +35,9 @@ func (s *simulation) startMistakeScript() {
 // advanceHistory raises the duration and the tokens, and may move the namespace.
 func (s *simulation) advanceHistory() {
 	s.setDuration(drawItem(s.random, scriptDuration, longestDuration))
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: s.drawRegion()})
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: drawItem(s.random, "a", "b")})
 	s.runFor(3 * time.Second)
+	s.consumeTokens(40)
 	held := s.holdLock(s.drawRegion(), s.getLongestTTL())
 	s.pollUntil(time.Second/2, func() bool {
 		if s.now >= s.faultsEndAt {
@@ -44,6 +46,17 @@ func (s *simulation) advanceHistory() {
 		return s.now >= s.faultsEndAt
 	})
 	s.addContender(s.drawRegion())
+}
+
+// consumeTokens acquires and releases the lock grantCount times.
+func (s *simulation) consumeTokens(grantCount int) {
+	c := s.addClient(s.listGateways("a"), scriptDuration)
+	for range grantCount {
+		c.runStep(func() {
+			c.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: scriptLock, Wait: true}, func(g *grant) { g.release("") })
+		})
+		s.runFor(exchangeTime)
+	}
 }
 
 // runRestoreAfterLongerDuration restores a backup that predates a longer duration.
