@@ -51,7 +51,7 @@ group never counted as shared. And the baseline included the first cycle, up to 
 With both corrected, a local neighbor's slowest cycle under a flood was 10 to 90 ms in 48 seeds.
 
 On a 100 Mbit/s link between regions, a remote flood still raised a remote neighbor's 90 ms cycle to between 320 ms and 2.1 s, with no
-failed call: the shared window assumed a link faster than its own pacing rate.
+failed call: the shared window assumed a link faster than its own pacing rate. With a window that follows the link, it was at most 210 ms.
 
 ## Clock offsets in histories
 

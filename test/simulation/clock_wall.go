@@ -5,7 +5,7 @@ import "time"
 const (
 	maxWallClockError = 20 * 365 * 24 * time.Hour
 	// maxWallClockSkew is the error of a wall clock that counts as correct.
-	maxWallClockSkew = 10 * time.Second
+	maxWallClockSkew = 20 * time.Second
 )
 
 var runStartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/relay"
@@ -122,7 +123,7 @@ func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
 }
 
 // sendPacket calls receive when the packet reaches the socket of to. via is the node
-// that relays it, or nil. As in the transport's handshake, generations must be equal.
+// that relays it, or nil.
 func (s *simulation) sendPacket(from, via, to *node, kind kindSet, lane peerpb.Lane, receive func()) {
 	if via != nil {
 		s.sendPacket(from, nil, via, kind, lane, func() {
@@ -130,12 +131,18 @@ func (s *simulation) sendPacket(from, via, to *node, kind kindSet, lane peerpb.L
 		})
 		return
 	}
-	generation := from.config.Generation
+	senderConfig := from.config
 	s.routePacket(from, to, kind, lane, func() {
-		if to.isRunning && to.config.Generation == generation {
+		if to.isRunning && to.acceptsHandshake(from, senderConfig) {
 			receive()
 		}
 	})
+}
+
+// acceptsHandshake applies the transport's checks: equal generations, and nodes that list each other.
+func (n *node) acceptsHandshake(sender *node, senderConfig *config.Config) bool {
+	return n.config == senderConfig ||
+		n.config.Generation == senderConfig.Generation && n.config.FindNode(sender.Name) != nil && senderConfig.FindNode(n.Name) != nil
 }
 
 func (s *simulation) routePacket(from, to *node, kind kindSet, lane peerpb.Lane, deliver func()) {

@@ -20,25 +20,26 @@ import (
 type restorePlan struct {
 	// backup is nil for an init without --from-backup.
 	backup *meridianv1.Directory
+	// raisesGeneration makes the restored nodes refuse connections from the others.
+	raisesGeneration bool
 	// Each set has the nodes on which the operator forgets one step.
-	leftRunning, keepsGeneration, keepsData, notInitialized, omitsBackup nodeSet
+	leftRunning, keepsConfig, keepsData, notInitialized, omitsBackup nodeSet
 	// lateNodes start long after the others.
 	lateNodes nodeSet
 	// nodeInterval, if positive, restores one node after the other, instead of stopping all first.
 	nodeInterval time.Duration
 }
 
-// isComplete reports whether every node ends up in one new cluster.
+// isComplete reports whether nodes with equal configurations end up in one new cluster.
 func (p restorePlan) isComplete() bool {
-	isUniform := func(set nodeSet) bool { return set == 0 || set == allNodes }
-	return p.leftRunning|p.keepsData|p.notInitialized == 0 && p.nodeInterval == 0 && isUniform(p.keepsGeneration) && isUniform(p.omitsBackup)
+	return p.leftRunning|p.keepsData|p.notInitialized == 0 && p.nodeInterval == 0 && p.omitsBackup == 0
 }
 
 func (s *simulation) restoreCluster(plan restorePlan) {
 	s.tracef("operator restores the cluster: %+v", plan)
 	s.countEvent("restores")
 	s.hasDiscardedHistory, s.needsRestore = true, true
-	if plan.keepsGeneration != allNodes {
+	if plan.raisesGeneration {
 		edited := *s.config
 		edited.Generation++
 		s.config = &edited
@@ -63,7 +64,7 @@ func (s *simulation) restoreNode(n *node, plan restorePlan, startAt time.Duratio
 	if s.random.drawBool(0.3) {
 		n.cutPower(startAt)
 	}
-	if !plan.keepsGeneration.contains(n) {
+	if !plan.keepsConfig.contains(n) {
 		n.config = s.config
 	}
 	if !plan.keepsData.contains(n) {
@@ -91,7 +92,7 @@ func (n *node) runInit(backup *meridianv1.Directory) {
 
 // reinitializeNodes empties nodes and runs init on them, while the rest of the cluster runs.
 func (s *simulation) reinitializeNodes(nodes []*node, backup *meridianv1.Directory) {
-	s.restoreCluster(restorePlan{backup: backup, leftRunning: ^newNodeSet(nodes...), keepsGeneration: allNodes})
+	s.restoreCluster(restorePlan{backup: backup, leftRunning: ^newNodeSet(nodes...)})
 }
 
 // emptyDataDirectory leaves the machine's memory as it is, unlike eraseDisk.

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/config"
 )
 
 var directedMistakes = []Scenario{
@@ -13,6 +15,7 @@ var directedMistakes = []Scenario{
 	{"repeated-restore", (*simulation).runRepeatedRestore},
 	{"reinitialized-voters", (*simulation).runReinitializedVoters},
 	{"region-left-running", (*simulation).runRegionLeftRunning},
+	{"deleted-region-left-running", (*simulation).runDeletedRegionLeftRunning},
 	{"init-on-live-members", (*simulation).runInitOnLiveMembers},
 	{"group-rollback", (*simulation).runGroupRollback},
 	{"global-rollback", (*simulation).runGlobalRollback},
@@ -38,14 +41,18 @@ func (s *simulation) advanceHistory() {
 	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: drawItem(s.random, "a", "b")})
 	s.runFor(3 * time.Second)
 	s.consumeTokens(40)
-	held := s.holdLock(s.drawRegion(), s.getLongestTTL())
+	s.holdLockUntilEnd(s.drawRegion())
+	s.addContender(s.drawRegion())
+}
+
+func (s *simulation) holdLockUntilEnd(region string) {
+	held := s.holdLock(region, s.getLongestTTL())
 	s.pollUntil(time.Second/2, func() bool {
 		if s.now >= s.faultsEndAt {
 			held.client.runStep(func() { held.release("") })
 		}
 		return s.now >= s.faultsEndAt
 	})
-	s.addContender(s.drawRegion())
 }
 
 // consumeTokens acquires and releases the lock grantCount times.
@@ -73,7 +80,7 @@ func (s *simulation) runRestoreAfterLongerDuration() {
 func (s *simulation) runInitWithoutBackup() {
 	s.startMistakeScript()
 	s.advanceHistory()
-	s.restoreCluster(restorePlan{keepsGeneration: drawItem(s.random, 0, allNodes)})
+	s.restoreCluster(restorePlan{raisesGeneration: s.random.drawBool(0.5)})
 	s.finishMistakes()
 }
 
@@ -81,10 +88,10 @@ func (s *simulation) runInitWithoutBackup() {
 func (s *simulation) runRepeatedRestore() {
 	s.startMistakeScript()
 	backup := s.directory
-	s.restoreCluster(restorePlan{backup: backup})
+	s.restoreCluster(restorePlan{backup: backup, raisesGeneration: s.random.drawBool(0.5)})
 	s.runFor(s.getRecoveryTime())
 	s.advanceHistory()
-	s.restoreCluster(restorePlan{backup: backup, keepsGeneration: allNodes})
+	s.restoreCluster(restorePlan{backup: backup})
 	s.finishMistakes()
 }
 
@@ -112,10 +119,27 @@ func (s *simulation) runRegionLeftRunning() {
 	// The new voters elect a leader only once all of them run.
 	owner &^= newNodeSet(s.global.nodes...)
 	cuts := s.separateNodes(owner, ^owner, allKinds)
-	s.restoreCluster(restorePlan{backup: backup, leftRunning: owner, keepsGeneration: drawItem(s.random, 0, allNodes)})
+	s.restoreCluster(restorePlan{backup: backup, leftRunning: owner, raisesGeneration: s.random.drawBool(0.5)})
 	s.runFor(s.getRecoveryTime())
 	s.removeRules(cuts...)
 	s.runFor(s.getRecoveryTime())
+	s.finishMistakes()
+}
+
+// runDeletedRegionLeftRunning restores without the owner's region in the
+// configuration, although it still runs. Only the backup lists its group.
+func (s *simulation) runDeletedRegionLeftRunning() {
+	s.startMistakeScript()
+	backup, complete, reduced := s.directory, s.config, *s.config
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "c"})
+	s.runFor(3 * time.Second)
+	s.holdLockUntilEnd("c")
+	reduced.Nodes = slices.DeleteFunc(slices.Clone(reduced.Nodes), func(n config.Node) bool { return n.Region == "c" })
+	s.config = &reduced
+	s.restoreCluster(restorePlan{backup: backup, leftRunning: s.selectRegion("c")})
+	s.addContender("a")
+	s.runFor(s.getRecoveryTime())
+	s.config = complete
 	s.finishMistakes()
 }
 

@@ -27,7 +27,7 @@ func (s *simulation) runRandomOverload() {
 	// A real leader takes about 8 ns for each byte of a write.
 	s.capacity = capacity{
 		costPerByte:  s.random.drawDuration(8*time.Nanosecond, 24*time.Nanosecond),
-		lanBandwidth: drawItem[int](s.random, 125e6, 1250e6), wanBandwidth: drawItem[int](s.random, 1250e6, 125e6),
+		lanBandwidth: drawItem[int](s.random, 125e6, 1250e6), wanBandwidth: drawItem[int](s.random, 12.5e6, 125e6),
 	}
 	s.faultsEndAt = time.Hour
 	s.startCluster()

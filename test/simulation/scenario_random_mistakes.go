@@ -73,13 +73,14 @@ func (o *carelessOperator) drawForgottenNodes(probability float64) nodeSet {
 
 func (o *carelessOperator) restoreWithMistakes() {
 	plan := restorePlan{
-		backup:          drawItem(o.random, o.backups...),
-		leftRunning:     o.drawForgottenNodes(0.3),
-		keepsGeneration: drawItem(o.random, allNodes, o.drawForgottenNodes(0.2)),
-		keepsData:       o.drawForgottenNodes(0.2),
-		notInitialized:  o.drawForgottenNodes(0.1),
-		omitsBackup:     o.drawForgottenNodes(0.1),
-		lateNodes:       o.drawForgottenNodes(0.2),
+		backup:           drawItem(o.random, o.backups...),
+		leftRunning:      o.drawForgottenNodes(0.3),
+		raisesGeneration: o.random.drawBool(0.4),
+		keepsConfig:      o.drawForgottenNodes(0.2),
+		keepsData:        o.drawForgottenNodes(0.2),
+		notInitialized:   o.drawForgottenNodes(0.1),
+		omitsBackup:      o.drawForgottenNodes(0.1),
+		lateNodes:        o.drawForgottenNodes(0.2),
 	}
 	if o.random.drawBool(0.15) {
 		plan.nodeInterval = o.random.drawLogDuration(10*time.Millisecond, 3*time.Second)
