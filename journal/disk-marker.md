@@ -44,10 +44,12 @@ acknowledged grant, and the promise is that a minority's loss never does. So an 
 
 That was not enough. If the attestation is false, the missing member may return with committed entries that the group has replaced, and the
 library acknowledges its commit index without a comparison. An unproven recovery therefore jumps to the next multiple of 10^9 terms, and a
-follower from before the jump takes a snapshot unless its log matches.
+follower from before the jump takes a snapshot unless its log matches. Until then its indexes mean nothing, which two comparisons
+overlooked: it confirmed a read because its applied index was above the leader's, and an image of its disk passed the marker for the same reason.
 
 Not detected: a majority moves to new machines at once, and later returns to the old ones, which never rebooted, while the other members are
 unreachable. That is a restore of disks and memory together. Nor are two false attestations in a row with different members missing.
+Nor is a group restored twice from one set of images, and then one member from an image taken between the two: both restores chose the same terms.
 
 ## Time to a leader
 

@@ -36,6 +36,8 @@ type testGroup struct {
 	nodes        map[string]*testNode
 	inFlight     []*peerpb.Envelope
 	adminReplies map[uint64]*peerpb.AdminReply
+	// interceptMessage may modify a message that arrives, and reports whether it is delivered.
+	interceptMessage func(*peerpb.Envelope) bool
 }
 
 // testNode is a member's environment, and a state machine that concatenates the entries.
@@ -137,7 +139,9 @@ func (g *testGroup) runFor(duration time.Duration) {
 		arrivals := g.inFlight
 		g.now, g.inFlight = g.now.Add(actor.TickInterval), nil
 		for _, envelope := range arrivals {
-			g.nodes[envelope.To].member.Receive(envelope.From, envelope.GetReplication())
+			if g.interceptMessage == nil || g.interceptMessage(envelope) {
+				g.nodes[envelope.To].member.Receive(envelope.From, envelope.GetReplication())
+			}
 		}
 		for _, entry := range g.config.Nodes {
 			node := g.nodes[entry.Name]
@@ -148,4 +152,14 @@ func (g *testGroup) runFor(duration time.Duration) {
 			node.member.Flush()
 		}
 	}
+}
+
+// addLearner makes the leader n add a node with an empty disk, and returns before that node joins.
+func (n *testNode) addLearner(name string) *testNode {
+	learner := &testNode{testGroup: n.testGroup, name: name, fs: vfs.NewMemory(), handleFailure: n.handleFailure, isIsolated: true}
+	n.nodes[name], n.config.Nodes = learner, append(n.config.Nodes, config.Node{Name: name, Group: testGroupName})
+	learner.startMember()
+	n.executeRequest(newAddition(learner))
+	learner.isIsolated = false
+	return learner
 }

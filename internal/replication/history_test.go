@@ -115,9 +115,11 @@ func TestRebootedMajorityDeposesARunningLeader(t *testing.T) {
 	require.False(t, leader.member.IsHistoryProven())
 }
 
-func TestFalseAttestationIsUnprovenAndReplacesTheAbsentMembersLog(t *testing.T) {
+// startDivergedGroup returns an isolated member that has applied "lost", where the
+// others have committed "x" after a false attestation.
+func startDivergedGroup(t *testing.T) (g *testGroup, absent *testNode) {
 	g, leader, followers := startGroup(t)
-	absent := followers[1]
+	absent = followers[1]
 	loseCommit(leader, followers[0])
 	absent.isIsolated = true
 	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
@@ -129,7 +131,11 @@ func TestFalseAttestationIsUnprovenAndReplacesTheAbsentMembersLog(t *testing.T) 
 	leader.commit("x")
 	leader.member.MarkHistoryHandled()
 	require.Equal(t, "lost", absent.state)
+	return g, absent
+}
 
+func TestFalseAttestationIsUnprovenAndReplacesTheAbsentMembersLog(t *testing.T) {
+	g, absent := startDivergedGroup(t)
 	absent.isIsolated = false
 	require.True(t, g.waitForLeader().member.IsHistoryProven())
 	require.Equal(t, "x", absent.state)
@@ -137,6 +143,39 @@ func TestFalseAttestationIsUnprovenAndReplacesTheAbsentMembersLog(t *testing.T) 
 	g.runFor(time.Second)
 	require.Equal(t, "x", absent.state)
 	require.Zero(t, absent.member.counters.diskRollbacks)
+}
+
+func dropSnapshots(envelope *peerpb.Envelope) bool {
+	return envelope.GetReplication().GetRaft().GetSnapshot() == nil
+}
+
+// The member's applied index is above the leader's, but its entries are others.
+func TestDivergedMemberConfirmsNoRead(t *testing.T) {
+	g, absent := startDivergedGroup(t)
+	absent.isIsolated, g.interceptMessage = false, dropSnapshots
+	require.Equal(t, g.waitForLeader().name, absent.member.Leader())
+	require.False(t, absent.confirmRead(), "confirmed with the state %q", absent.state)
+
+	g.interceptMessage = nil
+	g.runFor(10 * time.Second)
+	require.True(t, absent.confirmRead())
+	require.Equal(t, "x", absent.state)
+}
+
+// The image has the marker's term and vote, and a snapshot above its index.
+func TestMarkerDetectsARestoredDivergedLog(t *testing.T) {
+	g, absent := startDivergedGroup(t)
+	absent.member.options.Tuning.SnapshotInterval = 1
+	absent.isIsolated, g.interceptMessage = false, dropSnapshots
+	g.waitForLeader()
+	image := absent.fs.Clone()
+	g.interceptMessage = nil
+	g.runFor(10 * time.Second)
+	require.Equal(t, "x", absent.state)
+
+	absent.fs = image
+	absent.startMember()
+	require.EqualValues(t, 1, absent.member.counters.diskRollbacks)
 }
 
 func TestInitializingMembersOfALiveGroupLosesNoEntry(t *testing.T) {

@@ -57,7 +57,7 @@ func (m *Member) hasReachedMarker(marker *peerpb.Marker) bool {
 	hasVote := state.Term > term || state.Term == term && (marker.Vote == 0 || marker.Vote == state.Vote)
 	// A leader that replaces entries has every committed one.
 	isReplaced := last.Term > synced.Term && last.Term >= term
-	isCompacted := m.node.Applied().Index > synced.Index
+	isCompacted := m.node.Applied().Index > synced.Index && last.Term.Timeline() >= synced.Term.Timeline()
 	return hasVote && (m.node.HasEntry(synced) || isCompacted || isReplaced)
 }
 

@@ -136,6 +136,8 @@ var unitTestMutations = []mutation{
 	{"unproven-attestation", "replication/recovery/machine.go", "m.activateUnproven(RuleAttestation, local,", "m.activate(RuleAttestation, local.MemberID, m.getNextTimelineStart(local),"},
 	{"unproven-read", "replication/raftadapter/reads.go", " || !n.options.Host.IsHistoryProven()", ""},
 	{"timeline-conflict", "replication/raftadapter/node.go", "!n.checkTimeline(message)", "false"},
+	{"timeline-read", "replication/raftadapter/reads.go", "n.applied.Term.Timeline() == n.hardState.Term.Timeline()", "true"},
+	{"timeline-marker", "replication/marker.go", " && last.Term.Timeline() >= synced.Term.Timeline()", ""},
 	{"lineage", "replication/member.go", "m.proposeLineage()", ""},
 	{"read-after-own-commit", "replication/raftadapter/reads.go", "raftlog.Term(status.GetTerm()) != n.applied.Term", "raftlog.Term(status.GetTerm()) == 0"},
 }

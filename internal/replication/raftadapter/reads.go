@@ -89,7 +89,9 @@ func (n *Node) completeReads(states []raft.ReadState) {
 			}
 		}
 	}
-	for len(reads.rounds) > 0 && reads.rounds[0].index != 0 && reads.rounds[0].index <= n.applied.Index {
+	// Entries of an earlier timeline may differ from the leader's (timelines.go).
+	isOnTimeline := n.applied.Term.Timeline() == n.hardState.Term.Timeline()
+	for isOnTimeline && len(reads.rounds) > 0 && reads.rounds[0].index != 0 && reads.rounds[0].index <= n.applied.Index {
 		n.finishOldestRead(true)
 	}
 }
