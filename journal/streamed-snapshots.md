@@ -24,6 +24,17 @@ A move did get a resumable encoder, since it sends the difference between two ca
 
 The retained log is now at most 32 MiB or the size of a snapshot, whichever is more. Beyond that a snapshot is the cheaper way to catch up.
 
+## What tests of the transfer found
+
+| Case | Result | Change |
+|---|---|---|
+| The log grows by more than that limit during one transfer | The member received snapshots without end | The leader also keeps the log of the transfer, up to 8 times the snapshot or 256 MiB. That allowance only falls afterwards, so a follower that is simply too slow does not keep it |
+| Two members lag, and the disk of the first to answer is stalled | Each snapshot went to that member, and the other never caught up | Members share the file, which is kept until Raft has no transfer left |
+| A follower of the previous release returns while a snapshot for another member is ready | It received a first chunk, ignored it, and waited for a timeout | The first chunk is read for each recipient |
+
+A load that exceeds the allowance during every transfer still keeps a member from catching up. The remaining remedy is to throttle writes
+for that member, which was not built.
+
 ## Measurements
 
 128 MiB of values, one run each, peak RSS in MiB from 183:

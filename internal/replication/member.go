@@ -45,7 +45,8 @@ type Tuning struct {
 	SnapshotInterval int
 	// RetainedLogSize is how many bytes of applied entries stay in memory for
 	// lagging members. For a member that is catching up, a leader keeps up to
-	// maxRetentionFactor times as many, or the size of a snapshot if that is more.
+	// maxRetentionFactor times as many, or the size of a snapshot if that is more,
+	// plus the entries that were applied while it sent that member a snapshot.
 	RetainedLogSize int
 	SegmentSize     int64
 	// SnapshotChunkSize is the most bytes of a snapshot in one message.

@@ -80,8 +80,8 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 			destination.lastEmptyAppendAt = now
 		}
 	case raftadapter.MessageSnapshot:
-		lane = peerpb.Lane_LANE_BULK
-		m.attachFirstChunk(destination, message.Snapshot)
+		m.sendSnapshotMessage(destination, message)
+		return
 	}
 	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}})
 }

@@ -3,120 +3,120 @@ package replication
 // For a member that is too far behind, a leader saves a new snapshot, so that the
 // log before it need not stay in memory. Raft's snapshot message carries the first
 // chunk of that file, and the member requests the others (snapshot_receiver.go).
+// The next save would replace the file, so it waits until no transfer is left. Other
+// members that need a snapshot meanwhile receive the same file.
 
 import (
-	"errors"
 	"math"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication/raftadapter"
 )
 
-// minSnapshotBytesPerSecond is the slowest transfer that is not repeated.
-const minSnapshotBytesPerSecond = 512 << 10
+// A message counts as lost if it is slower than these rates. The second applies if the
+// first would allow more than maxChunkDuration, as it would for a whole snapshot.
+const (
+	minChunkBytesPerSecond    = 512 << 10
+	minSnapshotBytesPerSecond = 4 << 20
+	maxChunkDuration          = 2 * time.Second
+)
 
 type snapshotSender struct {
-	// capture is being saved for a lagging member, or has been offered to Raft.
+	// capture is being saved for a lagging member, or is in the file that is being sent.
 	capture *capture
-	// firstChunk is set once capture has been offered.
-	firstChunk *peerpb.SnapshotChunk
-	// fileInUseUntil postpones the next snapshot, which would replace the file.
-	fileInUseUntil clock.Instant
-}
-
-func (m *Member) isSnapshotFileInUse() bool {
-	if m.sender.fileInUseUntil != 0 && m.environment.Now() > m.sender.fileInUseUntil {
-		m.sender.fileInUseUntil = 0
-	}
-	return m.sender.fileInUseUntil != 0
+	// file identifies the snapshot file, once capture is saved.
+	file *peerpb.SnapshotChunk
+	// offerExpiresAt is when a snapshot that Raft has sent to no member is dropped.
+	offerExpiresAt clock.Instant
 }
 
 func (m *Member) prepareOutgoingSnapshot() {
 	switch sender := &m.sender; {
-	case sender.firstChunk != nil && (!m.node.HasOfferedSnapshot() || !m.isSnapshotFileInUse()):
-		sender.capture, sender.firstChunk = nil, nil
-		m.node.DropOfferedSnapshot()
-	case sender.capture == nil && m.node.IsSnapshotRequested() && !m.snapshots.isSaving && !m.isSnapshotFileInUse():
+	case sender.capture == nil && m.node.IsSnapshotRequested() && !m.snapshots.isSaving:
 		sender.capture = m.captureState()
 		m.snapshots.unsaved, m.snapshots.unsavedLogSize = sender.capture, 0
+	case sender.file == nil:
+	case !m.isSnapshotFileNeeded():
+		*sender = snapshotSender{}
+		m.node.DropOfferedSnapshot()
+	case m.node.IsSnapshotRequested() && m.isCaptureReusable(sender.capture):
+		m.offerSnapshot()
 	}
 }
 
-// offerSnapshot follows each save.
-func (m *Member) offerSnapshot(saved *capture) {
-	if m.sender.capture != saved {
-		return
-	}
-	size := len(encodeSnapshotHeader(saved.membership)) + m.options.Tuning.SnapshotChunkSize
-	for _, member := range m.Membership().Members {
-		if m.peers[member.Id].needsWholeSnapshot {
-			size = math.MaxInt
-		}
-	}
-	m.sender.fileInUseUntil = clock.Never
-	m.readChunk(m.store.DescribeSnapshot(), size, func(chunk *peerpb.SnapshotChunk) {
-		switch {
-		case m.sender.capture != saved: // An incoming snapshot has replaced it.
-		case chunk == nil:
-			m.fail(errors.New("the snapshot file has changed since it was saved"))
-		default:
-			m.sender.firstChunk, m.sender.fileInUseUntil = chunk, m.getChunkDeadline(0)
-			m.node.OfferSnapshot(saved.position, saved.membership, nil)
-		}
-	})
+func (m *Member) isSnapshotFileNeeded() bool {
+	isNeeded := m.node.HasOfferedSnapshot() && m.environment.Now() <= m.sender.offerExpiresAt
+	m.node.VisitProgress(func(progress raftadapter.Progress) { isNeeded = isNeeded || progress.PendingSnapshot != 0 })
+	return isNeeded
 }
 
-func (m *Member) readChunk(request *peerpb.SnapshotChunk, maxSize int, done func(*peerpb.SnapshotChunk)) {
-	var chunk *peerpb.SnapshotChunk
-	m.runDiskWork("read the snapshot", func() (err error) {
-		chunk, err = m.store.ReadSnapshotChunk(request, maxSize)
-		return err
-	}, func() { done(chunk) })
+// isCaptureReusable reports whether every member would accept captured, and could
+// continue with the log after it.
+func (m *Member) isCaptureReusable(captured *capture) bool {
+	return captured.membership.Index == m.Membership().Index && captured.position.Term == m.node.Applied().Term && m.node.HasEntry(captured.position)
+}
+
+// offerSnapshot requires that sender.capture is the snapshot that was last saved.
+func (m *Member) offerSnapshot() {
+	sender := &m.sender
+	sender.capture.writeState = nil // It retains the state's replaced pages.
+	sender.file, sender.offerExpiresAt = m.store.DescribeSnapshot(), m.getChunkDeadline(0)
+	m.node.OfferSnapshot(sender.capture.position, sender.capture.membership)
 }
 
 // getChunkDeadline returns when a transfer fails unless size more bytes have arrived.
 func (m *Member) getChunkDeadline(size int) clock.Instant {
-	return m.environment.Now().Add(4*m.options.ElectionTimeout + time.Duration(size)*time.Second/minSnapshotBytesPerSecond)
+	byteSeconds := time.Duration(size) * time.Second
+	duration := max(min(byteSeconds/minChunkBytesPerSecond, maxChunkDuration), byteSeconds/minSnapshotBytesPerSecond)
+	return m.environment.Now().Add(4*m.options.ElectionTimeout + duration)
 }
 
 func getChunkEnd(chunk *peerpb.SnapshotChunk) int64 { return chunk.Offset + int64(len(chunk.Data)) }
 
-func (m *Member) attachFirstChunk(destination *peer, snapshot *peerpb.RaftSnapshot) {
-	chunk := m.sender.firstChunk
-	if getChunkEnd(chunk) == chunk.TotalSize {
-		snapshot.Data = chunk.Data
-	} else {
-		snapshot.FirstChunk = chunk
+// sendSnapshotMessage delays message until its first chunk has been read.
+func (m *Member) sendSnapshotMessage(destination *peer, message *peerpb.RaftMessage) {
+	if m.sender.file == nil {
+		return // The member was deposed, and has restored its successor's snapshot.
 	}
-	m.recordSentChunk(destination, chunk)
-}
-
-func (m *Member) recordSentChunk(destination *peer, chunk *peerpb.SnapshotChunk) {
-	destination.snapshotDeadline = m.getChunkDeadline(len(chunk.Data))
-	m.sender.fileInUseUntil = destination.snapshotDeadline
-	if getChunkEnd(chunk) == chunk.TotalSize {
-		m.sender.fileInUseUntil = 0
+	size := len(encodeSnapshotHeader(m.sender.capture.membership)) + m.options.Tuning.SnapshotChunkSize
+	if destination.needsWholeSnapshot {
+		size = math.MaxInt
 	}
+	m.sendChunk(destination, m.sender.file, size, func(chunk *peerpb.SnapshotChunk) *peerpb.ReplicationMessage {
+		if getChunkEnd(chunk) == chunk.TotalSize {
+			message.Snapshot.Data = chunk.Data
+		} else {
+			message.Snapshot.FirstChunk = chunk
+		}
+		return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}}
+	})
 }
 
 func (m *Member) answerChunkRequest(from string, request *peerpb.SnapshotChunk) {
 	for _, member := range m.Membership().Members {
-		destination := m.peers[member.Id]
-		if destination.node != from || destination.snapshotDeadline == 0 {
-			continue
+		if destination := m.peers[member.Id]; destination.node == from && destination.snapshotDeadline != 0 {
+			m.sendChunk(destination, request, m.options.Tuning.SnapshotChunkSize, func(chunk *peerpb.SnapshotChunk) *peerpb.ReplicationMessage {
+				return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_SnapshotChunk{SnapshotChunk: chunk}}
+			})
 		}
-		m.readChunk(request, m.options.Tuning.SnapshotChunkSize, func(chunk *peerpb.SnapshotChunk) {
-			if chunk == nil {
-				return
-			}
-			// A repeated request for an earlier snapshot must not release the file of the next.
-			if m.sender.capture == nil {
-				m.recordSentChunk(destination, chunk)
-			}
-			m.sendMessage(from, peerpb.Lane_LANE_BULK, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_SnapshotChunk{SnapshotChunk: chunk}})
-		})
 	}
+}
+
+// sendChunk sends nothing if the file that request identifies has been replaced.
+func (m *Member) sendChunk(destination *peer, request *peerpb.SnapshotChunk, maxSize int, buildMessage func(*peerpb.SnapshotChunk) *peerpb.ReplicationMessage) {
+	destination.snapshotDeadline = m.getChunkDeadline(min(maxSize, int(request.TotalSize)))
+	var chunk *peerpb.SnapshotChunk
+	m.runDiskWork("read the snapshot", func() (err error) {
+		chunk, err = m.store.ReadSnapshotChunk(request, maxSize)
+		return err
+	}, func() {
+		if chunk != nil {
+			destination.snapshotDeadline = m.getChunkDeadline(len(chunk.Data))
+			m.sendMessage(destination.node, peerpb.Lane_LANE_BULK, buildMessage(chunk))
+		}
+	})
 }
 
 func (m *Member) expireSnapshotTransfers(now clock.Instant) {

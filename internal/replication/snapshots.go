@@ -16,6 +16,10 @@ const (
 	// all would save at the same index, and no quorum would have idle disks.
 	maxJitterPercent   = 50
 	maxRetentionFactor = 4
+	// The log that is written during a snapshot's transfer is kept up to
+	// maxBacklogRatio times the size of that snapshot, and at most maxBacklogSize.
+	maxBacklogRatio = 8
+	maxBacklogSize  = 256 << 20
 )
 
 // capture is the state at one log position, not yet encoded.
@@ -39,6 +43,9 @@ type snapshotState struct {
 	// unsaved waits for the local log to be durable up to its position.
 	unsaved  *capture
 	isSaving bool
+	// backlogSize is the log that the last transfer left in memory. It falls as the
+	// member catches up, and does not rise again if the member falls further behind.
+	backlogSize int
 }
 
 func (m *Member) captureState() *capture {
@@ -102,7 +109,7 @@ func (m *Member) maintainSnapshots() {
 
 func (m *Member) saveSnapshot() {
 	state := &m.snapshots
-	if state.isSaving || m.isSnapshotFileInUse() {
+	if state.isSaving || m.sender.file != nil {
 		return
 	}
 	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
@@ -123,13 +130,16 @@ func (m *Member) saveSnapshot() {
 		state.isSaving = false
 		state.savedIndex, state.savedSize = max(state.savedIndex, unsaved.position.Index), int(size)
 		m.counters.snapshots++
-		m.offerSnapshot(unsaved)
+		if m.sender.capture == unsaved {
+			m.offerSnapshot()
+		}
 	})
 }
 
 func (m *Member) compactMemoryLog() {
-	retainedSize := m.options.Tuning.RetainedLogSize
+	state, retainedSize := &m.snapshots, m.options.Tuning.RetainedLogSize
 	if m.node.LogSize() <= retainedSize+retainedSize/8 {
+		state.backlogSize = 0
 		return
 	}
 	unneededIndex := m.node.Applied().Index
@@ -145,6 +155,12 @@ func (m *Member) compactMemoryLog() {
 		})
 	}
 	m.node.CompactLog(unneededIndex, retainedSize)
+	if m.sender.capture != nil {
+		state.backlogSize = min(maxBacklogRatio*state.savedSize, maxBacklogSize)
+	}
 	// A member that lags by more than the size of a snapshot catches up faster from one.
-	m.node.CompactLog(m.node.Applied().Index, max(maxRetentionFactor*retainedSize, m.snapshots.savedSize))
+	// But without the backlog, each transfer under a high load would end in another.
+	limit := max(maxRetentionFactor*retainedSize, state.savedSize)
+	m.node.CompactLog(m.node.Applied().Index, limit+state.backlogSize)
+	state.backlogSize = min(state.backlogSize, m.node.LogSize())
 }

@@ -11,8 +11,9 @@ import (
 func (n *Node) IsSnapshotRequested() bool { return n.log.isSnapshotRequested }
 
 // OfferSnapshot provides a snapshot, which is sent to the next member that needs one.
-func (n *Node) OfferSnapshot(position raftlog.Position, membership *peerpb.Membership, data []byte) {
-	n.log.outgoingSnapshot, n.log.isSnapshotRequested = buildSnapshot(position, membership, data), false
+// The Host adds the data to that message.
+func (n *Node) OfferSnapshot(position raftlog.Position, membership *peerpb.Membership) {
+	n.log.outgoingSnapshot, n.log.isSnapshotRequested = buildSnapshot(position, membership, nil), false
 }
 
 // HasOfferedSnapshot reports whether the offered snapshot is still unsent.
