@@ -13,10 +13,11 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	s.countGroupChanges(previous, next)
 	for _, before := range previous.GetNamespaces() {
 		switch after := directory.FindNamespace(next, before.Name); {
-		case before.Group == "" && after.GetGroup() != "" && previous.Recovery != nil:
-			// A recovering log drops a table first, and then waits for its holders.
+		case before.Group == "" && after.GetGroup() != "":
+			// A recovering log drops a table first, and then waits for its holders. The
+			// next assignment may be later than the end of the recovery.
 			s.checkDroppedTable(before)
-		case before.Group == "" || after.GetGroup() == "" && next.Recovery != nil:
+		case before.Group == "" || after.GetGroup() == "" && next.Recovery != nil && !next.Recovery.Verifying:
 		case after.GetGroup() == "" || after.TableId != before.TableId && !after.Imported:
 			s.checkDroppedTable(before)
 		case after.Group != before.Group:
@@ -39,7 +40,7 @@ func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
 	s.countEvent("dropped tables")
 	history := s.getHistory(namespace.Name)
 	_, limit := directory.GetTokenRange(namespace)
-	history.tokenFloor = int64(limit)
+	history.tokenFloor = max(history.tokenFloor, int64(limit))
 	for _, g := range history.listProtectedGrants() {
 		s.failCheck(checkHandover, "the table of %s in group %s was dropped during %s", namespace.Name, namespace.Group, g)
 	}

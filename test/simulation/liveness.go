@@ -8,7 +8,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -27,7 +26,7 @@ func (s *simulation) waitUntil(check func() error) {
 		}
 		if round := s.directory.GetRecovery(); round != nil && !round.Verifying {
 			drift := s.timing.MaxClockDrift
-			recoveryWait = drift.Stretch(drift.Stretch(clock.FromMilliseconds(round.WaitMs)))
+			recoveryWait = drift.Stretch(drift.Stretch(protocol.MaxValidity))
 		}
 		if s.now-startedAt > s.livenessTimeout+recoveryWait {
 			s.failCheck(checkLiveness, "after %s, %v", s.livenessTimeout+recoveryWait, err)
