@@ -6,8 +6,10 @@ import (
 	"regexp"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/polltest"
 )
 
@@ -48,6 +50,10 @@ func TestReplicaWithoutQuorumIsLiveButNotReady(t *testing.T) {
 
 	c.stopNode(1)
 	c.stopNode(2)
+	// A stopping leader hands over. Its successor is not ready until its first commit, and
+	// is then ready until it detects the loss of its quorum. This read outlasts both.
+	_, err := c.connect("operator", 0).Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	polltest.WaitUntil(t, testTimeout, func() bool {
 		status, _ := probe.sendRequest("/readyz", "")
 		return status == http.StatusServiceUnavailable
