@@ -64,6 +64,21 @@ groups:
         annotations:
           summary: "The {{ $labels.role }} group {{ $labels.group }} changes its leader often. Check its disks, processors and network."
 
+      # The counter is set as the process starts, so increase() would not see it rise.
+      - alert: MeridianDiskRolledBack
+        expr: meridian_disk_rollbacks_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} on {{ $labels.instance }} started without data that it had synced. Unless you restored or emptied its disk, replace the disk."
+
+      # A single conflict is harmless. A second process causes one every 5 s.
+      - alert: MeridianDuplicateNodeName
+        expr: increase(meridian_node_name_conflicts_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A second process runs with the node name of {{ $labels.instance }}. Find it and stop it."
+
       - alert: MeridianLocalWritesSlow
         expr: |
           histogram_quantile(0.99,

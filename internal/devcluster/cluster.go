@@ -18,6 +18,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/vfs"
 	"github.com/cinderholt/meridian/internal/wanproxy"
 )
 
@@ -118,6 +119,9 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	if err := errors.Join(os.RemoveAll(c.paths.nodesDirectory()), os.RemoveAll(c.CertificateDirectory())); err != nil {
 		return err
 	}
+	// The markers of a deleted cluster at this path would be reported as disk rollbacks.
+	// An unusable marker directory is no error here: each node logs it, and runs without one.
+	_ = vfs.RemoveMarkers(c.paths.nodesDirectory())
 	if err := pki.CreateAuthority(c.CertificateDirectory()); err != nil {
 		return err
 	}

@@ -37,17 +37,18 @@ func (osFS) OpenMarker(directory, identity string) (Marker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the kernel's boot ID: %w", err)
 	}
-	// Nothing else removes the markers of a deleted cluster before the next reboot.
-	markerDirectory, err := removeMarkers(func(described string) bool {
+	// With the boot ID in its name, not even a file that survives a reboot is found again.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", bootID, directory, identity))
+	markerName := fmt.Sprintf("%x", digest[:16])
+	// Nothing else removes the markers of a deleted cluster, an earlier identity or an earlier boot.
+	markerDirectory, err := removeMarkers(func(name, described string) bool {
 		_, err := os.Stat(described)
-		return errors.Is(err, os.ErrNotExist)
+		return errors.Is(err, os.ErrNotExist) || described == directory && name != markerName
 	})
 	if err != nil {
 		return nil, err
 	}
-	// With the boot ID in its name, not even a file that survives a reboot is found again.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", bootID, directory, identity))
-	path := filepath.Join(markerDirectory, fmt.Sprintf("%x", digest[:16]))
+	path := filepath.Join(markerDirectory, markerName)
 	if err := os.Symlink(directory, path+markerLinkSuffix); err != nil && !errors.Is(err, os.ErrExist) {
 		return nil, err
 	}
@@ -93,16 +94,16 @@ func prepareMarkerDirectory() (string, error) {
 	return path, nil
 }
 
-// removeMarkers removes each marker whose directory isObsolete.
-func removeMarkers(isObsolete func(described string) bool) (markerDirectory string, err error) {
+// removeMarkers removes each marker that isObsolete, given its file name and the directory that it describes.
+func removeMarkers(isObsolete func(name, described string) bool) (markerDirectory string, err error) {
 	if markerDirectory, err = prepareMarkerDirectory(); err != nil {
 		return "", err
 	}
 	entries, err := os.ReadDir(markerDirectory)
 	for _, entry := range entries {
-		link := filepath.Join(markerDirectory, entry.Name())
-		if described, linkErr := os.Readlink(link); linkErr == nil && isObsolete(described) {
-			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, markerLinkSuffix)), os.RemoveAll(link))
+		link, name := filepath.Join(markerDirectory, entry.Name()), strings.TrimSuffix(entry.Name(), markerLinkSuffix)
+		if described, linkErr := os.Readlink(link); linkErr == nil && isObsolete(name, described) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(markerDirectory, name)), os.RemoveAll(link))
 		}
 	}
 	return markerDirectory, err
@@ -111,7 +112,7 @@ func removeMarkers(isObsolete func(described string) bool) (markerDirectory stri
 // RemoveMarkers removes the markers that OS keeps for the directories below
 // parentDirectory, which must be absolute, as a reboot would.
 func RemoveMarkers(parentDirectory string) error {
-	_, err := removeMarkers(func(described string) bool { return strings.HasPrefix(described, parentDirectory+"/") })
+	_, err := removeMarkers(func(_, described string) bool { return strings.HasPrefix(described, parentDirectory+"/") })
 	return err
 }
 

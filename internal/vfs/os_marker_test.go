@@ -43,6 +43,20 @@ func TestMarkersAreRemovedOnRequestAndWithTheirDirectory(t *testing.T) {
 	require.Empty(t, openTestMarker(t, directory, "a").Load())
 }
 
+func TestObsoleteMarkersDoNotAccumulate(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	directory := t.TempDir()
+	for _, identity := range []string{"a", "b", "c"} {
+		deletedDirectory := t.TempDir()
+		openTestMarker(t, deletedDirectory, identity)
+		require.NoError(t, os.Remove(deletedDirectory))
+		openTestMarker(t, directory, identity)
+	}
+	paths, err := filepath.Glob(filepath.Join(os.Getenv("RUNTIME_DIRECTORY"), "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2, "expected one marker and its link")
+}
+
 func TestMarkerDirectoryThatOthersCanWriteToIsRefused(t *testing.T) {
 	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
 	path, err := prepareMarkerDirectory()
