@@ -10,13 +10,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// permittedUses removes the two inputs that set no deadline: the phase of renewals,
+// and token ranges. The simulator gives both of them wall clocks that jump.
+var permittedUses = strings.NewReplacer(
+	"func (c *Core) SetWallTime(wallTime time.Time)", "",
+	"\tWallTime() time.Time\n", "",
+	"func (v *Voter) readWallClock() int64 { return int64(v.environment.WallTime()", "",
+)
+
 // The packages that decide when a lease ends must take all times from package
 // clock, whose readings neither jump nor stop during a suspend.
 func TestSafetyCodeReadsNoWallClock(t *testing.T) {
-	forbidden := regexp.MustCompile(`\btime\.(Now|Since|Until|Time)\b|CLOCK_REALTIME|Gettimeofday`)
+	forbidden := regexp.MustCompile(`\btime\.(Now|Since|Until|Time)\b|CLOCK_REALTIME|Gettimeofday|\.WallTime\b`)
 	for _, pattern := range []string{
 		"client/grant.go", "client/query.go", "fence/*.go", "internal/clientcore/*.go", "internal/clock/*.go", "internal/delegation/*.go",
 		"internal/global/*.go", "internal/lockstate/*.go", "internal/regional/*.go", "internal/replication/*.go", "internal/routing/*.go",
+		"internal/acceptor/*.go", "internal/directory/*.go", "internal/quorum/*.go", "internal/replication/*/*.go",
 	} {
 		paths, err := filepath.Glob(filepath.Join("..", "..", pattern))
 		require.NoError(t, err)
@@ -25,7 +34,7 @@ func TestSafetyCodeReadsNoWallClock(t *testing.T) {
 			if !strings.HasSuffix(path, "_test.go") {
 				source, err := os.ReadFile(path)
 				require.NoError(t, err)
-				require.Empty(t, forbidden.FindString(string(source)), path)
+				require.Empty(t, forbidden.FindString(permittedUses.Replace(string(source))), path)
 			}
 		}
 	}

@@ -58,6 +58,9 @@ func (s *simulation) newClient(name string, gateways []*node) *client {
 		if current := c.connection; current == nil || current.gateway.isStopped || current.gateway.node.isPaused() && s.random.drawBool(0.3) {
 			c.runStep(c.reconnect)
 		}
+		if s.random.drawBool(0.05) {
+			c.runStep(c.jumpWallClock)
+		}
 		c.checkLossNotices()
 		return c.isStopped
 	})

@@ -23,6 +23,10 @@ func (s *simulation) jumpWallClock(n *node) {
 	n.wallClockError = drawItem[time.Duration](s.random, -1, 1) * s.random.drawLogDuration(maxWallClockSkew/16, limit)
 }
 
+func (c *client) jumpWallClock() {
+	c.core.SetWallTime(runStartTime.Add(c.simulation.random.drawDuration(-maxWallClockError, maxWallClockError)))
+}
+
 // setWallClocks runs before the nodes start.
 func (s *simulation) setWallClocks() {
 	if s.needsWallClocks {
