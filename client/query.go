@@ -64,6 +64,16 @@ func (c *Client) Admin(ctx context.Context, request *meridianv1.AdminRequest) (*
 	return cmp.Or(query.Admin, &meridianv1.AdminResponse{}), nil
 }
 
+// ListCapabilities returns the names of the features that the current gateway and all
+// replicas support. The list grows during an upgrade. docs/protocol.md describes them.
+func (c *Client) ListCapabilities(ctx context.Context, options ...CallOption) ([]string, error) {
+	query, err := c.runQuery(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING, ListCapabilities: true}, options)
+	if err != nil {
+		return nil, err
+	}
+	return query.Capabilities, nil
+}
+
 func (c *Client) queryLock(ctx context.Context, operation meridianv1.Operation, path string, token int64, options []CallOption) (*clientcore.Query, error) {
 	namespace, name, err := splitPath(path)
 	if err != nil {

@@ -84,7 +84,7 @@ func (c *Controller) GetIdentity(name string) *Identity {
 func (c *Controller) configureIdentity(identity *Identity) {
 	rights := compileRights(identity.Name, c.config.Access)
 	if !c.usesTLS && len(c.config.Access) == 0 {
-		rights.addRight(config.Wildcard, rightAdmin)
+		rights.addRight(config.Wildcard, protocol.RightAdmin)
 	}
 	identity.rights.Store(rights)
 

@@ -7,44 +7,35 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// right is a level of access. Each implies the lower ones.
-type right int
-
-const (
-	rightNone right = iota
-	rightRead
-	rightLock
-	rightAdmin
-)
-
-var rightNames = []string{rightNone: "", rightRead: "read", rightLock: "lock", rightAdmin: "admin"}
+var rightNames = []string{protocol.RightNone: "", protocol.RightRead: "read", protocol.RightLock: "lock", protocol.RightAdmin: "admin"}
 
 // Rights is the union of the access rules for one identity. It is immutable.
 type Rights struct {
 	identity string
 	// everywhere applies to every namespace, and highest to at least one.
-	everywhere right
-	highest    right
-	byName     map[string]right
+	everywhere protocol.Right
+	highest    protocol.Right
+	byName     map[string]protocol.Right
 	byPrefix   []prefixRight
 }
 
 type prefixRight struct {
 	prefix string
-	right  right
+	right  protocol.Right
 }
 
 func compileRights(identity string, rules []config.AccessRule) *Rights {
-	rights := &Rights{identity: identity, byName: map[string]right{}}
+	rights := &Rights{identity: identity, byName: map[string]protocol.Right{}}
 	for _, rule := range rules {
 		if rule.Identity != identity && rule.Identity != config.Wildcard {
 			continue
 		}
-		granted := rightNone
+		granted := protocol.RightNone
 		for _, name := range rule.Rights {
-			granted = max(granted, right(slices.Index(rightNames, name)))
+			granted = max(granted, protocol.Right(slices.Index(rightNames, name)))
 		}
 		for _, pattern := range rule.Namespaces {
 			rights.addRight(pattern, granted)
@@ -53,7 +44,7 @@ func compileRights(identity string, rules []config.AccessRule) *Rights {
 	return rights
 }
 
-func (r *Rights) addRight(pattern string, granted right) {
+func (r *Rights) addRight(pattern string, granted protocol.Right) {
 	r.highest = max(r.highest, granted)
 	switch prefix, isPrefix := strings.CutSuffix(pattern, config.Wildcard); {
 	case !isPrefix:
@@ -65,7 +56,7 @@ func (r *Rights) addRight(pattern string, granted right) {
 	}
 }
 
-func (r *Rights) hasRight(required right, namespace string) bool {
+func (r *Rights) hasRight(required protocol.Right, namespace string) bool {
 	if r.everywhere >= required || r.byName[namespace] >= required {
 		return true
 	}
@@ -75,25 +66,16 @@ func (r *Rights) hasRight(required right, namespace string) bool {
 }
 
 // CanRead reports whether the identity may read namespace.
-func (r *Rights) CanRead(namespace string) bool { return r.hasRight(rightRead, namespace) }
+func (r *Rights) CanRead(namespace string) bool { return r.hasRight(protocol.RightRead, namespace) }
 
 // Authorize returns an error that names the right that a valid request lacks, or nil.
 func (r *Rights) Authorize(request *meridianv1.Request) error {
-	required, namespace := rightLock, request.Namespace
-	switch request.Operation {
-	case meridianv1.Operation_OPERATION_PING, meridianv1.Operation_OPERATION_UNWATCH:
-		return nil
-	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_VALIDATE_TOKEN,
-		meridianv1.Operation_OPERATION_LIST, meridianv1.Operation_OPERATION_WATCH:
-		required = rightRead
-	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
-		required = rightAdmin
-	case meridianv1.Operation_OPERATION_ADMIN:
+	required, namespace := protocol.DescribeOperation(request.Operation).Right, request.Namespace
+	if request.Operation == meridianv1.Operation_OPERATION_ADMIN {
 		if !IsOperatorAction(request) {
 			return r.authorizeQuery(request.Admin)
 		}
-		required, namespace = rightAdmin, getActionScope(request.Admin)
-	default:
+		namespace = getActionScope(request.Admin)
 	}
 	if !r.hasRight(required, namespace) {
 		return fmt.Errorf("identity %q needs the %s right on namespace %q", r.identity, rightNames[required], namespace)
@@ -102,10 +84,10 @@ func (r *Rights) Authorize(request *meridianv1.Request) error {
 }
 
 func (r *Rights) authorizeQuery(request *meridianv1.AdminRequest) error {
-	if request.GetGetDirectory().GetComplete() && r.everywhere < rightRead {
+	if request.GetGetDirectory().GetComplete() && r.everywhere < protocol.RightRead {
 		return fmt.Errorf("identity %q needs the read right on %q for the complete directory", r.identity, config.Wildcard)
 	}
-	if r.highest < rightRead {
+	if r.highest < protocol.RightRead {
 		return fmt.Errorf("identity %q needs the read right on at least one namespace", r.identity)
 	}
 	return nil
@@ -128,7 +110,7 @@ func filterReadable[T interface{ GetName() string }](rights *Rights, namespaces 
 // IsOperatorAction reports whether request needs an admin right and is audited.
 func IsOperatorAction(request *meridianv1.Request) bool {
 	if request.Operation != meridianv1.Operation_OPERATION_ADMIN {
-		return request.Operation == meridianv1.Operation_OPERATION_FORCE_RELEASE
+		return protocol.DescribeOperation(request.Operation).Right == protocol.RightAdmin
 	}
 	switch request.Admin.GetAction().(type) {
 	case *meridianv1.AdminRequest_GetDirectory, *meridianv1.AdminRequest_GetNodeStatus:

@@ -6,7 +6,7 @@ import (
 )
 
 // Query is a request that needs no session and has one response: GET,
-// VALIDATE_TOKEN, LIST, FORCE_RELEASE or ADMIN.
+// VALIDATE_TOKEN, LIST, FORCE_RELEASE, PING or ADMIN.
 type Query struct {
 	// Request belongs to the core until the query completes.
 	Request *meridianv1.Request
@@ -15,9 +15,10 @@ type Query struct {
 	WaitForAvailability bool
 
 	// The results, set on success.
-	State *meridianv1.LockState
-	Page  *meridianv1.ListPage
-	Admin *meridianv1.AdminResponse
+	State        *meridianv1.LockState
+	Page         *meridianv1.ListPage
+	Admin        *meridianv1.AdminResponse
+	Capabilities []string
 	// ValidUntil is the instant before which a validated token cannot expire.
 	ValidUntil clock.Instant
 
@@ -39,7 +40,7 @@ func (q *Query) buildRequest() *meridianv1.Request { return q.Request }
 
 func (q *Query) handleResponse(response *meridianv1.Response) {
 	if response.Status == meridianv1.Status_STATUS_OK {
-		q.State, q.Page, q.Admin = response.State, response.Page, response.Admin
+		q.State, q.Page, q.Admin, q.Capabilities = response.State, response.Page, response.Admin, response.Capabilities
 		q.ValidUntil = q.sentAt.Add(clock.FromMilliseconds(response.ValidityMs))
 	}
 	q.finish(GetResponseError(response))

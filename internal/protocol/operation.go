@@ -2,24 +2,97 @@ package protocol
 
 import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 
+// Path is the way in which servers execute an operation.
+type Path uint8
+
+// The paths.
+const (
+	// PathGateway operations are handled by the gateway that receives them.
+	PathGateway Path = iota
+	// PathLog operations go through the owner's log.
+	PathLog
+	// PathRead operations are answered by the owner once it has confirmed its leadership.
+	PathRead
+	// PathRenewal is PathRead with its own queue, so that reads cannot delay a renewal.
+	PathRenewal
+)
+
+// Right is a level of access to a namespace. Each implies the lower ones.
+type Right int
+
+// The rights.
+const (
+	RightNone Right = iota
+	RightRead
+	RightLock
+	RightAdmin
+)
+
+// OperationInfo holds every property by which servers classify an operation.
+type OperationInfo struct {
+	Path  Path
+	Right Right
+	// A session command is logged, and acts for one session.
+	isSessionCommand bool
+	// An operation with priority keeps a session alive or frees resources. Under
+	// overload such operations are rejected last.
+	hasPriority bool
+	// fields are the variable-length fields that may be set. Requests are logged as
+	// sent, so any other would only enlarge the log.
+	fields fieldSet
+}
+
+const sessionLockFields = lockFields | fieldAttach
+
+// operations has a row for each operation. One that needs more than the gateway of
+// this release also has a row in capabilities.
+var operations = [...]OperationInfo{
+	meridianv1.Operation_OPERATION_ACQUIRE: {
+		Path: PathLog, Right: RightLock, isSessionCommand: true, fields: sessionLockFields | fieldAdditionalNames | fieldValue,
+	},
+	meridianv1.Operation_OPERATION_RELEASE: {
+		Path: PathLog, Right: RightLock, isSessionCommand: true, hasPriority: true, fields: sessionLockFields | fieldAdditionalNames | fieldSuccessor,
+	},
+	meridianv1.Operation_OPERATION_CANCEL: {
+		Path: PathLog, Right: RightLock, isSessionCommand: true, hasPriority: true, fields: sessionLockFields | fieldAdditionalNames,
+	},
+	meridianv1.Operation_OPERATION_PROCLAIM:     {Path: PathLog, Right: RightLock, isSessionCommand: true, fields: sessionLockFields | fieldValue},
+	meridianv1.Operation_OPERATION_OPEN_SESSION: {Path: PathLog, Right: RightLock, isSessionCommand: true, fields: fieldNamespace | fieldAttach},
+	meridianv1.Operation_OPERATION_CLOSE_SESSION: {
+		Path: PathLog, Right: RightLock, isSessionCommand: true, hasPriority: true, fields: fieldNamespace | fieldAttach,
+	},
+	meridianv1.Operation_OPERATION_FORCE_RELEASE:  {Path: PathLog, Right: RightAdmin, fields: lockFields},
+	meridianv1.Operation_OPERATION_DISCONNECT:     {Path: PathLog, Right: RightLock, hasPriority: true, fields: fieldNamespace},
+	meridianv1.Operation_OPERATION_RENEW:          {Path: PathRenewal, Right: RightLock, hasPriority: true, fields: fieldNamespace | fieldSessions},
+	meridianv1.Operation_OPERATION_GET:            {Path: PathRead, Right: RightRead, fields: lockFields},
+	meridianv1.Operation_OPERATION_VALIDATE_TOKEN: {Path: PathRead, Right: RightRead, fields: lockFields},
+	meridianv1.Operation_OPERATION_LIST:           {Path: PathRead, Right: RightRead, fields: fieldNamespace | fieldList},
+	meridianv1.Operation_OPERATION_WATCH:          {Right: RightRead, fields: lockFields},
+	meridianv1.Operation_OPERATION_UNWATCH:        {hasPriority: true},
+	meridianv1.Operation_OPERATION_PING:           {},
+	// A query needs only RightRead.
+	meridianv1.Operation_OPERATION_ADMIN: {Right: RightAdmin, fields: fieldAdmin},
+}
+
+// DescribeOperation returns the zero value for an unknown operation.
+func DescribeOperation(operation meridianv1.Operation) OperationInfo {
+	if uint(operation) >= uint(len(operations)) {
+		return OperationInfo{}
+	}
+	return operations[operation]
+}
+
 // IsSessionCommand reports whether operation is logged and acts for a session.
 func IsSessionCommand(operation meridianv1.Operation) bool {
-	return operation >= meridianv1.Operation_OPERATION_ACQUIRE && operation <= meridianv1.Operation_OPERATION_CLOSE_SESSION
+	return DescribeOperation(operation).isSessionCommand
 }
 
 // IsLogged reports whether operation goes through the owner's log.
 func IsLogged(operation meridianv1.Operation) bool {
-	return operation >= meridianv1.Operation_OPERATION_ACQUIRE && operation <= meridianv1.Operation_OPERATION_DISCONNECT
+	return DescribeOperation(operation).Path == PathLog
 }
 
-// HasPriority reports whether operation keeps a session alive or frees
-// resources. Under overload such operations are refused last.
+// HasPriority reports whether operation keeps a session alive or frees resources.
 func HasPriority(operation meridianv1.Operation) bool {
-	switch operation {
-	case meridianv1.Operation_OPERATION_RENEW, meridianv1.Operation_OPERATION_RELEASE, meridianv1.Operation_OPERATION_CANCEL,
-		meridianv1.Operation_OPERATION_CLOSE_SESSION, meridianv1.Operation_OPERATION_DISCONNECT, meridianv1.Operation_OPERATION_UNWATCH:
-		return true
-	default:
-		return false
-	}
+	return DescribeOperation(operation).hasPriority
 }

@@ -38,27 +38,6 @@ var fieldNames = [...]string{
 	"namespace", "name", "value", "attach", "additional_names", "session_ids or incarnations", "successor", "list", "admin",
 }
 
-// usedFields lists, by operation, the variable-length fields that may be set.
-// Requests are logged as sent, so any other would only enlarge the log.
-var usedFields = [...]fieldSet{
-	meridianv1.Operation_OPERATION_ACQUIRE:        lockFields | fieldAttach | fieldAdditionalNames | fieldValue,
-	meridianv1.Operation_OPERATION_RELEASE:        lockFields | fieldAttach | fieldAdditionalNames | fieldSuccessor,
-	meridianv1.Operation_OPERATION_CANCEL:         lockFields | fieldAttach | fieldAdditionalNames,
-	meridianv1.Operation_OPERATION_PROCLAIM:       lockFields | fieldAttach | fieldValue,
-	meridianv1.Operation_OPERATION_OPEN_SESSION:   fieldNamespace | fieldAttach,
-	meridianv1.Operation_OPERATION_CLOSE_SESSION:  fieldNamespace | fieldAttach,
-	meridianv1.Operation_OPERATION_FORCE_RELEASE:  lockFields,
-	meridianv1.Operation_OPERATION_DISCONNECT:     fieldNamespace,
-	meridianv1.Operation_OPERATION_RENEW:          fieldNamespace | fieldSessions,
-	meridianv1.Operation_OPERATION_GET:            lockFields,
-	meridianv1.Operation_OPERATION_VALIDATE_TOKEN: lockFields,
-	meridianv1.Operation_OPERATION_LIST:           fieldNamespace | fieldList,
-	meridianv1.Operation_OPERATION_WATCH:          lockFields,
-	meridianv1.Operation_OPERATION_UNWATCH:        0,
-	meridianv1.Operation_OPERATION_PING:           0,
-	meridianv1.Operation_OPERATION_ADMIN:          fieldAdmin,
-}
-
 // ValidateRequest checks everything about a client's request that does not
 // depend on the cluster's state. It does not allocate unless it fails.
 func ValidateRequest(request *meridianv1.Request) error {
@@ -66,10 +45,10 @@ func ValidateRequest(request *meridianv1.Request) error {
 	if request.Id == 0 {
 		return errors.New("id must be positive")
 	}
-	if operation <= 0 || int(operation) >= len(usedFields) {
-		return fmt.Errorf("operation (%d) is unknown", operation)
+	if operation <= 0 || int(operation) >= len(operations) {
+		return fmt.Errorf("operation (%d) is unknown: %w", operation, errNeedsNewerServer)
 	}
-	used := usedFields[operation]
+	used := operations[operation].fields
 	if unused := getPresentFields(request) &^ used; unused != 0 {
 		return fmt.Errorf("%s must not set %s", operation, fieldNames[bits.TrailingZeros16(uint16(unused))])
 	}

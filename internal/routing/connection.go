@@ -44,8 +44,9 @@ type ConnectionOptions struct {
 
 // Connection is the router's state for one client connection.
 type Connection struct {
-	options ConnectionOptions
-	region  string
+	options        ConnectionOptions
+	region         string
+	clusterVersion *atomic.Uint32
 	// localCost is that of the requests that the gateway has rejected or handled itself.
 	localCost atomic.Int64
 
@@ -69,7 +70,7 @@ type attachment struct {
 
 // NewConnection returns an open connection. Any goroutine may call it.
 func (r *Router) NewConnection(options ConnectionOptions) *Connection {
-	return &Connection{options: options, region: r.region}
+	return &Connection{options: options, region: r.region, clusterVersion: &r.clusterVersion}
 }
 
 // TakeLocalCost returns and resets the cost of the requests that went to no leader, once
@@ -118,11 +119,18 @@ func (r *Router) sendResync(isAffected func(namespace string) bool) {
 func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *meridianv1.Response {
 	err := protocol.ValidateRequest(request)
 	if err == nil {
-		err = validatePadding(request, itemSize)
+		err = cmp.Or(protocol.ValidateRequestFields(request), validatePadding(request, itemSize))
 	}
-	switch {
+	version := protocol.ClusterVersion(c.clusterVersion.Load())
+	switch unsupported := protocol.CheckCapabilities(request, version); {
 	case err != nil:
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: err.Error()}
+	case unsupported != nil && version == 0:
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the gateway has not yet learned the cluster's version"}
+	case unsupported != nil:
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: unsupported.Error()}
+	case request.Operation == meridianv1.Operation_OPERATION_PING && request.ListCapabilities:
+		return &meridianv1.Response{Message: c.region, Capabilities: protocol.ListCapabilities(version)}
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		return &meridianv1.Response{Message: c.region}
 	case c.options.Admit != nil:

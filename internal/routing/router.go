@@ -15,6 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"sync/atomic"
 )
 
 // Router is a gateway's actor.Actor. Except for NewConnection, its methods must
@@ -27,6 +28,8 @@ type Router struct {
 	now      clock.Instant
 	lastID   uint64
 	follower *directory.Follower
+	// clusterVersion is a protocol.ClusterVersion, which connections read on other threads.
+	clusterVersion atomic.Uint32
 	// views are the local groups' parts of directories that are newer than the follower's.
 	views []*meridianv1.Directory
 	// routes and groups mirror the follower's directory and the views.

@@ -236,7 +236,7 @@ func TestResyncGoesOnlyToAffectedWaiters(t *testing.T) {
 	require.Empty(t, other.takeResponses())
 }
 
-func TestPaddedRequestIsNotForwarded(t *testing.T) {
+func TestRequestWithUnknownFieldIsNotForwarded(t *testing.T) {
 	acquire, admin, action := newAcquire("east"), newStatusQuery("west-1"), newStatusQuery("west-1")
 	list := &meridianv1.Request{
 		Operation: meridianv1.Operation_OPERATION_LIST, Namespace: "east", List: &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS},
@@ -248,7 +248,7 @@ func TestPaddedRequestIsNotForwarded(t *testing.T) {
 		client := f.connect()
 		padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1000)))
 		client.send(request)
-		client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "unknown and duplicate fields")
+		client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "needs a newer server")
 		require.Empty(t, f.takeBatches())
 	}
 }

@@ -108,11 +108,15 @@ func (r *Router) isViewObsolete(view *meridianv1.Directory) bool {
 func (r *Router) updateRoutes() {
 	groups, namespaces := r.follower.Current().GetGroups(), r.follower.Current().GetNamespaces()
 	r.views = slices.DeleteFunc(r.views, r.isViewObsolete)
+	// A directory of format version 1 has no version field.
+	version := cmp.Or(r.follower.Current().GetVersion(), 1)
 	for _, view := range r.views {
+		version = max(version, view.Version)
 		if namespaces = slices.Concat(namespaces, view.Namespaces); directory.FindGroup(r.follower.Current(), view.Groups[0].Name) == nil {
 			groups = slices.Concat(groups, view.Groups[:1])
 		}
 	}
+	r.clusterVersion.Store(version)
 	r.updateGroups(groups)
 	previousRoutes := r.routes
 	r.routes = make(map[string]route, len(namespaces))

@@ -3,15 +3,13 @@ package routing
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxPaddingSize bounds a request's unknown and repeated fields, which would be
+// maxPaddingSize bounds a request's duplicate fields, which would be
 // forwarded and logged with it.
 const maxPaddingSize = 128
 
@@ -148,45 +146,21 @@ func forEachRequest(items []byte, visit func(request *meridianv1.Request, item [
 	}
 }
 
-// validatePadding bounds the bytes of an item that carry no known field's value.
+// validatePadding bounds the bytes of an item that carry no field's value.
 func validatePadding(request *meridianv1.Request, itemSize int) error {
-	if itemSize <= maxPaddingSize {
-		return nil
-	}
-	paddingSize := itemSize - request.SizeVT() + len(request.ProtoReflect().GetUnknown())
-	if request.Attach != nil {
-		paddingSize += len(request.Attach.ProtoReflect().GetUnknown())
-	}
-	if request.List != nil || request.Admin != nil {
-		paddingSize += countUnknownBytes(request.List.ProtoReflect()) + countUnknownBytes(request.Admin.ProtoReflect())
-	}
-	if paddingSize > maxPaddingSize {
-		return fmt.Errorf("unknown and duplicate fields (%d bytes) must not exceed %d bytes", paddingSize, maxPaddingSize)
+	if itemSize > maxPaddingSize && itemSize-request.SizeVT() > maxPaddingSize {
+		return fmt.Errorf("duplicate fields (%d bytes) must not exceed %d bytes", itemSize-request.SizeVT(), maxPaddingSize)
 	}
 	return nil
 }
 
-// countUnknownBytes includes the singular message fields of message.
-func countUnknownBytes(message protoreflect.Message) int {
-	size := len(message.GetUnknown())
-	for _, value := range message.Range {
-		if nested, isMessage := value.Interface().(protoreflect.Message); isMessage {
-			size += countUnknownBytes(nested)
-		}
-	}
-	return size
+var batchKinds = [...]peerpb.BatchKind{
+	protocol.PathGateway: kindLocal,
+	protocol.PathLog:     peerpb.BatchKind_BATCH_KIND_WRITE,
+	protocol.PathRead:    peerpb.BatchKind_BATCH_KIND_READ,
+	protocol.PathRenewal: peerpb.BatchKind_BATCH_KIND_RENEW,
 }
 
 func getBatchKind(operation meridianv1.Operation) peerpb.BatchKind {
-	if protocol.IsLogged(operation) {
-		return peerpb.BatchKind_BATCH_KIND_WRITE
-	}
-	switch operation {
-	case meridianv1.Operation_OPERATION_RENEW:
-		return peerpb.BatchKind_BATCH_KIND_RENEW
-	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, meridianv1.Operation_OPERATION_LIST:
-		return peerpb.BatchKind_BATCH_KIND_READ
-	default:
-		return kindLocal
-	}
+	return batchKinds[protocol.DescribeOperation(operation).Path]
 }

@@ -456,9 +456,11 @@ type Request struct {
 	// An ACQUIRE with a used ID acts as with existing_only. The record has the
 	// 1,024 most recently recorded ranges of consecutive IDs. Such a CANCEL also
 	// increments notification_count.
-	SingleUse     bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SingleUse bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	// PING: also answer with capabilities.
+	ListCapabilities bool `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -631,6 +633,13 @@ func (x *Request) GetSingleUse() bool {
 	return false
 }
 
+func (x *Request) GetListCapabilities() bool {
+	if x != nil {
+		return x.ListCapabilities
+	}
+	return false
+}
+
 // Attach creates a session's attachment to a namespace if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +732,9 @@ type Response struct {
 	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
 	// A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
 	// Such a request counts against the identity's rate limit.
-	Redundant     bool `protobuf:"varint,17,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	Redundant bool `protobuf:"varint,17,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// The features that the gateway and all other servers support.
+	Capabilities  []string `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +886,13 @@ func (x *Response) GetRedundant() bool {
 		return x.Redundant
 	}
 	return false
+}
+
+func (x *Response) GetCapabilities() []string {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
 }
 
 // LockState describes a lock or an election.
@@ -1319,7 +1337,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\x9e\x05\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xcb\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1345,11 +1363,12 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05admin\x12#\n" +
 	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnly\x12\x1d\n" +
 	"\n" +
-	"single_use\x18\x15 \x01(\bR\tsingleUseJ\x04\b\x13\x10\x14\"K\n" +
+	"single_use\x18\x15 \x01(\bR\tsingleUse\x12+\n" +
+	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilitiesJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xe4\x04\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\x88\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1371,7 +1390,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x04page\x18\x0e \x01(\v2\x15.meridian.v1.ListPageR\x04page\x120\n" +
 	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12&\n" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
-	"\tredundant\x18\x11 \x01(\bR\tredundant\"\xeb\x01\n" +
+	"\tredundant\x18\x11 \x01(\bR\tredundant\x12\"\n" +
+	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\"\xeb\x01\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +

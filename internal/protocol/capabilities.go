@@ -1,0 +1,94 @@
+package protocol
+
+// A server never executes part of a request. A gateway rejects an operation or a field
+// that it does not know, and one that it knows but some server of the cluster may not.
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+var errNeedsNewerServer = errors.New("the request needs a newer server")
+
+// ClusterVersion is the format version of the global log. It rises only after every
+// voter and every replica has been upgraded. 0 means that it is not known yet.
+type ClusterVersion uint32
+
+// capability is a feature that not every release has.
+type capability struct {
+	name              string
+	minClusterVersion ClusterVersion
+	// isUsedBy is nil if no request depends on the capability.
+	isUsedBy func(*meridianv1.Request) bool
+}
+
+// docs/protocol.md describes each capability.
+var capabilities = []capability{
+	{name: "strict-requests"},
+	{name: "final-try", minClusterVersion: 2},
+}
+
+// ListCapabilities returns the names of the capabilities of a cluster at version.
+func ListCapabilities(version ClusterVersion) (names []string) {
+	for _, c := range capabilities {
+		if c.minClusterVersion <= version {
+			names = append(names, c.name)
+		}
+	}
+	return names
+}
+
+// CheckCapabilities returns an error if request needs more than a cluster at version has.
+func CheckCapabilities(request *meridianv1.Request, version ClusterVersion) error {
+	for i := range capabilities {
+		if c := &capabilities[i]; c.minClusterVersion > version && c.isUsedBy != nil && c.isUsedBy(request) {
+			return fmt.Errorf("the cluster has no capability %q until every server is upgraded: %w", c.name, errNeedsNewerServer)
+		}
+	}
+	return nil
+}
+
+// ValidateRequestFields is ValidateKnownFields without a reflective traversal of the
+// frequent requests. It is not part of ValidateRequest, which also sees logged requests.
+func ValidateRequestFields(request *meridianv1.Request) error {
+	if getPresentFields(request)&^(lockFields|fieldValue|fieldAttach|fieldAdditionalNames|fieldSessions|fieldSuccessor) != 0 {
+		return ValidateKnownFields(request.ProtoReflect())
+	}
+	if request.Attach != nil {
+		if err := rejectUnknownField(request.Attach.ProtoReflect()); err != nil {
+			return err
+		}
+	}
+	return rejectUnknownField(request.ProtoReflect())
+}
+
+// ValidateKnownFields rejects an unknown field in message, or in a message inside it.
+func ValidateKnownFields(message protoreflect.Message) error {
+	err := rejectUnknownField(message)
+	for field, value := range message.Range {
+		switch {
+		case err != nil || field.Message() == nil || field.IsMap():
+		case field.IsList():
+			for i := 0; i < value.List().Len() && err == nil; i++ {
+				err = ValidateKnownFields(value.List().Get(i).Message())
+			}
+		default:
+			err = ValidateKnownFields(value.Message())
+		}
+	}
+	return err
+}
+
+func rejectUnknownField(message protoreflect.Message) error {
+	unknown := message.GetUnknown()
+	if len(unknown) == 0 {
+		return nil
+	}
+	number, _, _ := protowire.ConsumeTag(unknown)
+	return fmt.Errorf("field %d of %s is unknown: %w", number, message.Descriptor().Name(), errNeedsNewerServer)
+}

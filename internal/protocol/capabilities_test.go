@@ -1,0 +1,48 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func addUnknownField[T proto.Message](message T) T {
+	message.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	return message
+}
+
+func TestUnknownFieldIsRejected(t *testing.T) {
+	for name, request := range map[string]*meridianv1.Request{
+		"Request":   addUnknownField(&meridianv1.Request{}),
+		"Attach":    {Attach: addUnknownField(&meridianv1.Attach{})},
+		"ListQuery": {List: addUnknownField(&meridianv1.ListQuery{})},
+		"DrainRegion": {Admin: &meridianv1.AdminRequest{
+			Action: &meridianv1.AdminRequest_DrainRegion{DrainRegion: addUnknownField(&meridianv1.DrainRegion{})},
+		}},
+	} {
+		require.EqualError(t, ValidateRequestFields(request), "field 99 of "+name+" is unknown: the request needs a newer server")
+	}
+}
+
+func TestCapabilityStartsAtItsClusterVersion(t *testing.T) {
+	released := capabilities
+	t.Cleanup(func() { capabilities = released })
+	capabilities = []capability{{"waiting", 7, (*meridianv1.Request).GetWait}}
+
+	require.Empty(t, ListCapabilities(6))
+	require.ErrorContains(t, CheckCapabilities(&meridianv1.Request{Wait: true}, 6), `no capability "waiting"`)
+	require.NoError(t, CheckCapabilities(&meridianv1.Request{}, 6))
+	require.Equal(t, []string{"waiting"}, ListCapabilities(7))
+	require.NoError(t, CheckCapabilities(&meridianv1.Request{Wait: true}, 7))
+}
+
+func TestEveryOperationHasARow(t *testing.T) {
+	require.Len(t, operations, len(meridianv1.Operation_name))
+	for operation, info := range operations {
+		require.True(t, info.fields == 0 || info.Right > RightNone, "%s needs no right", meridianv1.Operation(operation))
+	}
+}
