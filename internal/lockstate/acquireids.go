@@ -20,19 +20,19 @@ func decodeIDRange(data []byte) (first, last uint64) {
 }
 
 // readUsedIDs returns bytes that the next call overwrites.
-func (t *Table) readUsedIDs(sessionIndex sessionSlot) []byte {
+func (t *store) readUsedIDs(sessionIndex sessionSlot) []byte {
 	t.idRangeBuffer = appendBytes(t.idRangeBuffer[:0], t.cells.pages, t.sessions.get(sessionIndex).usedAcquireIDs)
 	return t.idRangeBuffer
 }
 
-func (t *Table) storeUsedIDs(sessionIndex sessionSlot, ranges []byte) {
+func (t *store) storeUsedIDs(sessionIndex sessionSlot, ranges []byte) {
 	record := t.sessions.edit(sessionIndex)
 	t.addSize(sessionIndex, len(ranges)-countBytes(t.cells.pages, record.usedAcquireIDs))
 	freeBytes(&t.cells, record.usedAcquireIDs)
 	record.usedAcquireIDs = storeBytes(&t.cells, ranges)
 }
 
-func (t *Table) isUsedID(sessionIndex sessionSlot, acquireID uint64) bool {
+func (t *rules) isUsedID(sessionIndex sessionSlot, acquireID uint64) bool {
 	for ranges := t.readUsedIDs(sessionIndex); len(ranges) > 0; ranges = ranges[idRangeSize:] {
 		if first, last := decodeIDRange(ranges); acquireID-first <= last-first {
 			return true
@@ -43,7 +43,7 @@ func (t *Table) isUsedID(sessionIndex sessionSlot, acquireID uint64) bool {
 
 // recordUsedID makes the range of acquireID, which is positive, the most recent.
 // Beyond protocol.MaxAcquireIDRanges it evicts the least recent.
-func (t *Table) recordUsedID(sessionIndex sessionSlot, acquireID uint64) {
+func (t *rules) recordUsedID(sessionIndex sessionSlot, acquireID uint64) {
 	ranges, mergedFirst, mergedLast := t.readUsedIDs(sessionIndex), acquireID, acquireID
 	for offset := len(ranges) - idRangeSize; offset >= 0; offset -= idRangeSize {
 		if first, last := decodeIDRange(ranges[offset:]); max(first, acquireID)-1 <= min(last, acquireID) {
@@ -58,7 +58,7 @@ func (t *Table) recordUsedID(sessionIndex sessionSlot, acquireID uint64) {
 
 // recordCancellation completes a CANCEL with single_use. It counts as a
 // notification, so that another sender that awaits the acquisition asks again.
-func (t *Table) recordCancellation(c *call, sessionIndex sessionSlot) {
+func (t *rules) recordCancellation(c *command, sessionIndex sessionSlot) {
 	t.sessions.edit(sessionIndex).notificationCount++
 	if t.isUsedID(sessionIndex, c.getAcquireID()) || t.checkCapacity(c) {
 		t.recordUsedID(sessionIndex, c.getAcquireID())

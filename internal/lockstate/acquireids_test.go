@@ -89,7 +89,7 @@ func BenchmarkUsedIDs(b *testing.B) {
 	for name, stride := range map[string]uint64{"consecutive": 1, "scattered": 0x9e3779b97f4a7c15} {
 		b.Run(name, func(b *testing.B) {
 			table := newTable()
-			sessionIndex := table.createSession(1, 1, "", 0)
+			sessionIndex := table.createSession(1, 1, "")
 			for acquireID := stride; b.Loop(); acquireID += stride {
 				if table.isUsedID(sessionIndex, acquireID) {
 					b.Fatalf("the new acquire_id %d is reported as used", acquireID)

@@ -72,7 +72,7 @@ func (s *State) recountCapacity() {
 }
 
 // addSize charges size, which may be negative, to the identity of a session.
-func (t *Table) addSize(sessionIndex sessionSlot, size int) {
+func (t *store) addSize(sessionIndex sessionSlot, size int) {
 	identity := t.sessions.get(sessionIndex).identity
 	t.sizesByIdentity[identity] += size
 	t.size += size
@@ -82,20 +82,20 @@ func (t *Table) addSize(sessionIndex sessionSlot, size int) {
 	}
 }
 
-func (t *Table) getSessionSize(record *session) int {
+func (t *store) getSessionSize(record *session) int {
 	return sessionOverhead + countBytes(t.cells.pages, record.label)
 }
 
-func (t *Table) getFreeLockSize(record *lock) int {
+func (t *store) getFreeLockSize(record *lock) int {
 	return lockOverhead + int(record.name.size) + countBytes(t.cells.pages, record.name.overflow)
 }
 
-func (t *Table) getGrantSize(record *lock) int {
+func (t *store) getGrantSize(record *lock) int {
 	return t.getFreeLockSize(record) + countBytes(t.cells.pages, record.value)
 }
 
 // getWaiterSize also covers the waiter's lock, which may have no holder.
-func (t *Table) getWaiterSize(record *waiter) int {
+func (t *store) getWaiterSize(record *waiter) int {
 	return 2*t.getFreeLockSize(t.locks.get(record.lock)) + countBytes(t.cells.pages, record.value) + countBytes(t.cells.pages, record.allNames)
 }
 
@@ -103,7 +103,7 @@ func (t *Table) getWaiterSize(record *waiter) int {
 //
 // RESOURCE_EXHAUSTED promises no effect. A refused attach records no request ID, so a
 // delayed duplicate of it could still succeed, and it gets UNAVAILABLE.
-func (t *Table) checkCapacity(c *call) bool {
+func (t *rules) checkCapacity(c *command) bool {
 	switch size, maxSize := t.capacity.size, t.capacity.maxSize; {
 	case t.isOutOfTokens():
 		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
@@ -125,7 +125,7 @@ func (t *Table) checkCapacity(c *call) bool {
 
 // checkIdentityShare lets sessions attach slightly beyond the share, so that the answer
 // to their first acquire can be RESOURCE_EXHAUSTED.
-func (t *Table) checkIdentityShare(c *call) bool {
+func (t *rules) checkIdentityShare(c *command) bool {
 	size, share := t.capacity.sizesByIdentity[c.identity], t.capacity.getIdentityShare()
 	limit, status := share, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED
 	if t.findSession(c.request.SessionId) == 0 || protocol.HasPriority(c.request.Operation) {

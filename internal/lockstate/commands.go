@@ -10,18 +10,14 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// call is one request in progress.
-type call struct {
-	*Context
-	route    Route
+// command is a request and its response, with no more context than the log and the
+// replicated state provide.
+type command struct {
 	identity protocol.IdentityID
 	request  *meridianv1.Request
 	response meridianv1.Response
-	// leaseMilliseconds is how long the namespace's lease covers a client.
-	leaseMilliseconds uint32
 	// maxTTLMilliseconds is the adopted delegation duration.
 	maxTTLMilliseconds uint32
-	logsRenewals       bool
 	// version is the format version of the state.
 	version uint32
 	// names and lockSlots are reused across requests.
@@ -29,60 +25,44 @@ type call struct {
 	lockSlots []lockSlot
 }
 
-func (c *call) refuse(status meridianv1.Status, format string, values ...any) {
+func (c *command) refuse(status meridianv1.Status, format string, values ...any) {
 	c.response = meridianv1.Response{Id: c.request.Id, Status: status, Message: fmt.Sprintf(format, values...)}
 }
 
-func (c *call) refuseExpired() {
+func (c *command) refuseExpired() {
 	c.refuse(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", c.request.SessionId, c.request.Namespace)
 }
 
-func (c *call) listNames() []string {
+func (c *command) listNames() []string {
 	c.names = append(append(c.names[:0], c.request.Name), c.request.AdditionalNames...)
 	return c.names
 }
 
-func (c *call) getToken() protocol.Token { return protocol.Token(c.request.Token) }
+func (c *command) getToken() protocol.Token { return protocol.Token(c.request.Token) }
 
-func (c *call) getAcquireID() uint64 { return cmp.Or(c.request.AcquireId, c.request.Id) }
+func (c *command) getAcquireID() uint64 { return cmp.Or(c.request.AcquireId, c.request.Id) }
 
-// applyRequest executes a logged request. Its effect on the replicated state
-// depends only on that state and on the log entry, never on the Context.
-func (t *Table) applyRequest(c *call) {
-	switch c.request.Operation {
-	case meridianv1.Operation_OPERATION_RENEW:
-		t.renewSessions(c)
-	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
-		t.revokeHolder(c)
-	case meridianv1.Operation_OPERATION_DISCONNECT:
-		if index := t.findSession(c.request.SessionId); index != 0 && t.sessions.get(index).connection == c.route.Connection {
-			t.markDisconnected(index)
-		}
-	default:
-		t.applySessionCommand(c)
-	}
-}
-
-func (t *Table) applySessionCommand(c *call) {
-	index := t.resolveSession(c)
-	if index == 0 {
-		return
+// admitCommand returns the command's session, or 0 after rejecting the command.
+func (t *rules) admitCommand(c *command, connection protocol.ConnectionID) (index sessionSlot, isNew bool) {
+	if index = t.resolveSession(c); index == 0 {
+		return 0, false
 	}
 	request, owner := c.request, t.sessions.edit(index)
 	if request.Id <= owner.lastRequestID {
 		c.refuse(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
 		c.response.LastRequestId = owner.lastRequestID
-		return
+		return 0, false
 	}
-	owner.lastRequestID = request.Id
-	owner.connection, owner.isDisconnected = c.route.Connection, false
-	c.response.ValidityMs = min(owner.ttlMilliseconds, c.leaseMilliseconds)
+	isNew, owner.lastRequestID = owner.lastRequestID == 0, request.Id
+	owner.connection, owner.isDisconnected = connection, false
 	if request.Incarnation == 0 {
 		c.response.Incarnation = owner.incarnation
 	}
-	isRenewed := t.renewPresence(index, c)
+	return index, isNew
+}
 
-	switch request.Operation {
+func (t *rules) executeCommand(c *command, index sessionSlot) {
+	switch c.request.Operation {
 	case meridianv1.Operation_OPERATION_ACQUIRE:
 		t.acquireLocks(c, index)
 	case meridianv1.Operation_OPERATION_RELEASE:
@@ -97,14 +77,11 @@ func (t *Table) applySessionCommand(c *call) {
 		t.closeSession(index)
 	}
 	t.settleLocks()
-	if !isRenewed {
-		c.refuseExpired()
-	}
 }
 
 // resolveSession finds or attaches the request's session. It returns 0 after
 // refusing the request.
-func (t *Table) resolveSession(c *call) sessionSlot {
+func (t *rules) resolveSession(c *command) sessionSlot {
 	request := c.request
 	isAttaching := request.Incarnation == 0 && request.Attach != nil
 	index := t.findSession(request.SessionId)
@@ -128,7 +105,7 @@ func (t *Table) resolveSession(c *call) sessionSlot {
 	return 0
 }
 
-func (t *Table) attachSession(c *call) sessionSlot {
+func (t *rules) attachSession(c *command) sessionSlot {
 	attach := c.request.Attach
 	if attach.TtlMs > c.maxTTLMilliseconds {
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
@@ -138,14 +115,14 @@ func (t *Table) attachSession(c *call) sessionSlot {
 	if !t.checkCapacity(c) {
 		return 0
 	}
-	index := t.createSession(c.request.SessionId, c.identity, attach.Label, t.getFirstCheckTime(c.Now, clock.FromMilliseconds(attach.TtlMs)))
+	index := t.createSession(c.request.SessionId, c.identity, attach.Label)
 	record := t.sessions.edit(index)
 	record.nonce, record.ttlMilliseconds = attach.Nonce, attach.TtlMs
 	record.incarnation = uint64(t.advanceRevision())
 	return index
 }
 
-func (t *Table) acquireLocks(c *call, sessionIndex sessionSlot) {
+func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 	names, acquireID := c.listNames(), c.getAcquireID()
 	if t.hasEndedSessions() {
 		t.reclaimNames(names)
@@ -192,7 +169,7 @@ func (t *Table) acquireLocks(c *call, sessionIndex sessionSlot) {
 }
 
 // startAcquisition grants c.names if they are free, and queues for them if not.
-func (t *Table) startAcquisition(c *call, sessionIndex sessionSlot, isFree bool) {
+func (t *rules) startAcquisition(c *command, sessionIndex sessionSlot, isFree bool) {
 	if c.request.SingleUse {
 		t.recordUsedID(sessionIndex, c.getAcquireID())
 	}
@@ -219,13 +196,13 @@ func (t *Table) startAcquisition(c *call, sessionIndex sessionSlot, isFree bool)
 	}
 }
 
-func (t *Table) isGrantedTo(key waiterKey) bool {
+func (t *rules) isGrantedTo(key waiterKey) bool {
 	return key.lock != 0 && t.locks.get(key.lock).holder == key.session && t.locks.get(key.lock).acquireID == key.acquireID
 }
 
 // findHeldLock returns the lock name if a live session holds it, under token
 // unless that is 0.
-func (t *Table) findHeldLock(name string, token protocol.Token) lockSlot {
+func (t *rules) findHeldLock(name string, token protocol.Token) lockSlot {
 	index := t.findLock(name)
 	if index == 0 {
 		return 0
@@ -237,14 +214,14 @@ func (t *Table) findHeldLock(name string, token protocol.Token) lockSlot {
 }
 
 // findOwnLock returns the lock name if the session holds it under token.
-func (t *Table) findOwnLock(sessionIndex sessionSlot, name string, token protocol.Token) lockSlot {
+func (t *rules) findOwnLock(sessionIndex sessionSlot, name string, token protocol.Token) lockSlot {
 	if index := t.findLock(name); index != 0 && t.locks.get(index).holder == sessionIndex && t.locks.get(index).token == token {
 		return index
 	}
 	return 0
 }
 
-func (t *Table) releaseLocks(c *call, sessionIndex sessionSlot) {
+func (t *rules) releaseLocks(c *command, sessionIndex sessionSlot) {
 	for _, name := range c.listNames() {
 		index := t.findOwnLock(sessionIndex, name, c.getToken())
 		if index == 0 {
@@ -258,7 +235,7 @@ func (t *Table) releaseLocks(c *call, sessionIndex sessionSlot) {
 	}
 }
 
-func (t *Table) cancelAcquisition(c *call, sessionIndex sessionSlot) {
+func (t *rules) cancelAcquisition(c *command, sessionIndex sessionSlot) {
 	for _, name := range c.listNames() {
 		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
 		if t.isGrantedTo(key) {
@@ -272,7 +249,7 @@ func (t *Table) cancelAcquisition(c *call, sessionIndex sessionSlot) {
 	}
 }
 
-func (t *Table) replaceValue(c *call, sessionIndex sessionSlot) {
+func (t *rules) replaceValue(c *command, sessionIndex sessionSlot) {
 	index := t.findOwnLock(sessionIndex, c.request.Name, c.getToken())
 	if index == 0 {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
@@ -288,25 +265,25 @@ func (t *Table) replaceValue(c *call, sessionIndex sessionSlot) {
 	record.value = storeBytes(&t.cells, c.request.Value)
 	t.markUrgent(index)
 	t.prioritizeElection(index)
-	t.recordChange(index)
-}
-
-// revokeHolder stops the renewals of a lock's holder. The holder may not hear of
-// it, so the lock stays held until the session expires.
-func (t *Table) revokeHolder(c *call) {
-	index := t.findHeldLock(c.request.Name, c.getToken())
-	if index == 0 {
-		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
-		return
-	}
-	t.sessions.edit(t.locks.get(index).holder).isRevoked = true
-	c.response.State = t.describeLock(c.request.Name, c.Region)
+	t.onLockChange(index)
 }
 
 // markDisconnected counts as a notification, so that a client that is still
 // alive sends its acquisitions again, which clears the mark.
-func (t *Table) markDisconnected(index sessionSlot) {
+func (t *rules) markDisconnected(index sessionSlot) {
 	record := t.sessions.edit(index)
 	record.isDisconnected = true
 	record.notificationCount++
+}
+
+// revokeHolder stops the renewals of a lock's holder. The holder may not hear of
+// it, so the lock stays held until the session expires.
+func (t *rules) revokeHolder(c *command) (isHeld bool) {
+	index := t.findHeldLock(c.request.Name, c.getToken())
+	if index == 0 {
+		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
+		return false
+	}
+	t.sessions.edit(t.locks.get(index).holder).isRevoked = true
+	return true
 }

@@ -24,7 +24,7 @@ type freezeState struct {
 }
 
 // IsFrozen reports whether the table has stopped changing for its pending move.
-func (t *Table) IsFrozen() bool { return t.frozenMoveID != 0 }
+func (t *rules) IsFrozen() bool { return t.frozenMoveID != 0 }
 
 // MayUnfreeze reports whether the table is frozen, but not surrendered.
 func (t *Table) MayUnfreeze() bool { return t.mayUnfreeze }

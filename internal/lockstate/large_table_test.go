@@ -37,7 +37,7 @@ func BenchmarkLargeTable(b *testing.B) {
 	})
 	b.Run("list", func(b *testing.B) {
 		query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS}
-		c := &call{Context: &Context{}, request: &meridianv1.Request{List: query}}
+		c := &call{Context: &Context{}, command: command{request: &meridianv1.Request{List: query}}}
 		for b.Loop() {
 			table.listRecords(c)
 			query.PageToken = c.response.Page.NextPageToken

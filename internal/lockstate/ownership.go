@@ -137,7 +137,7 @@ func (t *Table) NeedsEpoch() bool {
 }
 
 // isOutOfTokens reports whether only the reserve of the epoch's range is left.
-func (t *Table) isOutOfTokens() bool {
+func (t *rules) isOutOfTokens() bool {
 	floor, limit := directory.GetTokenRange(t.namespace)
 	return t.revision > limit-min(sequenceReserve, (limit-floor)/8)
 }

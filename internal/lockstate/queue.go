@@ -28,7 +28,7 @@ func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] 
 }
 
 // releaseLock must be followed by settleLocks.
-func (t *Table) releaseLock(index lockSlot) {
+func (t *rules) releaseLock(index lockSlot) {
 	if record := t.locks.get(index); record.holder == 0 || record.token > t.revision {
 		// The next token of the lock would not exceed this one.
 		invariant.Failf("released lock %q has token %d, which must be from 1 to the revision %d", t.getLockName(index), record.token, t.revision)
@@ -39,7 +39,7 @@ func (t *Table) releaseLock(index lockSlot) {
 }
 
 // appendAcquisition appends every waiter of the acquisition that index is part of.
-func (t *Table) appendAcquisition(waiters []waiterSlot, index waiterSlot) []waiterSlot {
+func (t *rules) appendAcquisition(waiters []waiterSlot, index waiterSlot) []waiterSlot {
 	record := t.waiters.get(index)
 	if record.allNames == 0 {
 		return append(waiters, index)
@@ -54,7 +54,7 @@ func (t *Table) appendAcquisition(waiters []waiterSlot, index waiterSlot) []wait
 
 // dropAcquisition removes the acquisition that the waiter index is part of. It
 // must be followed by settleLocks.
-func (t *Table) dropAcquisition(index waiterSlot) {
+func (t *rules) dropAcquisition(index waiterSlot) {
 	for _, sibling := range t.appendAcquisition(make([]waiterSlot, 0, 1), index) {
 		t.unsettledLocks = append(t.unsettledLocks, t.waiters.get(sibling).lock)
 		t.deleteWaiter(sibling)
@@ -62,7 +62,7 @@ func (t *Table) dropAcquisition(index waiterSlot) {
 }
 
 // settleLocks restores the invariant of each lock that lost a holder or waiter.
-func (t *Table) settleLocks() {
+func (t *rules) settleLocks() {
 	for i := 0; i < len(t.unsettledLocks); i++ { //nolint:intrange // The loop appends to the slice.
 		index := t.unsettledLocks[i]
 		switch record := t.locks.get(index); {
@@ -80,14 +80,14 @@ func (t *Table) settleLocks() {
 	t.unsettledLocks = t.unsettledLocks[:0]
 }
 
-func (t *Table) isEligible(waiterIndex waiterSlot) bool {
+func (t *rules) isEligible(waiterIndex waiterSlot) bool {
 	owner := t.sessions.get(t.waiters.get(waiterIndex).session)
 	return !owner.hasEnded && !owner.isRevoked && !owner.isDisconnected
 }
 
 // grantIfFirst grants an acquisition that is first for each of its locks, if
 // they are all free.
-func (t *Table) grantIfFirst(waiterIndex waiterSlot) {
+func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 	siblings := t.appendAcquisition(make([]waiterSlot, 0, 1), waiterIndex)
 	if slices.ContainsFunc(siblings, func(sibling waiterSlot) bool {
 		awaited := t.locks.get(t.waiters.get(sibling).lock)
@@ -112,7 +112,7 @@ func (t *Table) grantIfFirst(waiterIndex waiterSlot) {
 
 // promoteSuccessor moves the first eligible single-lock waiter whose session has
 // label to the front of the queue. It reports whether there is one.
-func (t *Table) promoteSuccessor(lockIndex lockSlot, label string) bool {
+func (t *rules) promoteSuccessor(lockIndex lockSlot, label string) bool {
 	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 		record := t.waiters.get(index)
 		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {

@@ -14,36 +14,36 @@ import (
 // closeBudget bounds the work that closing a session does in its own command.
 const closeBudget = 1024
 
-func (t *Table) hasEndedSessions() bool { return len(t.urgentSessions)+len(t.remainingSessions) > 0 }
+func (t *rules) hasEndedSessions() bool { return len(t.urgentSessions)+len(t.remainingSessions) > 0 }
 
-func (t *Table) endSession(index sessionSlot) {
+func (t *rules) endSession(index sessionSlot) {
 	t.advanceRevision()
 	t.sessions.edit(index).hasEnded = true
 	t.urgentSessions = append(t.urgentSessions, index)
-	t.worklist.addReclaimable(t)
+	t.onSessionEnd()
 }
 
 // prioritizeElection makes a held lock that has a value the first to be reclaimed.
 // It is not part of setHolder, because loading a snapshot must keep the order.
-func (t *Table) prioritizeElection(index lockSlot) {
+func (t *rules) prioritizeElection(index lockSlot) {
 	if record := t.locks.get(index); record.value != 0 {
 		t.holderList.moveToFront(&t.sessions.edit(record.holder).urgentLocks, index)
 	}
 }
 
-func (t *Table) leadsElection(sessionIndex sessionSlot) bool {
+func (t *rules) leadsElection(sessionIndex sessionSlot) bool {
 	first := t.sessions.get(sessionIndex).urgentLocks
 	return first != 0 && t.locks.get(first).value != 0
 }
 
 // closeSession hands a session's contended locks on in the same command.
-func (t *Table) closeSession(index sessionSlot) {
+func (t *rules) closeSession(index sessionSlot) {
 	t.endSession(index)
 	t.reclaimLocks(index, true, closeBudget-t.reclaimWaiters(index))
 }
 
 // reclaimSessions returns what is left of budget.
-func (t *Table) reclaimSessions(isUrgent bool, budget int) int {
+func (t *rules) reclaimSessions(isUrgent bool, budget int) int {
 	queue := &t.remainingSessions
 	if isUrgent {
 		queue = &t.urgentSessions
@@ -64,7 +64,7 @@ func (t *Table) reclaimSessions(isUrgent bool, budget int) int {
 }
 
 // reclaimLocks returns what is left of budget.
-func (t *Table) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int) int {
+func (t *rules) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int) int {
 	for list := t.sessions.edit(sessionIndex).getLockList(isUrgent); *list != 0 && budget > 0; budget-- {
 		t.releaseLock(*list)
 		t.settleLocks()
@@ -73,7 +73,7 @@ func (t *Table) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int
 }
 
 // reclaimWaiters removes all of a session's waiters, and returns their number.
-func (t *Table) reclaimWaiters(sessionIndex sessionSlot) int {
+func (t *rules) reclaimWaiters(sessionIndex sessionSlot) int {
 	first := t.sessions.get(sessionIndex).waiters
 	if first == 0 {
 		return 0
@@ -92,7 +92,7 @@ func (t *Table) reclaimWaiters(sessionIndex sessionSlot) int {
 }
 
 // reclaimNames releases those of the named locks whose holder has ended.
-func (t *Table) reclaimNames(names []string) {
+func (t *rules) reclaimNames(names []string) {
 	for _, name := range names {
 		if index := t.findLock(name); index != 0 && t.locks.get(index).holder != 0 && t.sessions.get(t.locks.get(index).holder).hasEnded {
 			t.releaseLock(index)

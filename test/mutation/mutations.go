@@ -47,7 +47,7 @@ var safetyMutations = []mutation{
 
 	// Delegation.
 	{"REPLY_DEADLINE", "lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
-	{"CLIENT_DEADLINE_CAP", "lockstate/commands.go", "min(owner.ttlMilliseconds, c.leaseMilliseconds)", "owner.ttlMilliseconds"},
+	{"CLIENT_DEADLINE_CAP", "lockstate/call.go", "min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)", "t.sessions.get(index).ttlMilliseconds"},
 	{"renewal-deadline-cap", "lockstate/presence.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},

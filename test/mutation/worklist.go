@@ -4,6 +4,6 @@ package main
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"reclaim-order", "lockstate/worklist.go", "slices.Insert(w.reclaimable, index, table)", "slices.Insert(w.reclaimable, 0*index, table)"},
-		{"reclaim-every-table", "lockstate/reclaim.go", "t.worklist.addReclaimable(t)", ""},
+		{"reclaim-every-table", "lockstate/table.go", "t.worklist.addReclaimable(t)", ""},
 	}...)
 }
