@@ -76,8 +76,14 @@ hidden byte scratch;
 #define IS_HELD (has_carried_deadline || TWO_REGIONS(acked, VIEW.first_set, ACK_REGION_MAJORITY))
 #define INTERSECTS(mask, first_set) (first_set == 0 || TWO_REGIONS(mask, first_set, CONFIRM_REGION_MAJORITY))
 #define AT_HEAD(a) ((APPLIED(a).epoch == HEAD.epoch) << a)
-#define PREVIOUS_LAPSED (~previously_promised & (AT_HEAD(0) | AT_HEAD(1) | AT_HEAD(2) | \
-  AT_HEAD(4) | AT_HEAD(5) | AT_HEAD(6) | AT_HEAD(7)))
+#define OLD_AT_HEAD (AT_HEAD(0) | AT_HEAD(1) | AT_HEAD(2) | AT_HEAD(4) | AT_HEAD(5) | AT_HEAD(6) | AT_HEAD(7))
+#define PREVIOUS_LAPSED (~previously_promised & OLD_AT_HEAD)
+
+/* previously_promised is read only for the old set, in the new epoch, while the
+ * previous terms can be retired. Clearing the other bits merges equivalent states. */
+inline clear_unread_promises() {
+  previously_promised = (HEAD.previous_first_set != 0 && !HEAD.revoked -> previously_promised & OLD_AT_HEAD : 0)
+}
 
 inline advance_time() {
   d_step {
@@ -117,7 +123,8 @@ inline apply_directory(a) {
     printf("acceptor %d applies directory %d\n", a, applied_index[a]);
     if
     :: CHANGE && APPLIED(a).epoch != history[applied_index[a] - 1].epoch ->
-       previously_promised = previously_promised | (promised & BIT(a))
+       previously_promised = previously_promised | (promised & BIT(a));
+       clear_unread_promises()
     :: else
     fi
   }
@@ -135,7 +142,8 @@ inline restart_acceptor(a) {
   d_step {
     printf("acceptor %d restarts from an old disk\n", a);
     reset_memory(a);
-    applied_index[a] = (HAS(REPLICA_CATCH_UP) -> stored_index[REGION(a)] : 0)
+    applied_index[a] = (HAS(REPLICA_CATCH_UP) -> stored_index[REGION(a)] : 0);
+    clear_unread_promises()
   }
 }
 
@@ -157,7 +165,7 @@ inline lose_log(r, first, last) {
     stored_index[r] = 0;
     required_index[r] = commit_index;
     for (scratch : first .. last) { reset_memory(scratch) }
-    skip
+    clear_unread_promises()
   }
 }
 
@@ -186,7 +194,8 @@ inline commit_terms_retirement() {
     !HEAD.revoked && HEAD.previous_first_set != 0 && INTERSECTS(PREVIOUS_LAPSED, OLD_SET);
     append_entry();
     printf("entry %d: retire the previous terms\n", commit_index);
-    HEAD.previous_first_set = 0
+    HEAD.previous_first_set = 0;
+    clear_unread_promises()
   }
 }
 
@@ -195,7 +204,8 @@ inline commit_revoke() {
     !HEAD.revoked;
     append_entry();
     printf("entry %d: revoke\n", commit_index);
-    HEAD.revoked = 1
+    HEAD.revoked = 1;
+    clear_unread_promises()
   }
 }
 

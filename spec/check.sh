@@ -91,7 +91,7 @@ delegation 0 2 1 5 1 0
 delegation 0 1 1 5 0 1
 delegation 0 2 1 5 0 1
 delegation 0 1 1 4 1 1
-acceptors 0 1 0 1
+acceptors 0 1 1 1
 acceptors 0 3 1 0
 recovery 0 4 2 2 0
 recovery 0 3 2 3 1

@@ -24,7 +24,9 @@ type Promises struct {
 	id    quorum.AcceptorID
 	drift clock.Drift
 	// directory is nil until the first SetDirectory.
-	directory  *meridianv1.Directory
+	directory *meridianv1.Directory
+	// group is the acceptor's own entry in directory. It is nil for a voter.
+	group      *meridianv1.Group
 	isNamed    bool
 	isCaughtUp bool
 	// allPromisedAt starts a promise to every lease, present or future.
@@ -92,6 +94,7 @@ func (p *Promises) SetDirectory(next *meridianv1.Directory, now clock.Instant) {
 		p.RequireCatchUp() // next may precede a revocation that this acceptor has confirmed.
 	}
 	p.directory, p.isNamed, p.reportChangesAt = next, quorum.IsNamed(next, p.id), 0
+	p.group = directory.FindGroup(next, p.id.Group)
 	for id, lease := range directory.IterateLeases(next) {
 		entry, before := p.byLease[id], id.FindIn(previous)
 		if lease.Epoch != before.GetEpoch() {
@@ -114,8 +117,7 @@ func (p *Promises) isRetired() bool {
 		voter := directory.FindVoter(p.directory, p.id.Node)
 		return voter == nil || voter.Destroyed
 	}
-	group := directory.FindGroup(p.directory, p.id.Group)
-	return group == nil || group.Destroyed
+	return p.group == nil || p.group.Destroyed
 }
 
 // Acknowledge returns the leases of request that the acceptor acknowledges, and
@@ -129,7 +131,7 @@ func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) 
 	}
 	for _, requested := range request.Leases {
 		lease := directory.FindLease(group, requested.GetPolicy())
-		if !quorum.HasAcceptor(lease.GetTerms(), p.id) ||
+		if !quorum.HasAcceptor(lease.GetTerms(), p.id) || quorum.NamesPredecessor(p.group, lease.Terms) ||
 			lease.Epoch != requested.Epoch || // Guard ACK_EPOCH.
 			lease.Revoked { // Guard ACK_UNREVOKED.
 			continue
@@ -169,11 +171,11 @@ func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
 	}
 	report, floor := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}, p.getDeadlineFloor()
 	for id, lease := range directory.IterateLeases(p.directory) {
-		entry := p.byLease[id]
+		entry, knowsPromises := p.byLease[id], !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
 		report.Promises = append(report.Promises, &peerpb.PromiseReport{
 			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
-			Lapsed:         hasPassed(max(entry.deadline, floor)),
-			PreviousLapsed: hasPassed(max(entry.previousDeadline, floor)),
+			Lapsed:         knowsPromises && hasPassed(max(entry.deadline, floor)),
+			PreviousLapsed: knowsPromises && hasPassed(max(entry.previousDeadline, floor)),
 			Renewing:       !hasPassed(entry.renewingUntil),
 		})
 	}

@@ -5,6 +5,7 @@ package delegation
 // lease follow from that record. So a change of acceptors is a change of terms.
 
 import (
+	"fmt"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -69,7 +70,7 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 	}
 	for _, group := range groups {
 		for _, node := range group.Members.Nodes[:min(len(group.Members.Nodes), max(slices.Min(sizes), minFaultTolerantSize))] {
-			acceptors = append(acceptors, &meridianv1.Acceptor{Node: node, Group: group.Name})
+			acceptors = append(acceptors, &meridianv1.Acceptor{Node: node, Group: group.Name, GroupStartIndex: group.StartIndex})
 		}
 	}
 	switch {
@@ -129,28 +130,41 @@ func (t *transition) setMembers(command *SetMembersCommand) {
 	}
 }
 
-// canConfirm reports whether id can ever count in a proof of expiry. A removed
-// acceptor receives no more directories, so only an attestation can stand for it.
-func (s *State) canConfirm(id quorum.AcceptorID) bool {
+// canConfirm reports whether id can ever count in a proof that lease has expired.
+func (s *State) canConfirm(lease *meridianv1.Lease, id quorum.AcceptorID) bool {
 	if id.Group == "" {
 		return directory.FindVoter(s.Directory, id.Node) != nil || s.findVoter(id.Node).GetDestroyed()
 	}
-	group := directory.FindGroup(s.Directory, id.Group)
-	return group.GetDestroyed() || slices.Contains(group.GetMembers().GetNodes(), id.Node)
+	return quorum.CanReplicaConfirm(lease, directory.FindGroup(s.Directory, id.Group), id.Node)
 }
 
-// checkAcceptorRemoval rejects the removal of the acceptors that match isRemoved if
-// too few would be left to prove the expiry of a lease. subject names them.
+// checkAcceptorRemoval rejects the removal of the acceptors that match isRemoved if too
+// few would be left to prove the expiry of a lease, or to renew a lease whose terms
+// cannot change yet. subject names them.
 func (s *State) checkAcceptorRemoval(subject string, isRemoved func(quorum.AcceptorID) bool) *Rejection {
-	canConfirmAfterRemoval := func(id quorum.AcceptorID) bool { return s.canConfirm(id) && !isRemoved(id) }
 	for id, lease := range s.iterateLeases() {
-		if quorum.IntersectsBothTerms(lease, s.canConfirm) && !quorum.IntersectsBothTerms(lease, canConfirmAfterRemoval) {
-			rejection := rejectPrecondition("%s is needed to prove the expiry of the %s lease of group %q: "+
-				"retry when the previous change of acceptors has completed (about one delegation duration), or stop it and attest that it is destroyed",
+		canConfirm := func(id quorum.AcceptorID) bool { return s.canConfirm(lease, id) }
+		canConfirmAfterRemoval := func(id quorum.AcceptorID) bool { return canConfirm(id) && !isRemoved(id) }
+		if quorum.IntersectsBothTerms(lease, canConfirm) && !quorum.IntersectsBothTerms(lease, canConfirmAfterRemoval) ||
+			lease.PreviousTerms != nil && quorum.IntersectsEveryQuorum(lease.Terms, isRemoved) && s.isLeaseUsed(id) {
+			rejection := rejectPrecondition("%s is needed as an acceptor for the %s lease of group %q: "+
+				"retry when the previous change of terms has completed (about one delegation duration), or stop it and attest that it is destroyed",
 				subject, protocol.FormatPolicy(lease.Policy), id.Group)
 			rejection.RetryAfter = ReportInterval
 			return rejection
 		}
 	}
 	return nil
+}
+
+// checkGroupRemoval is checkAcceptorRemoval for all replicas of the group called name.
+func (s *State) checkGroupRemoval(name string) *Rejection {
+	return s.checkAcceptorRemoval(fmt.Sprintf("group %q", name), func(id quorum.AcceptorID) bool { return id.Group == name })
+}
+
+// startAcceptors makes the replicas of group differ from all earlier acceptors.
+func (t *transition) startAcceptors(group *meridianv1.Group) {
+	if t.Version >= acceptorSetVersion && t.index > initialIndex {
+		group.StartIndex = t.index
+	}
 }

@@ -101,3 +101,73 @@ func TestLongestDurationFallsAfterPinnedOwnersHaveAdoptedTheShorterOne(t *testin
 	f.stoppedGroups = []string{"b"}
 	f.requireTakeoverAfterPromise("a")
 }
+
+func TestVoterIsReinstatedAfterAnEntryThatChangesNoPromise(t *testing.T) {
+	f := newFixture(t)
+	f.silentNodes = []string{"a", "b", "c", "d"}
+	f.requireAdminSuccess(`attest_destroyed {voter: "w1"}`)
+	f.restartVoter("w1")
+	f.runFor(2 * promiseDuration)
+	f.silentNodes = nil
+	f.runFor(time.Second)
+	require.False(t, f.state.findVoter("w1").Destroyed)
+}
+
+// Group e goes on renewing under the longer duration, and is removed while the
+// holders that it has transferred may still have such deadlines.
+func TestLongestDurationOutlastsTheGrantsOfARemovedGroup(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`set_duration {duration_ms: 36000}`)
+	f.runFor(2 * promiseDuration)
+	longRequest := newLeaseRequest(f.findGroup("e"))
+	f.silentNodes = []string{"d", "e"}
+	f.requireAdminSuccess(`set_duration {duration_ms: 9000}`)
+	f.runFor(2 * time.Minute)
+	for _, node := range f.silentNodes {
+		require.NotEmpty(t, f.replicas[node].Acknowledge(longRequest, f.now))
+	}
+	f.silentNodes = nil
+	f.runFor(2 * ReportInterval)
+	f.requireAdminSuccess(`move_namespace {name: "e" region: "a"}`)
+	f.surrenderNamespace("e")
+	f.requireAdminSuccess(`remove_group {name: "e"}`)
+	f.requireTransitionAfter(4*promiseDuration, func() bool { return f.state.Directory.LongestDurationMs == 9000 })
+}
+
+// The old replica of e is cut off together with region a, whose lease it can still renew.
+func TestSuccessorOfAGroupConfirmsNothingForItsPredecessor(t *testing.T) {
+	for name, replaceGroup := range map[string]func(*fixture){
+		"initialized again": func(f *fixture) { require.Nil(f.t, f.commitAction(f.newRegistration("e", 2, 0, 0))) },
+		"removed and added": func(f *fixture) {
+			f.requireAdminSuccess(`remove_group {name: "e"}`)
+			f.requireAdminSuccess(`add_group {name: "e" region: "e"}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			require.Nil(t, f.commitAction(f.newRegistration("e", 1, 0, 0)))
+			f.requireAdminSuccess(`move_namespace {name: "e" region: "b"}`)
+			f.surrenderNamespace("e")
+			f.silentNodes, f.stoppedGroups = []string{"a"}, []string{"a"}
+			replaceGroup(f)
+			f.restartReplica("e", f.state.Directory)
+			f.runFor(4 * promiseDuration)
+			require.Equal(t, "a", f.findNamespace("a").Group)
+
+			f.requireAdminSuccess(`attest_destroyed {region: "a"}`)
+			f.runFor(3 * promiseDuration)
+			require.NotEqual(t, "a", f.findNamespace("a").Group)
+		})
+	}
+}
+
+func TestGroupRemovalWaitsIfTheTermsCouldNeitherChangeNorBeRenewed(t *testing.T) {
+	f := newStartingFixture(t, "a", "b")
+	f.runFor(2 * promiseDuration)
+	f.requireAdminSuccess(`move_namespace {name: "b" region: "a" policy: POLICY_ANY_PEER}`)
+	f.surrenderNamespace("b")
+	f.requireAdminSuccess(`set_duration {duration_ms: 4000}`)
+	require.NotNil(t, f.callAdmin(`remove_group {name: "b"}`))
+	f.runFor(promiseDuration + time.Second)
+	f.requireAdminSuccess(`remove_group {name: "b"}`)
+}

@@ -15,6 +15,9 @@ import (
 // durationChange is the leader's knowledge of the current duration.
 type durationChange struct {
 	milliseconds uint32
+	// A change of groupCount restarts the wait. The terms of a removed group are gone,
+	// but the holders that it has transferred may still have deadlines from them.
+	groupCount int
 	// Every directory from index on has this duration.
 	index protocol.DirectoryIndex
 	// adoptedAt is when every owner of a pinned namespace was first known to
@@ -23,8 +26,8 @@ type durationChange struct {
 }
 
 func (d *durationChange) observeDirectory(current *meridianv1.Directory) {
-	if d.milliseconds != current.DurationMs {
-		*d = durationChange{milliseconds: current.DurationMs, index: protocol.DirectoryIndex(current.Index), adoptedAt: clock.Never}
+	if d.milliseconds != current.DurationMs || d.groupCount != len(current.Groups) {
+		*d = durationChange{milliseconds: current.DurationMs, groupCount: len(current.Groups), index: protocol.DirectoryIndex(current.Index), adoptedAt: clock.Never}
 	}
 }
 

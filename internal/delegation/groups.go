@@ -1,13 +1,11 @@
 package delegation
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/quorum"
 )
 
 func (s *State) listGroups(region string) []*meridianv1.Group {
@@ -38,6 +36,7 @@ func (t *transition) addGroup(name, region string) *Rejection {
 		return newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "group %q already exists in region %q: remove it first", name, group.Region)
 	}
 	group := &meridianv1.Group{Name: name, Region: region}
+	t.startAcceptors(group)
 	group.Draining = slices.ContainsFunc(t.listGroups(region), (*meridianv1.Group).GetDraining)
 	for _, policy := range policies {
 		group.Leases = append(group.Leases, &meridianv1.Lease{Policy: policy, Epoch: t.LeaseEpochFloor + 1, Terms: computeTerms(t.Directory, policy)})
@@ -60,7 +59,7 @@ func (t *transition) removeGroup(name string) *Rejection {
 			namespace.HomeGroup = namespace.Group
 		}
 	}
-	if rejection := t.checkAcceptorRemoval(fmt.Sprintf("group %q", name), func(id quorum.AcceptorID) bool { return id.Group == name }); rejection != nil {
+	if rejection := t.checkGroupRemoval(name); rejection != nil {
 		return rejection
 	}
 	for _, lease := range group.Leases {

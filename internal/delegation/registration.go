@@ -24,8 +24,14 @@ func (s *State) CheckLogRegistration(registration *peerpb.LogRegistration) *Reje
 	case s.isNewHistory(registration) && registration.HistoryAgeMs > s.Directory.LongestDurationMs:
 	case group.LogId != 0 && slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool { return s.isLeaseUsed(LeaseID{group.Name, policy}) }):
 		return rejectPrecondition("log %016x of group %q still has namespaces", group.LogId, group.Name)
+	case isReplacement(registration):
+		return s.checkGroupRemoval(group.Name)
 	}
 	return nil
+}
+
+func isReplacement(registration *peerpb.LogRegistration) bool {
+	return registration.ReplacedLogId != 0 && registration.LogId != registration.ReplacedLogId
 }
 
 // hasHistoryIDs is false for format version 1, whose rules ignore them.
@@ -43,6 +49,9 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	group.LogId = registration.LogId
 	if t.hasHistoryIDs() {
 		group.HistoryId = registration.HistoryId
+	}
+	if isReplacement(registration) {
+		t.startAcceptors(group)
 	}
 	if t.isNewHistory(registration) {
 		return t.replaceTables(group.Name)

@@ -52,13 +52,13 @@ func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorRe
 		r.members[sender.Group] = report.Members
 	}
 	entry := r.reports[sender]
-	entry.receivedAt = now
 	if changed = !slices.EqualFunc(report.GetPromises(), entry.report.GetPromises(), (*peerpb.PromiseReport).EqualVT); changed {
-		entry.report, entry.promises = report, map[LeaseID]*peerpb.PromiseReport{}
+		entry.promises = map[LeaseID]*peerpb.PromiseReport{}
 		for _, reported := range report.GetPromises() {
 			entry.promises[LeaseID{reported.GetGroup(), reported.GetPolicy()}] = reported
 		}
 	}
+	entry.report, entry.receivedAt = report, now
 	r.reports[sender] = entry
 	return changed
 }

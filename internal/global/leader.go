@@ -24,6 +24,8 @@ const (
 type leader struct {
 	*Voter
 	coordinator *delegation.Coordinator
+	// reports ends with the term, because the next term may continue a rolled-back log.
+	reports *delegation.ReportTable
 	// branchID is random, and identifies this term.
 	branchID            uint64
 	isTermStartProposed bool
@@ -37,8 +39,9 @@ type leader struct {
 }
 
 func newLeader(voter *Voter) *leader {
+	reports := delegation.NewReportTable()
 	return &leader{
-		Voter: voter, coordinator: delegation.NewCoordinator(voter.reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{},
+		Voter: voter, reports: reports, coordinator: delegation.NewCoordinator(reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{},
 		branchID: voter.environment.Random().Uint64() | 1, wallClocks: wallClocks{replies: map[string]*peerpb.WallClockReply{}},
 		moves: moveBatcher{queuedAt: map[string]clock.Instant{}},
 	}

@@ -16,11 +16,14 @@ const (
 	moveAnnouncementInterval = planInterval / 2
 )
 
-func (v *Voter) receiveAcceptorReport(envelope *peerpb.Envelope) {
+// receiveAcceptorReport drops a report that is ahead of the log. After a rollback, its
+// index and lease epochs are those of lost entries, and the log will use them again.
+func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
-	sender, isAcceptor := acceptor.IdentifySender(v.environment.Config(), envelope)
-	if isAcceptor && report.GetGlobalLogId() == v.Directory().GetLogId() && v.reports.Record(sender, report, v.environment.Now()) && v.leader != nil {
-		v.leader.nextPlanAt = 0
+	sender, isAcceptor := acceptor.IdentifySender(l.environment.Config(), envelope)
+	isInLog := report.GetGlobalLogId() == l.Directory().LogId && report.GetDirectoryIndex() <= l.Directory().Index
+	if isAcceptor && isInLog && l.reports.Record(sender, report, l.environment.Now()) {
+		l.nextPlanAt = 0
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/delegation"
 	"github.com/cinderholt/meridian/internal/peerpb"
 )
@@ -27,4 +28,26 @@ func TestRestartedVoterAcknowledgesNothingUntilEveryGroupHasReported(t *testing.
 		c.nodes[group.Name].Send(&peerpb.Envelope{To: c.findLeader().name, Body: &peerpb.Envelope_RecoveryReport{RecoveryReport: report}})
 	}
 	c.runUntil(5*time.Second, c.nodes["witness-1"].voter.acceptor.IsCaughtUp)
+}
+
+// After a rollback of the voters, a group reports an index that the log has lost.
+func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsAdopted(t *testing.T) {
+	c := startCluster(t)
+	leader := c.findLeader()
+	owner := c.nodes["a"]
+	if owner == leader {
+		owner = c.nodes["b"]
+	}
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{
+		CreateNamespace: &meridianv1.CreateNamespace{Name: "vault", Group: owner.name, Policy: meridianv1.Policy_POLICY_PINNED},
+	}})
+	report := &peerpb.Envelope_AcceptorReport{AcceptorReport: &peerpb.AcceptorReport{DirectoryIndex: 500}}
+	leader.voter.Receive(&peerpb.Envelope{From: owner.name, FromRole: meridianv1.Role_ROLE_REPLICA, Body: report})
+	c.isolateNodes(owner.name)
+	longestMilliseconds := leader.voter.Directory().LongestDurationMs
+	request := &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_SetDuration{SetDuration: &meridianv1.SetDuration{DurationMs: 5000}}}
+	leader.voter.handleAdminCall(&peerpb.AdminCall{Id: 1 << 40, Gateway: leader.name, Request: request})
+	c.runFor(time.Minute)
+	require.EqualValues(t, 5000, leader.voter.Directory().DurationMs)
+	require.Equal(t, longestMilliseconds, leader.voter.Directory().LongestDurationMs)
 }

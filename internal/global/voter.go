@@ -50,7 +50,6 @@ type Voter struct {
 	member      *replication.Member
 	promises    *delegation.PromiseTable
 	acceptor    *acceptor.Acceptor
-	reports     *delegation.ReportTable
 	// leader is nil unless this voter leads the global group.
 	leader   *leader
 	counters map[string]uint64
@@ -64,7 +63,7 @@ type Voter struct {
 // Open starts the voter from its data directory.
 func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
 	node := environment.Node()
-	v := &Voter{environment: environment, reports: delegation.NewReportTable(), counters: newCounters()}
+	v := &Voter{environment: environment, counters: newCounters()}
 	v.promises = delegation.NewPromiseTable(node.Name, environment.Config().Timing.MaxClockDrift, environment.Now())
 	var err error
 	v.member, err = replication.Open(replication.Options{
@@ -104,7 +103,9 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_DirectoryQuery:
 		v.answerDirectoryQuery(envelope, body.DirectoryQuery)
 	case *peerpb.Envelope_AcceptorReport:
-		v.receiveAcceptorReport(envelope)
+		if v.leader != nil {
+			v.leader.receiveAcceptorReport(envelope)
+		}
 	case *peerpb.Envelope_NamespaceReport:
 		if v.leader != nil && v.isFromReplica(envelope, body.NamespaceReport.GetGroup()) {
 			v.leader.receiveNamespaceReport(body.NamespaceReport)

@@ -61,6 +61,7 @@ func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
 	if table := s.findMovingTable(step); table != nil && table.mayUnfreeze { // Guard SURRENDER_FINAL.
 		table.endFreeze(now)
 		table.abandonedMoveID = protocol.MoveID(step.MoveId)
+		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 	}
 }
 

@@ -42,3 +42,14 @@ func TestFirstOutcomeOfAFreezeWins(t *testing.T) {
 		require.Equal(t, test.expectsFrozen, f.getTable().IsFrozen(), "%+v", test)
 	}
 }
+
+func TestUnfreezeResumesReclaiming(t *testing.T) {
+	f, step := newFixture(t), &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
+	f.acquire(1, "lock")
+	f.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: "remote"}})
+	f.getTable().endSession(f.getTable().findSession(1))
+	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: step}})
+	f.reclaim(10)
+	f.apply(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: step}})
+	require.True(t, f.state.MayNeedReclaim())
+}

@@ -42,6 +42,8 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 	host := &r.acceptor
 	switch {
 	case !host.IsReportDue(host.globalLeader, now):
+	case r.state.Group().GetLogId() != r.state.LogID():
+		// The terms name the replicas of another log, which may still run and renew leases.
 	case r.leadership != nil:
 		members := &meridianv1.GroupMembers{Nodes: r.listVotingMembers(), LogId: r.state.LogID(), Index: r.member.Membership().Index}
 		host.SendReport(host.globalLeader, members, now)
@@ -64,11 +66,16 @@ func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
 // confirm an expiry, because a removed replica adopts no more directories.
 func (r *Replica) checkMemberRemoval(removedNode string) error {
 	members := r.member.Membership().GetNodes()
-	canConfirm := func(id quorum.AcceptorID) bool { return id.Group != r.group || slices.Contains(members, id.Node) }
-	canConfirmAfterRemoval := func(id quorum.AcceptorID) bool {
-		return canConfirm(id) && id != quorum.AcceptorID{Node: removedNode, Group: r.group}
-	}
 	for id, lease := range directory.IterateLeases(r.state.View()) {
+		canConfirm := func(id quorum.AcceptorID) bool {
+			if id.Group == r.group {
+				return slices.Contains(members, id.Node) // The directory may not have the last change yet.
+			}
+			return id.Group == "" || quorum.CanReplicaConfirm(lease, directory.FindGroup(r.state.View(), id.Group), id.Node)
+		}
+		canConfirmAfterRemoval := func(id quorum.AcceptorID) bool {
+			return canConfirm(id) && id != quorum.AcceptorID{Node: removedNode, Group: r.group}
+		}
 		for _, set := range slices.Concat(quorum.ListSets(lease.Terms), quorum.ListSets(lease.PreviousTerms)) {
 			if set.IntersectsEveryMajority(canConfirm) && !set.IntersectsEveryMajority(canConfirmAfterRemoval) {
 				return fmt.Errorf("replica %q is still needed as an acceptor for the leases of group %q: "+

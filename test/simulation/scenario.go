@@ -69,6 +69,7 @@ var Directed = []Scenario{
 	{"minority-of-acceptors", (*simulation).runMinorityOfAcceptors},
 	{"forgotten-confirmation", (*simulation).runForgottenConfirmation},
 	{"confirmation-of-lost-log", (*simulation).runConfirmationOfLostLog},
+	{"rebuilt-peer", (*simulation).runRebuiltPeer},
 	{"unstored-revocation", (*simulation).runUnstoredRevocation},
 
 	{"stale-source", (*simulation).runStaleSource},

@@ -117,3 +117,28 @@ func (s *simulation) runUnstoredRevocation() {
 	}
 	s.resumeOldOwner(renewals)
 }
+
+// runRebuiltPeer cuts off regions a and b together, and initializes the group of b
+// again on the other side. The global leader cannot know that the old replica of b
+// has stopped renewing the lease of a, so it must wait for a itself.
+func (s *simulation) runRebuiltPeer() {
+	s.configureScript(1, 1, 1)
+	s.witnessCount = 2
+	if s.random.drawBool(0.5) {
+		s.policies = []string{"any-peer", "any-peer"} // Its namespace keeps the new log of b unregistered.
+	}
+	s.startScript()
+	smallSide := s.selectRegion("a") | s.selectRegion("b")&^newNodeSet(s.groups[1].nodes...)
+	cuts := s.separateNodes(smallSide, ^smallSide, allKinds)
+	s.reinitializeGroup(s.groups[1])
+	s.runFor(4 * scriptDuration)
+	if s.getScriptNamespace().Group != "a" {
+		s.failCheck(checkHandover, "the new log of group b confirmed an expiry for the old one")
+	}
+
+	s.removeRules(cuts...)
+	s.runFor(4 * scriptDuration)
+	s.separateNodes(s.selectRegion("a"), ^s.selectRegion("a"), allKinds)
+	s.waitForOwner("b", "c")
+	s.finishScript()
+}

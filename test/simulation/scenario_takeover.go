@@ -59,6 +59,7 @@ func (s *simulation) runRenewalRacesRevocation() {
 	s.configureScript(1, 1, 1)
 	s.startScript()
 	owner := s.selectRegion("a")
+	_, followers := s.splitMembers(s.global)
 	s.dropMessages(^owner, allNodes, kindLeaseRequest) // No other group can take over.
 	lapseLease := func() (renewals, directories, appends, reports *rule) {
 		renewals, directories = s.dropMessages(owner, allNodes, kindLeaseRequest), s.dropMessages(allNodes, owner, kindDirectory)
@@ -91,6 +92,10 @@ func (s *simulation) runRenewalRacesRevocation() {
 	}
 	for _, g := range s.groups[1:3] {
 		g.nodes[0].kill(s.now)
+	}
+	for _, n := range followers {
+		n.kill(s.now)
+		s.runFor(3 * exchangeTime)
 	}
 	s.runFor(time.Second)
 	s.finishScript()

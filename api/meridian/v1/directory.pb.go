@@ -533,7 +533,10 @@ type Group struct {
 	// Changes each time that the log may have lost committed entries.
 	HistoryId uint64 `protobuf:"fixed64,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Unset until the group's leader has reported its members.
-	Members       *GroupMembers `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`
+	Members *GroupMembers `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`
+	// The directory index at which the group was added or its log was last replaced,
+	// or 0 for the first log of a founding group.
+	StartIndex    uint64 `protobuf:"varint,31,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +632,13 @@ func (x *Group) GetMembers() *GroupMembers {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Group) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
 }
 
 // GroupMembers lists the voting replicas of a group.
@@ -901,9 +911,11 @@ type Acceptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The group whose replica on node is the acceptor, or empty for the node's voter.
-	Group         string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The start_index of group. A later group with the same names has other acceptors.
+	GroupStartIndex uint64 `protobuf:"varint,3,opt,name=group_start_index,json=groupStartIndex,proto3" json:"group_start_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Acceptor) Reset() {
@@ -948,6 +960,13 @@ func (x *Acceptor) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *Acceptor) GetGroupStartIndex() uint64 {
+	if x != nil {
+		return x.GroupStartIndex
+	}
+	return 0
 }
 
 type Namespace struct {
@@ -1212,7 +1231,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\bR\awitness\x12\x1c\n" +
-	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xa5\x02\n" +
+	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xc6\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +
@@ -1224,7 +1243,9 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x06log_id\x18\a \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\b \x01(\x06R\thistoryId\x123\n" +
-	"\amembers\x18\x1e \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\"Q\n" +
+	"\amembers\x18\x1e \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x12\x1f\n" +
+	"\vstart_index\x18\x1f \x01(\x04R\n" +
+	"startIndex\"Q\n" +
 	"\fGroupMembers\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +
@@ -1244,10 +1265,11 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\aregions\x18\x14 \x03(\v2\x18.meridian.v1.AcceptorSetR\aregions\"Z\n" +
 	"\vAcceptorSet\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x123\n" +
-	"\tacceptors\x18\x02 \x03(\v2\x15.meridian.v1.AcceptorR\tacceptors\"4\n" +
+	"\tacceptors\x18\x02 \x03(\v2\x15.meridian.v1.AcceptorR\tacceptors\"`\n" +
 	"\bAcceptor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\tR\x05group\"\xfc\x02\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
+	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\xfc\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +

@@ -177,6 +177,7 @@ func (m *Group) CloneVT() *Group {
 	r.LogId = m.LogId
 	r.HistoryId = m.HistoryId
 	r.Members = m.Members.CloneVT()
+	r.StartIndex = m.StartIndex
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
 		for k, v := range rhs {
@@ -300,6 +301,7 @@ func (m *Acceptor) CloneVT() *Acceptor {
 	r := new(Acceptor)
 	r.Node = m.Node
 	r.Group = m.Group
+	r.GroupStartIndex = m.GroupStartIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -653,6 +655,9 @@ func (this *Group) EqualVT(that *Group) bool {
 	if !this.Members.EqualVT(that.Members) {
 		return false
 	}
+	if this.StartIndex != that.StartIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -819,6 +824,9 @@ func (this *Acceptor) EqualVT(that *Acceptor) bool {
 		return false
 	}
 	if this.Group != that.Group {
+		return false
+	}
+	if this.GroupStartIndex != that.GroupStartIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1350,6 +1358,13 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Members != nil {
 		size, err := m.Members.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1701,6 +1716,11 @@ func (m *Acceptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GroupStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupStartIndex))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Group) > 0 {
 		i -= len(m.Group)
@@ -2097,6 +2117,9 @@ func (m *Group) SizeVT() (n int) {
 		l = m.Members.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StartIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2211,6 +2234,9 @@ func (m *Acceptor) SizeVT() (n int) {
 	l = len(m.Group)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GroupStartIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupStartIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3503,6 +3529,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartIndex", wireType)
+			}
+			m.StartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4183,6 +4228,25 @@ func (m *Acceptor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Group = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupStartIndex", wireType)
+			}
+			m.GroupStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5931,6 +5995,25 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartIndex", wireType)
+			}
+			m.StartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6631,6 +6714,25 @@ func (m *Acceptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Group = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupStartIndex", wireType)
+			}
+			m.GroupStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
