@@ -25,8 +25,7 @@ majorities at once are now two lost regions, although their voters run. Each ado
 
 - Replicas skip directories, so they cannot see each transfer. I first planned a transfer counter in each lease. But expiry
   already needed one voter's confirmation, and any voter covers every transfer. Replicas promise only renewals.
-- A confirmation needs no catch-up, only the promise that a start implies. This matters in a cluster of one region: a group that
-  was initialized again must confirm the expiry of its own old lease before its new log can register.
+- A confirmation needs no catch-up, only the promise that a start implies.
 
 ## Wrong guesses
 
@@ -35,6 +34,10 @@ majorities at once are now two lost regions, although their voters run. Each ado
   not change the terms, and a removal waits if the old set could no longer confirm. Replacing three replicas takes about 40 s.
 - **Groups of one region should supply equally many acceptors.** The simulator added a group of one beside a group of three.
   The set became one replica of each and a voter, two of them on one dead machine. Each group now supplies at least three if it has them.
+- **A group that was initialized again can confirm for its predecessor.** That let a cluster of one region recover with no attestation.
+  But with regions a and b cut off together, a b that is rebuilt on the other side completed the proof against a, which the old b
+  still renewed (`rebuilt-peer`). Silence until registration is not enough, since a group without namespaces registers at once.
+  So the terms also name the index at which each group started, and a successor confirms nothing under its predecessor's terms.
 
 ## The longest duration
 
@@ -42,11 +45,17 @@ It never fell, so after `set-duration 60s` and back, a takeover that followed a 
 still have left the promise after a restart at 60 s. So the directory's value falls instead, with a proof. Pinned leases were the
 obstacle: an old session could get its 60 s TTL for ever. Their validity is now capped at the duration, as under other policies.
 
+A review found two holes in that proof. Removing a group removed its longer terms, although holders that it had transferred kept their
+deadlines; now the wait restarts. After a rollback of the voters, a group's reported index counted as the adoption of later entries
+with lower indexes; now reports last for one term, and one that is ahead of the log is dropped.
+
 ## The model
 
 The first `acceptors.pml` gave every region restarts and lost logs: 4.1 million states for sets of 3, 1 and 1, and no result in
 100 s with a change of acceptors. Giving faults only to the sets of three, and no entry to the expiry, left 34,000 states. Two
-faulty sets of three have 8.4 million, and a change of acceptors without faults 7.6 million. Both together were not searched to the end.
+faulty sets of three have 8.4 million, and a change of acceptors without faults 7.6 million. A change with faults finishes once
+promises that can no longer be read are cleared: 8.2 million states with restarts, and 44 million (3.2 GiB, 4 min) with lost logs too,
+for sets of 3, 1 and 1. A change with two faulty sets of three was not searched.
 
 When the transfer promise moved to a single voter in `delegation.pml`, the case without `TRANSFER_UNREVOKED` became safe. The
 model had lost the voter's confirmation that is sent before the transfer. Only the expected counterexample showed that.

@@ -111,7 +111,7 @@ func (b *builder) checkNamespaces() {
 		case StateUnregistered:
 			b.addWarning("group_reinitialized", namespace.Group,
 				fmt.Sprintf("group %s was initialized again, and serves nothing until other groups have taken over all of its namespaces", namespace.Group),
-				"keep a group in their failover regions running; for a pinned namespace, stop the group and see `meridian attest destroyed --help`")
+				"keep a group in their failover regions running; for a pinned namespace or a cluster of one group, stop the group and see `meridian attest destroyed --help`")
 		case StateFrozen:
 			b.addWarning("move_undecided", namespace.Name, namespace.DescribeState(),
 				fmt.Sprintf("reconnect group %s to a majority of the voters, which completes or aborts the move", namespace.Group))

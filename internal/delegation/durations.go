@@ -44,20 +44,26 @@ func (p *planner) planLongestDuration() {
 	}) {
 		p.duration.adoptedAt = min(p.duration.adoptedAt, p.now)
 	}
-	if p.now.Sub(p.duration.adoptedAt) < p.state.getLongestWait(p.timing.MaxClockDrift) {
-		return
+	if p.now.Sub(p.duration.adoptedAt) >= p.state.getLongestWait(p.timing.MaxClockDrift) && !p.state.hasLongerTerms() {
+		p.addCommand(&Command_LowerLongestDuration{current.Index})
 	}
-	for _, lease := range p.state.iterateLeases() {
-		if max(lease.Terms.GetDurationMs(), lease.PreviousTerms.GetDurationMs()) > current.DurationMs {
-			return
+}
+
+func (s *State) hasLongerTerms() bool {
+	for _, lease := range s.iterateLeases() {
+		if max(lease.Terms.GetDurationMs(), lease.PreviousTerms.GetDurationMs()) > s.Directory.DurationMs {
+			return true
 		}
 	}
-	p.addCommand(&Command_LowerLongestDuration{current.Index})
+	return false
 }
 
 func (t *transition) lowerLongestDuration(index protocol.DirectoryIndex) *Rejection {
 	if protocol.DirectoryIndex(t.Directory.Index) != index {
 		return rejectPrecondition("the directory is at index %d, expected %d", t.Directory.Index, index)
+	}
+	if t.hasLongerTerms() {
+		return rejectPrecondition("the terms of a lease exceed the duration (%d ms)", t.Directory.DurationMs)
 	}
 	t.Directory.LongestDurationMs = t.Directory.DurationMs
 	return nil

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRegionAttestationCompletesTakeover(t *testing.T) {
-	const path = "sa-east/attested"
+	const path, voter = "sa-east/attested", "ap-northeast-voter"
 	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral, saEast, apNortheast}, Timing: shortTiming})
 	cli := c.newCLI(usEast)
 	load := c.startLoad(usEast, usEast)
@@ -25,6 +25,8 @@ func TestRegionAttestationCompletesTakeover(t *testing.T) {
 	cli.runFailingCommand(exitUsage, "attest", "destroyed", "--region", apNortheast)
 	cli.runCommand("attest", "destroyed", "--region", apNortheast, "--confirm", apNortheast)
 	require.Greater(t, receiveValue(t, waiter).requireGrant(t).Token(), token)
+	c.removeMember(voter)
+	c.addMember(devcluster.NodeSpec{Name: voter + "-2", Region: apNortheast, Voter: true})
 	load.requireNoLockLost()
 }
 
