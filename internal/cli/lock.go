@@ -3,14 +3,18 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func newLockCommand() *cobra.Command {
 	var holder lockHolder
+	var minHoldTime time.Duration
 	command := &cobra.Command{
 		Use:   "lock [flags] NAMESPACE/NAME... -- COMMAND...",
 		Short: "Run a command while holding a lock",
@@ -24,7 +28,8 @@ the lock's deadline and SIGKILL a tenth before it, and the exit code is 76.
 Processes that COMMAND leaves in the background, daemons included, are killed
 before the release.`,
 		Example: `  meridian lock us-east/settlement -- ./settle.sh
-  meridian lock --try us-east/account/1 us-east/account/2 -- ./transfer.sh`,
+  meridian lock --try us-east/account/1 us-east/account/2 -- ./transfer.sh
+  meridian lock --try --min-hold 30s us-east/nightly-report -- ./report.sh`,
 		Args: func(command *cobra.Command, args []string) (err error) {
 			if holder.paths, err = holder.cutCommandLine(command, args); err != nil {
 				return err
@@ -32,19 +37,38 @@ before the release.`,
 			if len(holder.paths) == 0 || len(holder.commandLine) == 0 {
 				return errors.New("expected NAMESPACE/NAME -- COMMAND")
 			}
+			if minHoldTime < 0 {
+				return fmt.Errorf("--min-hold (%s) must not be negative", minHoldTime)
+			}
 			return validatePaths(holder.paths...)
 		},
 	}
 	holder.addFlags(command)
+	command.Flags().DurationVar(&minHoldTime, "min-hold", 0, "keep the lock for at least this long, even if COMMAND ends sooner")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
 		grant, err := holder.acquireLocks(ctx, call)
 		if err != nil {
 			return err
 		}
+		minHoldElapsed := time.After(minHoldTime)
 		err = holder.runCommand(grant)
+		if exit, hasExited := errors.AsType[*commandExit](err); err == nil || hasExited && exit.ExitCode < signalExitCodeBase {
+			holder.waitForMinHold(grant, minHoldElapsed)
+		}
 		holder.releaseLocks(call, grant.Release)
 		return err
 	})
+}
+
+// signalExitCodeBase plus a signal's number is the exit code of a command that it ended.
+const signalExitCodeBase = 128
+
+func (h *lockHolder) waitForMinHold(grant *client.Grant, elapsed <-chan time.Time) {
+	select {
+	case <-elapsed:
+	case <-h.signals:
+	case <-grant.Context().Done():
+	}
 }
 
 func validatePaths(paths ...string) error {

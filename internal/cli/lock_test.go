@@ -3,6 +3,7 @@ package cli
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,18 @@ func TestLockRunsCommandAndReleases(t *testing.T) {
 	require.Equal(t, mockTokenText+" ns/a\nns/b\n", output)
 	require.NotEmpty(t, releases)
 	require.Equal(t, []string{"b"}, (<-releases).AdditionalNames)
+}
+
+func TestMinHoldDelaysTheReleaseUnlessTheCommandIsKilled(t *testing.T) {
+	record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
+	startedAt := time.Now()
+	process := startCommand(t, record, "lock", "--min-hold", "700ms", "ns/a", "--", "sh", "-c", "exit 3")
+	<-releases
+	require.GreaterOrEqual(t, time.Since(startedAt), 700*time.Millisecond)
+	process.requireExit(3)
+
+	startCommand(t, record, "lock", "--min-hold", "1h", "ns/a", "--", "sh", "-c", "kill $$").requireExit(signalExitCodeBase + int(syscall.SIGTERM))
+	require.NotEmpty(t, releases)
 }
 
 func TestRefusedLockDoesNotRunCommand(t *testing.T) {
