@@ -87,6 +87,6 @@ With none of --delay, --jitter, --spike and --loss, applies --spike 2s --loss 3.
 	flags.DurationVar(&conditions.Jitter, "jitter", 0, "upper bound of a random extra one-way delay")
 	flags.DurationVar(&conditions.SpikeDuration, "spike", 0, "how long the link stalls in each spike interval")
 	flags.DurationVar(&conditions.SpikeInterval, "spike-interval", defaultSpikeInterval, "time between the starts of two spikes")
-	flags.Float64Var(&lossPercent, "loss", 0, "percentage of packets lost; each loss stalls its connection for a retransmission")
+	flags.Float64Var(&lossPercent, "loss", 0, "percentage of packets lost; a datagram is dropped, and a TCP connection stalls for a retransmission")
 	return command
 }

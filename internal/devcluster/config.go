@@ -91,7 +91,7 @@ func (c *Cluster) routeRemoteNodes(ctx context.Context, cfg config.Config, site 
 			if err != nil {
 				return nil, err
 			}
-			route := wanproxy.Route{From: site, To: node.Region, ListenAddress: address, TargetAddress: node.PeerAddress}
+			route := wanproxy.Route{From: site, To: node.Region, ListenAddress: address, TargetAddress: node.PeerAddress, HasDatagrams: true}
 			if node.proxyAddresses[site], err = c.network.AddRoute(route); err != nil {
 				return nil, err
 			}

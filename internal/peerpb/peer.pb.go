@@ -250,6 +250,9 @@ type Envelope struct {
 	GlobalLogId uint64 `protobuf:"fixed64,40,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	// The sender's configured max_clock_drift. 0 stands for 0.1.
 	MaxClockDrift float64 `protobuf:"fixed64,90,opt,name=max_clock_drift,json=maxClockDrift,proto3" json:"max_clock_drift,omitempty"`
+	// Between regions, the transport numbers each lane's envelopes from a random value, so that
+	// the receiver can order their copies and drop duplicates. 0 if the envelope has no copies.
+	Sequence uint64 `protobuf:"fixed64,91,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Replication
@@ -354,6 +357,13 @@ func (x *Envelope) GetGlobalLogId() uint64 {
 func (x *Envelope) GetMaxClockDrift() float64 {
 	if x != nil {
 		return x.MaxClockDrift
+	}
+	return 0
+}
+
+func (x *Envelope) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -2105,7 +2115,7 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xdf\r\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xfb\r\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2113,7 +2123,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\ato_role\x18\x04 \x01(\x0e2\x11.meridian.v1.RoleR\x06toRole\x12'\n" +
 	"\x04lane\x18\x05 \x01(\x0e2\x13.meridian.peer.LaneR\x04lane\x12\"\n" +
 	"\rglobal_log_id\x18( \x01(\x06R\vglobalLogId\x12&\n" +
-	"\x0fmax_clock_drift\x18Z \x01(\x01R\rmaxClockDrift\x12E\n" +
+	"\x0fmax_clock_drift\x18Z \x01(\x01R\rmaxClockDrift\x12\x1a\n" +
+	"\bsequence\x18[ \x01(\x06R\bsequence\x12E\n" +
 	"\vreplication\x18\x06 \x01(\v2!.meridian.peer.ReplicationMessageH\x00R\vreplication\x12,\n" +
 	"\x05batch\x18\a \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12<\n" +
 	"\vbatch_reply\x18\b \x01(\v2\x19.meridian.peer.BatchReplyH\x00R\n" +

@@ -35,6 +35,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Lane = m.Lane
 	r.GlobalLogId = m.GlobalLogId
 	r.MaxClockDrift = m.MaxClockDrift
+	r.Sequence = m.Sequence
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
@@ -731,6 +732,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.MaxClockDrift != that.MaxClockDrift {
+		return false
+	}
+	if this.Sequence != that.Sequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1960,6 +1964,14 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Sequence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd9
 	}
 	if m.MaxClockDrift != 0 {
 		i -= 8
@@ -3878,6 +3890,9 @@ func (m *Envelope) SizeVT() (n int) {
 		n += 10
 	}
 	if m.MaxClockDrift != 0 {
+		n += 10
+	}
+	if m.Sequence != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -5806,6 +5821,16 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MaxClockDrift = float64(math.Float64frombits(v))
+		case 91:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9816,6 +9841,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MaxClockDrift = float64(math.Float64frombits(v))
+		case 91:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

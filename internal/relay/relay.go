@@ -60,6 +60,22 @@ func ListCandidates[N any](cfg *config.Config, nodesByName map[string]N, localRe
 	return c
 }
 
+// ListByRegion returns the candidates of each region but destinationRegion. It
+// includes witnesses only if there are no others.
+func (c Candidates[N]) ListByRegion(destinationRegion string) [][]N {
+	byIsWitness := map[bool][][]N{}
+	for _, region := range c.regions {
+		var nodes []N
+		for _, next := range c.byRegion[region] {
+			nodes = append(nodes, next.node)
+		}
+		if isWitness := c.byRegion[region][0].isWitness; region != destinationRegion {
+			byIsWitness[isWitness] = append(byIsWitness[isWitness], nodes)
+		}
+	}
+	return byIsWitness[len(byIsWitness[false]) == 0]
+}
+
 // selectRound returns the candidates of a search round, counted from 1.
 func (c Candidates[N]) selectRound(destinationRegion string, round int) []N {
 	var selected, witnesses []N

@@ -7,4 +7,4 @@ type congestionSelector struct{}
 
 func (*congestionSelector) initializeSocket(net.Conn) {}
 
-func (*congestionSelector) updateSocket(net.Conn) {}
+func (*congestionSelector) updateSocket(net.Conn) (hasNewLoss bool) { return false }

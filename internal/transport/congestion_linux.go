@@ -44,12 +44,15 @@ func (*congestionSelector) initializeSocket(socket net.Conn) {
 	})
 }
 
-func (s *congestionSelector) updateSocket(socket net.Conn) {
+// updateSocket reports whether a lossy sample has just ended.
+func (s *congestionSelector) updateSocket(socket net.Conn) (hasNewLoss bool) {
+	previousCount := s.retransmissionCount
 	controlSocket(socket, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			s.selectControl(descriptor, info)
 		}
 	})
+	return s.isLossy && s.retransmissionCount != previousCount
 }
 
 func (s *congestionSelector) selectControl(descriptor int, info *unix.TCPInfo) {

@@ -55,6 +55,8 @@ func (t *Transport) sharesConnectionsWith(p *peer) bool {
 
 // run closes the connection when it fails, and returns the reader's error.
 func (c *connection) run() error {
+	stopHandshake := c.startSession()
+	defer stopHandshake()
 	c.link.transport.startGoroutine(func() {
 		if err := c.writeBatches(); err != nil {
 			// Messages that have arrived are still delivered, until a read fails too.

@@ -9,6 +9,8 @@ type counters struct {
 	relayed, forwarded                          atomic.Uint64
 	connections, dialFailures, rejectedIncoming atomic.Uint64
 	silences                                    atomic.Uint64
+	datagramSessions, forwardedDatagrams        atomic.Uint64
+	sentDatagrams, sentDatagramBytes            atomic.Uint64
 }
 
 // GetCounters returns totals since Start, by metric name.
@@ -29,5 +31,9 @@ func (t *Transport) GetCounters() map[string]uint64 {
 		"transport_dial_failures":       c.dialFailures.Load(),
 		"transport_rejected_handshakes": c.rejectedIncoming.Load(),
 		"transport_link_silences":       c.silences.Load(),
+		"transport_datagram_sessions":   c.datagramSessions.Load(),
+		"transport_sent_datagrams":      c.sentDatagrams.Load(),
+		"transport_sent_datagram_bytes": c.sentDatagramBytes.Load(),
+		"transport_forwarded_datagrams": c.forwardedDatagrams.Load(),
 	}
 }

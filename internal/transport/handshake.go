@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/datagram"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -33,6 +34,8 @@ type hello struct {
 	IsShared bool `json:"shared,omitempty"`
 	// ProcessID is random. It distinguishes two processes with one node name.
 	ProcessID string `json:"process,omitempty"`
+	// Secret asks the acceptor to open a datagram session with it.
+	Secret *datagram.Secret `json:"datagram_secret,omitempty"`
 }
 
 // openStream makes the dialler's handshake on socket, and closes socket if it fails.
@@ -40,6 +43,10 @@ func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*str
 	stream := newStream(p.ctx, socket)
 	request := hello{
 		Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p), ProcessID: t.processID,
+	}
+	if p.copier != nil && t.endpoint != nil && lane == peerpb.Lane_LANE_CONTROL {
+		stream.secret = datagram.NewSecret()
+		request.Secret = stream.secret
 	}
 	if err := t.sendHello(stream, request); err != nil {
 		stream.close()
@@ -61,6 +68,7 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 	if err != nil {
 		return err
 	}
+	sentAt := time.Now()
 	if err := writeFirstFrame(stream, payload); err != nil {
 		return err
 	}
@@ -68,6 +76,7 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 	if err != nil {
 		return err
 	}
+	stream.roundTrip = min(time.Since(sentAt), maxHealthyRoundTrip)
 	if id, isAccepted := strings.CutPrefix(string(reason), processIDPrefix); isAccepted {
 		stream.peerProcessID = id
 	} else if len(reason) > 0 {
@@ -91,6 +100,7 @@ func (t *Transport) answerHello(stream *stream) (*peer, hello, error) {
 		_ = writeFirstFrame(stream, []byte(err.Error())) // The rejection is the error to report.
 		return nil, hello{}, err
 	}
+	stream.secret = request.Secret
 	var answer []byte
 	if stream.peerProcessID = request.ProcessID; request.ProcessID != "" {
 		answer = []byte(processIDPrefix + t.processID)

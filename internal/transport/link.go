@@ -246,8 +246,12 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 	}
 	hasChanged, lastError := isSilent != l.isSilenceLogged, l.dialer.lastError
 	l.isSilenceLogged = isSilent
+	isStalled, roundTrip := l.getStallLocked(now)
 	l.mutex.Unlock()
 
+	if isStalled {
+		l.peer.copier.activateChannel(roundTrip)
+	}
 	if hasChanged {
 		l.logSilence(isSilent, lastError)
 	}

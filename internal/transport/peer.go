@@ -31,6 +31,9 @@ type peer struct {
 	links  [laneCount]*link
 	// listeningProcessID is the string that identifies the process last reached at address.
 	listeningProcessID atomic.Value
+	// copier is nil for a peer in the local region, which has no sessions either.
+	copier   *copier
+	sessions sessionSet
 }
 
 func (t *Transport) newPeer(node *config.Node) *peer {
@@ -38,6 +41,9 @@ func (t *Transport) newPeer(node *config.Node) *peer {
 	p.ctx, p.cancel = context.WithCancel(t.ctx)
 	for lane := range laneCount {
 		p.links[lane] = &link{transport: t, peer: p, lane: lane, queue: queue{limits: queueLimitsByLane[lane]}}
+	}
+	if p.region != t.region {
+		p.copier = t.newCopier(p)
 	}
 	return p
 }
@@ -60,7 +66,13 @@ func (t *Transport) SetConfig(cfg *config.Config) {
 			peers[node.Name] = t.newPeer(node)
 		}
 	}
-	t.topology.Store(&topology{peers: peers, relayCandidates: relay.ListCandidates(cfg, peers, t.region)})
+	candidates := relay.ListCandidates(cfg, peers, t.region)
+	for _, p := range peers {
+		if p.copier != nil {
+			p.copier.setRelays(candidates.ListByRegion(p.region))
+		}
+	}
+	t.topology.Store(&topology{peers: peers, relayCandidates: candidates})
 	for name, existing := range previous {
 		if peers[name] != existing {
 			existing.cancel()
@@ -76,6 +88,9 @@ type peerActivity struct {
 }
 
 func (p *peer) maintainLinks(now time.Time) {
+	if p.copier != nil {
+		p.copier.runTimers()
+	}
 	if !p.isUsed.Load() {
 		return
 	}

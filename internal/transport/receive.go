@@ -13,6 +13,11 @@ import (
 // acknowledged anyway. A ping can be far behind in a large frame or a backlog.
 const progressInterval = 2 * pingInterval
 
+const (
+	invalidDestinationFormat = "node %q may use this relay only for its own envelopes to a known node in a third region"
+	invalidOriginFormat      = "node %q may relay only for a known node in a third region"
+)
+
 // readFrames handles the peer's messages and signals until the connection fails.
 func (c *connection) readFrames() error {
 	t := c.link.transport
@@ -39,8 +44,8 @@ func (c *connection) readFrames() error {
 		case bytes.Equal(payload, c.signals.ownPing):
 			c.resetTimeouts()
 			c.link.handleAcknowledgement(c)
-			if sendsToOtherRegion {
-				congestion.updateSocket(c.stream.socket.Conn)
+			if sendsToOtherRegion && congestion.updateSocket(c.stream.socket.Conn) {
+				c.link.peer.copier.activateChannel(c.stream.roundTrip)
 			}
 		default:
 			kind, envelope, err := decodeMessage(payload)
@@ -62,7 +67,7 @@ func (c *connection) dispatchMessage(kind messageKind, envelope *peerpb.Envelope
 	if envelope.To != t.name {
 		destination := t.findPeer(envelope.To)
 		if envelope.From != sender.name || !t.spansThreeRegions(sender, destination) {
-			return fmt.Errorf("node %q may use this relay only for its own envelopes to a known node in a third region", sender.name)
+			return fmt.Errorf(invalidDestinationFormat, sender.name)
 		}
 		t.counters.forwarded.Add(1)
 		destination.links[lane].sendDirectly(newMessage(kind, envelope))
@@ -71,14 +76,16 @@ func (c *connection) dispatchMessage(kind messageKind, envelope *peerpb.Envelope
 	origin := sender
 	if envelope.From != origin.name {
 		if origin = t.findPeer(envelope.From); !t.spansThreeRegions(origin, sender) {
-			return fmt.Errorf("node %q may relay only for a known node in a third region", sender.name)
+			return fmt.Errorf(invalidOriginFormat, sender.name)
 		}
 	}
 	switch kind {
 	case kindEnvelope:
-		// Actors retain node names, which must not retain the frame.
-		envelope.From, envelope.To = origin.name, t.name
-		t.deliver(envelope)
+		if envelope.Sequence != 0 && origin.copier != nil {
+			origin.copier.handleEnvelope(lane, envelope)
+		} else {
+			t.deliverEnvelope(origin, envelope)
+		}
 	case kindProbe:
 		t.sendProbe(kindProbeReply, sender, origin, lane)
 	case kindProbeReply:
@@ -87,6 +94,12 @@ func (c *connection) dispatchMessage(kind messageKind, envelope *peerpb.Envelope
 		}
 	}
 	return nil
+}
+
+func (t *Transport) deliverEnvelope(origin *peer, envelope *peerpb.Envelope) {
+	// Actors retain node names, which must not retain the frame.
+	envelope.From, envelope.To = origin.name, t.name
+	t.deliver(envelope)
 }
 
 // recordProgress runs each time bytes arrive.

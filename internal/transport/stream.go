@@ -9,7 +9,9 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/cinderholt/meridian/internal/datagram"
 	"github.com/cinderholt/meridian/internal/nonblocking"
 	"github.com/cinderholt/meridian/internal/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -53,6 +55,10 @@ func allocateResidentBuffer(capacity int) []byte {
 type stream struct {
 	// peerProcessID is set by the handshake. It is empty for a release without process IDs.
 	peerProcessID string
+	// secret is set on a control connection between regions.
+	secret *datagram.Secret
+	// roundTrip is what the dialler measured in the handshake, up to maxHealthyRoundTrip.
+	roundTrip time.Duration
 
 	socket *batchingSocket
 	// tls is nil for plaintext.

@@ -5,6 +5,9 @@
 // Two nodes of one region use the same connection in both directions. A link whose
 // pings are not acknowledged is silent. It dials a replacement connection, and
 // meanwhile sends through a relay in a third region if one can reach the peer.
+//
+// While a link between regions stalls or loses packets, its envelopes also travel as
+// datagrams (package redundancy). The receiver delivers only the first to arrive.
 package transport
 
 import (
@@ -20,6 +23,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/datagram"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
 )
@@ -56,6 +60,8 @@ type Transport struct {
 	logger       *slog.Logger
 	deliver      func(*peerpb.Envelope)
 	listener     net.Listener
+	// endpoint is nil if the UDP port is not available.
+	endpoint *datagram.Endpoint
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -88,6 +94,11 @@ func Start(options Options) (*Transport, error) {
 		processID: rand.Text(),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {
+		t.startGoroutine(t.endpoint.Serve)
+	} else {
+		t.logger.Warn("cannot listen for datagrams, so packet loss between regions will slow remote requests", "error", err)
+	}
 	t.topology.Store(&topology{})
 	t.SetConfig(options.Config)
 	t.startGoroutine(t.acceptConnections)
@@ -116,6 +127,10 @@ func (t *Transport) enqueueEnvelope(envelope *peerpb.Envelope, maxWaitingSize in
 	case outgoing.size > maxMessageSize:
 		err = fmt.Errorf("size (%d bytes) must not exceed %d bytes", outgoing.size, maxMessageSize)
 	default:
+		if destination.copier != nil {
+			destination.copier.addEnvelope(envelope)
+			outgoing = newMessage(kindEnvelope, envelope) // Its size now includes the sequence.
+		}
 		if l := destination.links[envelope.Lane]; l.routeMessage(outgoing, maxWaitingSize) {
 			return l
 		}
@@ -132,6 +147,9 @@ func (t *Transport) Close() {
 	t.cancel()
 	t.startMutex.Unlock()
 	t.listener.Close()
+	if t.endpoint != nil {
+		t.endpoint.Close()
+	}
 	t.goroutines.Wait()
 }
 

@@ -27,8 +27,8 @@ type Conditions struct {
 	// The link stalls for the first SpikeDuration of every SpikeInterval.
 	SpikeDuration time.Duration
 	SpikeInterval time.Duration
-	// LossRate is the probability that a packet is lost. A loss stalls the
-	// stream for a retransmission timeout.
+	// LossRate is the probability that a packet is lost. A datagram is dropped.
+	// A proxy cannot drop TCP's packets, so it stalls the stream for a retransmission timeout.
 	LossRate float64
 }
 
@@ -51,7 +51,7 @@ func (c Conditions) Validate() error {
 	return nil
 }
 
-// sampleDelay returns the transit time of size bytes that are sent when the
+// sampleDelay returns the transit time of size bytes of TCP that are sent when the
 // conditions have been in effect for elapsed.
 func (c Conditions) sampleDelay(random *rand.Rand, elapsed time.Duration, size int) time.Duration {
 	delay := c.Delay
@@ -62,7 +62,7 @@ func (c Conditions) sampleDelay(random *rand.Rand, elapsed time.Duration, size i
 		delay += max(0, c.SpikeDuration-elapsed%c.SpikeInterval)
 	}
 	if c.LossRate > 0 {
-		packetCount := max(1, (size+packetSize-1)/packetSize)
+		packetCount := (size + packetSize - 1) / packetSize
 		probability := 1 - math.Pow(1-c.LossRate, float64(packetCount))
 		for attempt := 0; attempt < maxRetransmissions && random.Float64() < probability; attempt++ {
 			delay += (minRetransmissionTimeout + 2*c.Delay) << attempt

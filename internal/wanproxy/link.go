@@ -51,6 +51,19 @@ func (l *Link) sampleArrivalTime(size int) time.Time {
 	return now.Add(l.conditions.sampleDelay(l.random, now.Sub(l.changeTime), size))
 }
 
+// sampleLoss reports whether a datagram that is sent now is lost.
+func (l *Link) sampleLoss() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.restored != nil || l.random.Float64() < l.conditions.LossRate
+}
+
+func (l *Link) isCut() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.restored != nil
+}
+
 // waitUntilRestored returns false if ctx ends while the link is cut.
 func (l *Link) waitUntilRestored(ctx context.Context) bool {
 	for {

@@ -1,5 +1,6 @@
-// Package wanproxy emulates a wide area network with TCP proxies, which need no
-// privileges. A byte stream is delayed or stalled, and never altered.
+// Package wanproxy emulates a wide area network with TCP and UDP proxies, which need no
+// privileges. A byte stream is delayed or stalled, and never altered. A datagram is
+// delayed or dropped.
 package wanproxy
 
 import (
@@ -21,6 +22,8 @@ type Route struct {
 	From, To      string
 	ListenAddress string
 	TargetAddress string
+	// HasDatagrams also forwards UDP between the same addresses. ListenAddress then needs a port.
+	HasDatagrams bool
 }
 
 // Network is a set of links and routes. It is safe for concurrent use, except
@@ -59,6 +62,11 @@ func (n *Network) Link(from, to string) *Link {
 // AddRoute starts to serve route, and returns the address that it listens on.
 func (n *Network) AddRoute(route Route) (string, error) {
 	listener, err := net.Listen("tcp", route.ListenAddress)
+	if err == nil && route.HasDatagrams {
+		if err = n.forwardDatagrams(route); err != nil {
+			listener.Close()
+		}
+	}
 	if err != nil {
 		return "", fmt.Errorf("add route from %s to %s: %w", route.From, route.To, err)
 	}

@@ -28,8 +28,8 @@ type chunk struct {
 	arrivalTime time.Time
 }
 
-// stream is one direction of a connection. Its queue is FIFO, so a delayed
-// chunk blocks those behind it, as in TCP.
+// stream is one direction of a connection, or the datagrams of a route. Its queue
+// is FIFO, so a delayed chunk blocks those behind it.
 type stream struct {
 	link     *Link
 	capacity *semaphore.Weighted
@@ -55,21 +55,22 @@ func (s *stream) readChunks(ctx context.Context, source net.Conn) {
 		} else {
 			data = bytes.Clone(data)
 		}
-		if size > 0 && !s.enqueueChunk(ctx, data) {
+		if size > 0 && !s.enqueueChunk(ctx, data, size) {
 			return
 		}
 		if err != nil {
-			s.enqueueChunk(ctx, nil)
+			s.enqueueChunk(ctx, nil, 1)
 			return
 		}
 	}
 }
 
-func (s *stream) enqueueChunk(ctx context.Context, data []byte) bool {
+// enqueueChunk delays data as if the lost ones among reliableSize bytes were retransmitted.
+func (s *stream) enqueueChunk(ctx context.Context, data []byte, reliableSize int) bool {
 	if s.capacity.Acquire(ctx, int64(cap(data)+chunkOverhead)) != nil {
 		return false
 	}
-	arrivalTime := s.link.sampleArrivalTime(len(data))
+	arrivalTime := s.link.sampleArrivalTime(reliableSize)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.chunks = append(s.chunks, chunk{data, arrivalTime})

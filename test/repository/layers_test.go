@@ -18,10 +18,10 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 // layers lists directory trees from the lowest layer to the highest. Outside its
 // tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
-	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
+	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/datagram", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
 	{"internal/backup", "internal/nonblocking", "internal/peerpb", "internal/pki", "internal/protocol", "internal/supervisor"},
 	{"internal/clientcore", "internal/config", "internal/storage"},
-	{"internal/relay"},
+	{"internal/redundancy", "internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},
 	{"internal/directory", "internal/flowcontrol", "internal/quorum", "internal/replication"},
 	{"internal/acceptor"},
@@ -41,7 +41,7 @@ var layers = [][]string{
 var (
 	deterministicTrees = []string{
 		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/flowcontrol", "internal/global", "internal/lockstate",
-		"internal/quorum", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
+		"internal/quorum", "internal/redundancy", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
 	}
 	operatingSystemPackages = []string{
 		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix", modulePrefix + "internal/atomicfile",
