@@ -68,7 +68,7 @@ func ListScenarios() []Scenario {
 		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isSilent: true}.run},
 		{Name: "mass-expiry-leader-kill", Description: "T7: the leader is killed while they expire", run: expiryVariant{killsLeader: true}.run},
 		{Name: "mass-expiry-large-holder", Description: "T7: one session with 100,000 locks dies", run: expiryVariant{hasOneHolder: true}.run},
-		{Name: "slow-link", Description: "T8: 2 s spikes and 3% loss on one link, then on all of a region's", loadsAllRegions: true, run: runSlowLink},
+		{Name: "slow-link", Description: "T8: 3% loss on all of a region's links, then also 2 s spikes, then 2 s of constant delay", loadsAllRegions: true, run: runSlowLink},
 		{Name: "leader-kill", Description: "T9: SIGKILL of the regional leader", run: runLeaderKill},
 		{Name: "leader-freeze", Description: "T9: SIGSTOP of the regional leader", run: runLeaderFreeze},
 		{Name: "follower-kill", Description: "T9: SIGKILL of a follower, whose clients must reconnect", run: runFollowerKill},
@@ -117,7 +117,7 @@ func (o Options) Validate() error {
 	return errors.Join(
 		load.CheckRange("scale", o.Scale, 0.001, 100),
 		load.CheckRange("server cores", o.ServerCores, 1, 1024),
-		load.CheckRange("slow link duration", o.SlowLinkDuration, 2*time.Second, 12*time.Hour))
+		load.CheckRange("slow link duration", o.SlowLinkDuration, 3*time.Second, 12*time.Hour))
 }
 
 // Run starts a new cluster, runs the scenario and stops the cluster. An error is
