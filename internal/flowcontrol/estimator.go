@@ -59,8 +59,9 @@ func (e *Estimator) AddUnansweredBatch(age time.Duration, isOvertaken bool) {
 	}
 }
 
-// IsSlow reports whether the answers of a leader in another region currently take a second or more.
-func (e *Estimator) IsSlow() bool { return e.isRemote && max(e.stall, e.RoundTrip()) >= slowDelay }
+// IsSlow reports whether the batches for a leader in another region currently take a second
+// longer than its queries. A long round trip alone does not limit a link's throughput.
+func (e *Estimator) IsSlow() bool { return e.isRemote && e.stall >= e.RoundTrip()+slowDelay }
 
 // GetRetransmissionTimeout allows for reordering: a relay overtakes the direct link's whole queue.
 func (e *Estimator) GetRetransmissionTimeout() time.Duration {

@@ -85,7 +85,7 @@ const (
 	BatchKind_BATCH_KIND_WRITE BatchKind = 0
 	// Reads other than RENEW.
 	BatchKind_BATCH_KIND_READ BatchKind = 1
-	// RENEW, on the control lane, and on a slow link also on the bulk lane.
+	// RENEW, on the control lane.
 	BatchKind_BATCH_KIND_RENEW BatchKind = 2
 )
 

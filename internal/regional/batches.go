@@ -21,7 +21,7 @@ type readQueue struct {
 	size int
 }
 
-func (r *Replica) receiveBatch(batch *peerpb.Batch, lane peerpb.Lane) {
+func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	leader := r.leadership
 	if leader == nil {
 		r.refuseBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)
@@ -33,9 +33,6 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch, lane peerpb.Lane) {
 	queue := &leader.reads
 	if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
 		queue = &leader.renewals
-		if lane == peerpb.Lane_LANE_BULK {
-			queue = &leader.renewalCopies
-		}
 	}
 	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
 	case isWrite && r.canQueueBatch(batch, leader.pendingSize):

@@ -43,10 +43,8 @@ type leadership struct {
 	pacer           flowcontrol.Pacer
 	reclaims        reclaimPacer
 	reads, renewals readQueue
-	// renewalCopies arrived on the bulk lane of a slow link, and are answered on it.
-	renewalCopies readQueue
-	links         map[string]*gatewayLink
-	demand        flowcontrol.DemandTracker
+	links           map[string]*gatewayLink
+	demand          flowcontrol.DemandTracker
 
 	// encodedEntry is the buffer of the last proposal.
 	encodedEntry        []byte
@@ -98,7 +96,6 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
 	r.confirmReads(&leader.renewals, peerpb.Lane_LANE_CONTROL)
-	r.confirmReads(&leader.renewalCopies, peerpb.Lane_LANE_BULK)
 
 	if now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL {
 		leader.watchersExpiredAt = now

@@ -109,7 +109,7 @@ func (r *Replica) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_Replication:
 		r.member.Receive(envelope.From, body.Replication)
 	case *peerpb.Envelope_Batch:
-		r.receiveBatch(body.Batch, envelope.Lane)
+		r.receiveBatch(body.Batch)
 	case *peerpb.Envelope_LeaderQuery:
 		r.receiveLeaderQuery(envelope.From, body.LeaderQuery)
 	case *peerpb.Envelope_Directory:

@@ -161,18 +161,10 @@ func (g *group) sendBatch(batch *batch) {
 		batch.message = batch.message.CloneVT() // The transport may still share the original.
 		batch.message.LinkEpoch = g.linkEpoch
 	}
-	if batch.message.Kind != peerpb.BatchKind_BATCH_KIND_RENEW {
-		g.sendOnLane(batch, peerpb.Lane_LANE_DATA)
-		return
+	lane := peerpb.Lane_LANE_DATA
+	if batch.message.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
+		lane = peerpb.Lane_LANE_CONTROL
 	}
-	g.sendOnLane(batch, peerpb.Lane_LANE_CONTROL)
-	if g.flow.IsSlow() {
-		// Two losses can stall a connection for most of a TTL, but rarely two connections at once.
-		g.sendOnLane(batch, peerpb.Lane_LANE_BULK)
-	}
-}
-
-func (g *group) sendOnLane(batch *batch, lane peerpb.Lane) {
 	g.router.environment.Send(&peerpb.Envelope{
 		To:     g.getRecipient(batch.message.Kind),
 		ToRole: meridianv1.Role_ROLE_REPLICA,

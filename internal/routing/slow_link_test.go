@@ -152,7 +152,7 @@ func TestNewLeaderGetsTheRenewalsOfASilentOne(t *testing.T) {
 	require.Equal(t, []uint64{1}, f.takeRequestIDs())
 }
 
-func TestRenewalsOnASlowLinkArePacedAndUseTwoLanes(t *testing.T) {
+func TestRenewalsOnASlowLinkArePaced(t *testing.T) {
 	const renewalCount = 50
 	f := newFixture(t)
 	client := f.connect()
@@ -164,14 +164,9 @@ func TestRenewalsOnASlowLinkArePacedAndUseTwoLanes(t *testing.T) {
 	}
 	f.advanceClock(flowcontrol.MaxControlInterval)
 
-	batchesByLane := map[peerpb.Lane][]*peerpb.Envelope{}
-	for _, batch := range f.takeBatches() {
-		batchesByLane[batch.Lane] = append(batchesByLane[batch.Lane], batch)
-	}
-	for _, lane := range []peerpb.Lane{peerpb.Lane_LANE_CONTROL, peerpb.Lane_LANE_BULK} {
-		require.Len(t, batchesByLane[lane], 5)
-		require.Len(t, f.decodeBatches(batchesByLane[lane]), renewalCount)
-	}
+	batches := f.takeBatches()
+	require.Len(t, batches, 5)
+	require.Len(t, f.decodeBatches(batches), renewalCount)
 }
 
 func TestOneLostBatchDoesNotShrinkTheWindowOfAFastLink(t *testing.T) {
