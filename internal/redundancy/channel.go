@@ -5,7 +5,7 @@
 // stalls, a Channel becomes active: it probes the direct path and the relays with
 // datagrams, and the peer acknowledges what it has. The channel then also sends each
 // envelope in datagrams, which do not wait for a retransmission:
-//   - While packets are lost, it sends up to maxCopyCount copies, PollInterval apart.
+//   - While packets are lost, it sends up to maxCopyCount copies, a few milliseconds apart.
 //   - While acknowledgements are late, or the direct path is down or much slower, it
 //     hedges: it also sends copies through the fastest relay in a third region.
 //
@@ -125,7 +125,7 @@ func (c *Channel[N]) Tick(now time.Time) {
 	}
 	for lane := range c.outgoing {
 		c.outgoing[lane].dropOlder(now.Add(-maxAge))
-		c.incoming[lane].releaseOverdue(now)
+		c.incoming[lane].runTimers(now)
 	}
 }
 
@@ -153,7 +153,7 @@ func (c *Channel[N]) HandlePacket(packet Packet[N], now time.Time) ([]Packet[N],
 		if fragment.Lane >= uint32(laneCount) {
 			return nil, fmt.Errorf("lane (%d) is unknown", fragment.Lane)
 		}
-		if err := c.incoming[fragment.Lane].addFragment(fragment); err != nil {
+		if err := c.incoming[fragment.Lane].addFragment(fragment, now); err != nil {
 			return nil, err
 		}
 		c.owesAcknowledgement = true
@@ -211,7 +211,7 @@ func (c *Channel[N]) Poll(now time.Time) (packets []Packet[N], delay time.Durati
 		}
 		route := &c.routes[kind]
 		route.addFragments(kind, buffers, copyCounts[kind], now.Sub(c.polledAt), now)
-		for _, packet := range route.buildPackets(isAcknowledgementDue) {
+		for _, packet := range route.buildPackets(isAcknowledgementDue, now) {
 			c.owesAcknowledgement, c.acknowledgedAt = false, now
 			packets = append(packets, c.completePacket(relay, packet, now))
 		}
@@ -238,7 +238,7 @@ func (c *Channel[N]) selectCopyCounts(now time.Time) (copyCounts [routeCount]int
 	copyCounts[directRoute] = c.getCopyCount(now)
 	if now.Before(c.hedgeUntil) {
 		copyCounts[directRoute] = max(copyCounts[directRoute], 1)
-		if c.paths.selected != nil {
+		if c.paths.selected.getRank() < downRank {
 			copyCounts[relayedRoute] = copyCounts[directRoute]
 		}
 	}

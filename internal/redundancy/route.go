@@ -8,14 +8,18 @@ import (
 )
 
 const (
-	// fragmentSize keeps a datagram with all of its headers within IPv6's minimum MTU of 1,280 bytes.
-	fragmentSize = 1000
+	// MaxPacketSize bounds an encoded Packet. With a node name and the headers of DTLS, UDP
+	// and IP, it is within IPv6's minimum MTU of 1,280 bytes.
+	MaxPacketSize = 1100
+	fragmentSize  = 1000
 	// fragmentOverhead bounds the encoding of a Fragment beyond its data.
 	fragmentOverhead = 30
 	// maxCopyRate bounds the bytes of envelopes that a route copies per second. TCP carries
 	// any excess alone. Unused rate accumulates for maxBurstDuration.
 	maxCopyRate      = 2 << 20
 	maxBurstDuration = 10 * time.Millisecond
+	// The last of several copies is rarely needed, so it waits lastCopyDelay to outlast a burst of loss.
+	lastCopyDelay = 25 * time.Millisecond
 )
 
 type routeKind int
@@ -34,7 +38,7 @@ func getRouteKind[N comparable](relay N) routeKind {
 }
 
 // route packs the copies for the direct path, or for the selected relay. The copies of one
-// fragment leave in consecutive polls, so they never share a packet.
+// fragment leave in different polls, so they never share a packet.
 type route struct {
 	repeats    []repeat
 	lastNumber uint64
@@ -45,6 +49,7 @@ type route struct {
 type repeat struct {
 	fragment       *peerpb.Fragment
 	remainingCount int
+	dueAt          time.Time
 }
 
 func (r *route) isBusy() bool { return len(r.repeats) > 0 || r.isRateLimited }
@@ -63,15 +68,15 @@ func (r *route) addFragments(kind routeKind, buffers []sendBuffer, copyCount int
 		if fragment := buffers[lane].takeFragment(kind, now); fragment == nil {
 			lane++
 		} else {
-			r.repeats = append(r.repeats, repeat{fragment, copyCount})
+			r.repeats = append(r.repeats, repeat{fragment, copyCount, now})
 			budget -= len(fragment.Data) + fragmentOverhead
 		}
 	}
 	r.isRateLimited = budget <= 0
 }
 
-// buildPackets returns the next copy of each fragment. If needsPacket is set, it returns at least one packet.
-func (r *route) buildPackets(needsPacket bool) (packets []*peerpb.LinkPacket) {
+// buildPackets returns the copies that are due. If needsPacket is set, it returns at least one packet.
+func (r *route) buildPackets(needsPacket bool, now time.Time) (packets []*peerpb.LinkPacket) {
 	freeSize := 0
 	startPacket := func() {
 		packets, freeSize = append(packets, &peerpb.LinkPacket{Number: r.allocateNumber()}), fragmentSize+fragmentOverhead
@@ -81,13 +86,18 @@ func (r *route) buildPackets(needsPacket bool) (packets []*peerpb.LinkPacket) {
 	}
 	for i := range r.repeats {
 		next := &r.repeats[i]
+		if now.Before(next.dueAt) {
+			continue
+		}
 		size := len(next.fragment.Data) + fragmentOverhead
 		if size > freeSize {
 			startPacket()
 		}
 		last := packets[len(packets)-1]
 		last.Fragments, freeSize = append(last.Fragments, next.fragment), freeSize-size
-		next.remainingCount--
+		if next.remainingCount--; next.remainingCount == 1 {
+			next.dueAt = now.Add(lastCopyDelay)
+		}
 	}
 	r.repeats = slices.DeleteFunc(r.repeats, func(next repeat) bool { return next.remainingCount == 0 })
 	return packets

@@ -36,7 +36,8 @@ type testNode struct {
 	// pathTo has the outgoing paths by node name.
 	pathTo map[string]*networkPath
 	// received maps batch IDs to envelopes.
-	received sync.Map
+	received       sync.Map
+	duplicateCount atomic.Int64
 }
 
 // newCluster returns nodes that are not started. A name's first letter is its region.
@@ -51,8 +52,12 @@ func newCluster(t testing.TB, names ...string) []*testNode {
 		}
 		node.options = Options{
 			Config: &config.Config{Cluster: "test", TLS: config.TLS{Directory: directory}}, Node: name,
-			Logger:  slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
-			Deliver: func(envelope *peerpb.Envelope) { node.received.Store(envelope.GetBatch().GetId(), envelope) },
+			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+			Deliver: func(envelope *peerpb.Envelope) {
+				if _, isDuplicate := node.received.Swap(envelope.GetBatch().GetId(), envelope); isDuplicate {
+					node.duplicateCount.Add(1)
+				}
+			},
 		}
 		require.NoError(t, pki.IssueNodeCertificate(directory, name, nil, pki.DefaultValidity))
 		node.loadCredentials(t, name)
