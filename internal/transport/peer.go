@@ -44,6 +44,7 @@ func (t *Transport) newPeer(node *config.Node) *peer {
 	}
 	if p.region != t.region {
 		p.copier = t.newCopier(p)
+		p.copier.channel.AssumesLoss = t.stripes != nil
 	}
 	return p
 }
