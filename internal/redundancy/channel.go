@@ -50,9 +50,6 @@ type Packet[N comparable] struct {
 // Channel is one node's state for one peer. N is the caller's handle for a relay.
 // A Channel is not safe for concurrent use.
 type Channel[N comparable] struct {
-	// AssumesLoss ignores the measured loss, which reordering among stripes distorts.
-	AssumesLoss bool
-
 	outgoing [laneCount]sendBuffer
 	incoming [laneCount]receiver
 	routes   [routeCount]route
@@ -185,9 +182,6 @@ func (c *Channel[N]) HandlePacket(packet Packet[N], now time.Time) ([]Packet[N],
 
 // getCopyCount assumes that loss in one direction predicts loss in the other.
 func (c *Channel[N]) getCopyCount(now time.Time) int {
-	if c.AssumesLoss {
-		return maxCopyCount
-	}
 	return max(c.requestedCopyCount, c.loss.getCopyCount(now))
 }
 
@@ -202,7 +196,7 @@ func (c *Channel[N]) Poll(now time.Time) (packets []Packet[N], delay time.Durati
 		}
 	}
 	buffers := c.outgoing[:]
-	if c.isCongested && !c.AssumesLoss {
+	if c.isCongested {
 		buffers = buffers[:peerpb.Lane_LANE_CONTROL+1]
 	}
 	isAcknowledgementDue := c.owesAcknowledgement && now.Sub(c.acknowledgedAt) >= acknowledgementInterval

@@ -44,7 +44,6 @@ func (t *Transport) newPeer(node *config.Node) *peer {
 	}
 	if p.region != t.region {
 		p.copier = t.newCopier(p)
-		p.copier.channel.AssumesLoss = t.stripes != nil
 	}
 	return p
 }

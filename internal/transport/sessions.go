@@ -2,7 +2,7 @@ package transport
 
 import (
 	"context"
-	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +17,7 @@ import (
 // time out on a lossy link, and ends when a newer one replaces it, the peer leaves the
 // configuration, or the peer's certificate is no longer accepted.
 type session struct {
-	io.ReadWriteCloser
+	net.Conn
 	cancel context.CancelFunc
 }
 
@@ -45,7 +45,7 @@ func (c *connection) startSession() (stopHandshake func()) {
 		if c.stream.tls != nil {
 			defer t.credentials.WatchPeer(c.stream.tls.ConnectionState(), cancel)()
 		}
-		socket, err := t.openCarrier(handshakeCtx, c.stream.secret, p, isDialler)
+		socket, err := t.endpoint.OpenSession(handshakeCtx, c.stream.secret, p.address, isDialler)
 		if err != nil {
 			if handshakeCtx.Err() == nil {
 				t.logRateLimited("cannot open a datagram session", "peer", p.name, "error", err)
@@ -133,15 +133,4 @@ func (l *link) keepConnected() {
 	defer l.mutex.Unlock()
 	l.lastUsedAt = time.Now()
 	l.peer.isUsed.Store(true)
-}
-
-func (t *Transport) openCarrier(ctx context.Context, secret *datagram.Secret, p *peer, isDialler bool) (io.ReadWriteCloser, error) {
-	switch {
-	case t.stripes == nil:
-		return t.endpoint.OpenSession(ctx, secret, p.address, isDialler)
-	case isDialler:
-		return t.stripes.OpenSession(secret.Key, p.address, t.credentials.DialConfig(p.name)), nil
-	default:
-		return t.stripes.OpenSession(secret.Key, p.address, nil), nil
-	}
 }

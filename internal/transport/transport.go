@@ -26,7 +26,6 @@ import (
 	"github.com/cinderholt/meridian/internal/datagram"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/pki"
-	"github.com/cinderholt/meridian/internal/striped"
 )
 
 const (
@@ -63,7 +62,6 @@ type Transport struct {
 	listener     net.Listener
 	// endpoint is nil if the UDP port is not available.
 	endpoint *datagram.Endpoint
-	stripes  *striped.Endpoint
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -100,9 +98,6 @@ func Start(options Options) (*Transport, error) {
 		t.startGoroutine(t.endpoint.Serve)
 	} else {
 		t.logger.Warn("cannot listen for datagrams, so packet loss between regions will slow remote requests", "error", err)
-	}
-	if t.stripes, err = striped.Listen(listener.Addr().String(), t.credentials.ServerConfig); err != nil {
-		return nil, fmt.Errorf("start transport: %w", err)
 	}
 	t.topology.Store(&topology{})
 	t.SetConfig(options.Config)

@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/datagram", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
 	{"internal/backup", "internal/nonblocking", "internal/peerpb", "internal/pki", "internal/protocol", "internal/supervisor"},
 	{"internal/clientcore", "internal/config", "internal/storage"},
-	{"internal/redundancy", "internal/relay", "internal/striped"},
+	{"internal/redundancy", "internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},
 	{"internal/directory", "internal/flowcontrol", "internal/quorum", "internal/replication"},
 	{"internal/acceptor"},
