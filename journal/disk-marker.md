@@ -47,9 +47,13 @@ library acknowledges its commit index without a comparison. An unproven recovery
 follower from before the jump takes a snapshot unless its log matches. Until then its indexes mean nothing, which two comparisons
 overlooked: it confirmed a read because its applied index was above the leader's, and an image of its disk passed the marker for the same reason.
 
+A timeline's number is not unique either. A group that is restored to before a timeline uses that number and its terms again, and a disk from
+the first use then matched by position: one member applied `AAz` and the others `BBz`, all with a proven history. So the first leader of a timeline
+commits a random ID, which works as the lineage does. A disk from a timeline above the group's makes the history unproven. That alone
+still diverged, because such a disk also has entries of the repeated timeline. So a timeline starts at a random term.
+
 Not detected: a majority moves to new machines at once, and later returns to the old ones, which never rebooted, while the other members are
 unreachable. That is a restore of disks and memory together. Nor are two false attestations in a row with different members missing.
-Nor is a group restored twice from one set of images, and then one member from an image taken between the two: both restores chose the same terms.
 
 ## Time to a leader
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 
@@ -37,31 +38,37 @@ func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) b
 	return false
 }
 
-// isOtherLineage reports whether a node's Membership.lineage shows that its log
-// began with another initialization. Such logs differ at equal positions.
-func (m *Member) isOtherLineage(lineage uint64) bool {
-	own := m.Membership().Lineage
-	return own != lineage && own != 0 && lineage != 0
+// isOtherLineage reports whether a node's lineage and timeline show that its log is
+// from another initialization, or another restore. Such logs differ at equal positions.
+func (m *Member) isOtherLineage(lineage uint64, timeline *peerpb.Timeline) bool {
+	own := m.Membership()
+	return own.Lineage != lineage && own.Lineage != 0 && lineage != 0 ||
+		own.Timeline.GetNumber() == timeline.GetNumber() && own.Timeline.GetId() != timeline.GetId()
 }
 
 // checkLineage reports whether reply is from this member's own group. A member
 // stops if the other group has a leader.
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
-	if !m.isOtherLineage(reply.Membership.GetLineage()) {
+	if !m.isOtherLineage(reply.Membership.GetLineage(), reply.Timeline) {
 		return true
 	}
 	if reply.IsLeader {
-		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
+		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations or restores of the group; remove %s and start without init",
 			from, m.options.Directory))
 	}
 	return false
 }
 
-// proposeLineage lets a leader name a log that has no lineage yet.
+// proposeLineage lets a leader name a log, and each timeline of it, that has no name yet.
 func (m *Member) proposeLineage() {
-	if m.Membership().Lineage == 0 {
-		membership := m.Membership().CloneVT()
-		membership.Lineage = m.environment.Random().Uint64() | 1
-		m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
+	timeline := m.node.HardState().Term.Timeline()
+	if m.Membership().Lineage != 0 && m.Membership().Timeline.GetNumber() == timeline {
+		return
 	}
+	membership, id := m.Membership().CloneVT(), m.environment.Random().Uint64()|1
+	membership.Lineage = cmp.Or(membership.Lineage, id)
+	if timeline != 0 {
+		membership.Timeline = &peerpb.Timeline{Number: timeline, Id: id}
+	}
+	m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
 }

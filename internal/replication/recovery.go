@@ -21,7 +21,7 @@ func (m *Member) describeLocal() recovery.Local {
 
 func (m *Member) receiveRecoveryQuery(from string, encoded *peerpb.RecoveryQuery) {
 	query := decodeQuery(encoded)
-	if m.isOtherLineage(encoded.Lineage) {
+	if m.isOtherLineage(encoded.Lineage, encoded.Timeline) {
 		query.Incarnations = nil // The reply tells the sender of the conflict.
 	}
 	m.performActions(m.recovery.ReceiveQuery(m.describeLocal(), m.environment.Now(), from, query))
@@ -40,11 +40,11 @@ func (m *Member) performActions(actions []recovery.Action) {
 		case recovery.SendQuery:
 			for _, node := range m.listConfiguredNodes() {
 				if node != m.environment.Node().Name && (action.To == "" || action.To == node) {
-					m.sendMessage(node, peerpb.Lane_LANE_CONTROL, encodeQuery(action.Query, m.Membership().Lineage))
+					m.sendMessage(node, peerpb.Lane_LANE_CONTROL, encodeQuery(action.Query, m.Membership()))
 				}
 			}
 		case recovery.SendReply:
-			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply))
+			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply, m.Membership()))
 		case recovery.SendJoinRequest:
 			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeJoinRequest(action.Request))
 		case recovery.Activate:

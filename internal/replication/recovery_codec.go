@@ -12,8 +12,10 @@ import (
 	"github.com/cinderholt/meridian/internal/replication/recovery"
 )
 
-func encodeQuery(query recovery.Query, lineage uint64) *peerpb.ReplicationMessage {
-	encoded := &peerpb.RecoveryQuery{Nonce: query.Nonce, Incarnations: encodeIncarnations(query.Incarnations), Lineage: lineage}
+func encodeQuery(query recovery.Query, applied *peerpb.Membership) *peerpb.ReplicationMessage {
+	encoded := &peerpb.RecoveryQuery{
+		Nonce: query.Nonce, Incarnations: encodeIncarnations(query.Incarnations), Lineage: applied.Lineage, Timeline: applied.Timeline,
+	}
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_RecoveryQuery{RecoveryQuery: encoded}}
 }
 
@@ -26,7 +28,7 @@ func encodeJoinRequest(request recovery.JoinRequest) *peerpb.ReplicationMessage 
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_JoinRequest{JoinRequest: encoded}}
 }
 
-func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
+func encodeReply(reply recovery.Reply, applied *peerpb.Membership) *peerpb.ReplicationMessage {
 	committed := reply.Committed
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_RecoveryReply{RecoveryReply: &peerpb.RecoveryReply{
 		Nonce:        reply.Nonce,
@@ -38,6 +40,7 @@ func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 		StartId:      reply.StartID,
 		Proof:        peerpb.Proof(reply.Proof),
 		Incarnations: encodeIncarnations(reply.Incarnations),
+		Timeline:     applied.Timeline,
 		Committed: &peerpb.CommittedEntry{
 			Term: uint64(committed.Position.Term), Index: uint64(committed.Position.Index), CommitTerm: uint64(committed.CommitTerm),
 		},

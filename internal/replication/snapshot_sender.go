@@ -68,8 +68,8 @@ func (m *Member) offerSnapshot() {
 
 // getChunkDeadline returns when a transfer fails unless size more bytes have arrived.
 func (m *Member) getChunkDeadline(size int) clock.Instant {
-	byteSeconds := time.Duration(size) * time.Second
-	duration := max(min(byteSeconds/minChunkBytesPerSecond, maxChunkDuration), byteSeconds/minSnapshotBytesPerSecond)
+	unitRateDuration := time.Duration(size) * time.Second
+	duration := max(min(unitRateDuration/minChunkBytesPerSecond, maxChunkDuration), unitRateDuration/minSnapshotBytesPerSecond)
 	return m.environment.Now().Add(4*m.options.ElectionTimeout + duration)
 }
 

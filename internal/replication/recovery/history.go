@@ -15,6 +15,9 @@ package recovery
 
 import "github.com/cinderholt/meridian/internal/protocol/raftlog"
 
+// maxTimelineOffset leaves about half of the terms of a timeline for its elections.
+const maxTimelineOffset = 1 << 29
+
 // IsHistoryProven is false while the member is inactive.
 func (m *Machine) IsHistoryProven() bool { return m.isActive && !m.marker.IsHistoryUnproven }
 
@@ -45,12 +48,15 @@ func (m *Machine) setHistoryUnproven(isUnproven bool) {
 // activateUnproven starts the timeline after those of the member and of the replies.
 func (m *Machine) activateUnproven(rule Rule, local Local, floor raftlog.Position) {
 	m.marker.IsHistoryUnproven = true
-	m.activate(rule, local.MemberID, m.getNextTimelineStart(local), floor)
+	m.activate(rule, local.MemberID, m.drawNextTimelineTerm(local), floor)
 }
 
-func (m *Machine) getNextTimelineStart(local Local) raftlog.Term {
+// drawNextTimelineTerm returns a random term, because a restored group may have used
+// the next timeline before, and Raft takes entries with equal positions to be equal.
+func (m *Machine) drawNextTimelineTerm(local Local) raftlog.Term {
 	term, _ := m.summarizeReplies()
-	return max(term, local.Term).GetNextTimelineStart() // Guard UNPROVEN_TERM
+	offset := raftlog.Term(m.options.Random.Uint64N(maxTimelineOffset))
+	return max(term, local.Term).GetNextTimelineStart() + offset // Guard UNPROVEN_TERM
 }
 
 func (m *Machine) getProof(local Local) Proof {
@@ -64,10 +70,20 @@ func (m *Machine) getProof(local Local) Proof {
 	}
 }
 
+// isAheadOfTimeline reports whether the disk is from a timeline after that of groupTerm.
+// The group has then been restored to before this disk, whose higher terms would win an
+// election without the entries that were committed since.
+func (l Local) isAheadOfTimeline(groupTerm raftlog.Term) bool {
+	return l.Term.Timeline() > groupTerm.Timeline()
+}
+
 // lacksProof reports whether the replies of a complete round, whose highest position
 // is floor, may omit a committed entry. Logs without any entry count as a new group:
 // its state machine must tell such a log from an earlier one in any case.
 func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
+	if term, _ := m.summarizeReplies(); local.isAheadOfTimeline(term) {
+		return true
+	}
 	return max(floor.Index, local.Last.Index) > FoundingIndex && m.getNewestMembership(local).hasMajority(func(node string) bool {
 		proof := m.round.replies[node].Proof
 		if node == m.options.Node {

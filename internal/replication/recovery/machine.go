@@ -166,7 +166,7 @@ func (m *Machine) Attest(local Local, now clock.Instant) ([]Action, error) {
 		if local.HasLeader || now < m.leaderExpiresAt {
 			return nil, ErrHasLeader
 		}
-		m.beginIncarnation(m.getNextTimelineStart(local))
+		m.beginIncarnation(m.drawNextTimelineTerm(local))
 		m.activateUnproven(RuleAttestation, local, raftlog.Position{})
 	}
 	return m.takeActions(), nil

@@ -110,6 +110,14 @@ func TestRejoinAdoptsTheTermThatCommittedItsEntry(t *testing.T) {
 	require.Equal(t, []Activate{{RuleRejoin, 1, testTerm + 2}}, listActions[Activate](m))
 }
 
+func TestRejoinWithADiskFromALaterTimelineIsUnproven(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.local.Term = m.local.Term.GetNextTimelineStart()
+	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm)
+	require.EqualValues(t, 2, listActions[Activate](m)[0].Term.Timeline())
+	require.False(t, m.IsHistoryProven())
+}
+
 func TestMemberWithEmptyLogNeitherVotesNorIsAttested(t *testing.T) {
 	m := newTestMember("a", "b", "c")
 	m.local = Local{MemberID: 1, Membership: m.local.Membership}

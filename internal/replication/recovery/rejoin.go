@@ -74,6 +74,9 @@ func (m *Machine) completeRejoin(local Local) bool {
 	commitTerm := max(self.RejoinTerm, m.reportedCommitted.CommitTerm)
 	// The leader that created the entry may have missed what the group lost afterwards.
 	m.marker.IsHistoryUnproven = self.RejoinTerm != 0 && commitTerm.Timeline() != self.RejoinTerm.Timeline()
+	if local.isAheadOfTimeline(commitTerm) {
+		m.marker.IsHistoryUnproven, commitTerm = true, m.drawNextTimelineTerm(local)
+	}
 	// A committed entry reaches this floor, so it cannot block an election.
 	m.activate(RuleRejoin, self.ID, commitTerm, raftlog.Position{Term: self.RejoinTerm, Index: membership.Index})
 	return true
