@@ -58,14 +58,15 @@ func (s *simulation) runLapsingDestination() {
 	s.configureScript(1, 1)
 	s.timing.MaxClockDrift, s.tuning.RetainedLogSize = 0.001, 1
 	s.startScript()
-	_, followers := s.splitMembers(s.global)
+	laggingCut := s.separateNodes(s.selectRegion("witness"), allNodes, allKinds)
+	s.runFor(2 * s.timing.GlobalElectionTimeout) // The leader no longer keeps entries for it.
 	s.holdLock("a", scriptDuration)
 	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
 	s.runFor(scriptDuration / 4)
-	appends := s.dropMessages(allNodes, newNodeSet(followers[0]), kindAppend)
 	s.removeRules(s.moveUntilSurrender())
 	s.waitForOwner("b")
-	s.removeRules(appends)
+	s.removeRules(laggingCut...)
+	s.waitForMessage(kindSnapshot, func() {})
 	s.waitForOwner("a")
 	s.finishScript()
 }
