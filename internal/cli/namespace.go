@@ -89,15 +89,11 @@ If a lock is held, or the owner cannot be asked, the command needs --confirm.`,
 	confirmation := command.Flags().String("confirm", "", "repeat the name to delete a namespace that is in use")
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
 		name := call.args[0]
-		if *confirmation != name {
-			if err := checkNamespaceUnused(ctx, call, name); err != nil {
-				return err
-			}
-		}
-		response, err := call.Admin(ctx, &meridianv1.AdminRequest{
-			Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name}},
-		})
-		if err != nil {
+		request := &meridianv1.DeleteNamespace{Name: name, Force: *confirmation == name}
+		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: request}})
+		if errors.Is(err, client.ErrFailedPrecondition) && !request.Force {
+			return fmt.Errorf("%w\nTo end all of its locks, add --confirm %s", err, name)
+		} else if err != nil {
 			return err
 		}
 		// A deletion is a move that cannot be aborted.
@@ -106,23 +102,4 @@ If a lock is held, or the owner cannot be asked, the command needs --confirm.`,
 		}
 		return call.printResult("namespace %s is deleted", name)
 	})
-}
-
-// checkNamespaceUnused returns an error that states what deleting the namespace would end.
-func checkNamespaceUnused(ctx context.Context, call *invocation, name string) error {
-	var lockCount int
-	var example *client.LockState
-	for state, err := range call.ListLocks(ctx, name, "") {
-		if errors.Is(err, client.ErrUnavailable) {
-			return fmt.Errorf("nothing was deleted: namespace %s may be in use; to delete it regardless, add --confirm %[1]s: %w", name, err)
-		} else if err != nil {
-			return err
-		}
-		lockCount, example = lockCount+1, state
-	}
-	if lockCount == 0 {
-		return nil
-	}
-	return newUsageError("nothing was deleted: namespace %s has %d held locks or elections, such as %q (holder: %q)\nTo end them all, add --confirm %[1]s",
-		name, lockCount, example.Name, example.Label)
 }

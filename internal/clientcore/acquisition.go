@@ -162,6 +162,12 @@ func (a *Acquisition) handleUnavailable(err error) bool {
 	return false
 }
 
+// handleSessionLoss leaves the decision to WaitForAvailability, since the queue is gone.
+func (a *Acquisition) handleSessionLoss(error) bool {
+	a.wasQueued = false
+	return true
+}
+
 // handleExpiry bounds the restarts of an acquisition, none of which can succeed
 // while the round trip exceeds the session's TTL.
 func (a *Acquisition) handleExpiry() (shouldRetry bool) {

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -147,9 +148,13 @@ func (c *Core) scheduleMaintenance(a *attachment) {
 // maintainAttachments ends the attachments that are expired or unused, and renews
 // those that are due.
 func (c *Core) maintainAttachments() {
+	cause := errDeadlinePassed
+	if c.disconnectCause != nil {
+		cause = fmt.Errorf("%w: no gateway is reachable: %s", cause, c.disconnectCause.Error())
+	}
 	for _, a := range c.attachments {
 		if !a.isEnded && (c.isTooOldToReuse(a) || a.deadline <= c.now.Add(2*expiryMargin)) {
-			c.endAttachment(a, errDeadlinePassed)
+			c.endAttachment(a, cause)
 		}
 	}
 	c.attachments = slices.DeleteFunc(c.attachments, func(a *attachment) bool { return a.isEnded })

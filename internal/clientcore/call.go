@@ -40,6 +40,11 @@ type operation interface {
 	handleUnavailable(err error) (shouldRetry bool)
 }
 
+// sessionLossHandler is an operation that outlasts an outage, but not Response.SessionsLost.
+type sessionLossHandler interface {
+	handleSessionLoss(err error) (shouldContinue bool)
+}
+
 // call is the retry state of one operation.
 type call struct {
 	core      *Core
@@ -164,6 +169,9 @@ func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
 		err, retryAfter := GetResponseError(response), clock.FromMilliseconds(response.RetryAfterMs)
 		if response.Status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
 			c.recordRefusal(call, err, retryAfter)
+		}
+		if handler, ok := call.operation.(sessionLossHandler); ok && response.SessionsLost && !handler.handleSessionLoss(err) {
+			return
 		}
 		if call.operation.handleUnavailable(err) {
 			c.retryCall(call, max(retryAfter, minRetryDelay))

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -114,6 +115,14 @@ func (c *Core) sendRenewal(attachments []*attachment) {
 }
 
 func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
+	if response.SessionsLost {
+		for _, a := range r.attachments {
+			if !a.isEnded {
+				c.endAttachment(a, fmt.Errorf("%w: %s", ErrLockLost, response.Message))
+			}
+		}
+		return
+	}
 	if response.Status != meridianv1.Status_STATUS_OK || len(response.Renewals) != len(r.attachments) {
 		// One jitter for all keeps the attachments in one request.
 		jitter := c.addJitter(time.Second).Seconds()

@@ -92,3 +92,11 @@ func (w *Watch) handleUnavailable(err error) bool {
 	}
 	return shouldRetry
 }
+
+// handleSessionLoss ends a watch whose last state may show a holder that no longer exists.
+func (w *Watch) handleSessionLoss(err error) bool {
+	if w.isEstablished {
+		w.finish(err)
+	}
+	return !w.isEstablished
+}

@@ -52,7 +52,8 @@ type adminCall struct {
 	timeout      time.Duration
 	startedAt    clock.Instant
 	sentAt       clock.Instant
-	// probeID is the ID of the status calls that precede an attestation, or 0.
+	// probeID is the ID of the status calls that precede an irreversible call. It is 0 once
+	// the call can take effect, so that no late reply rejects it.
 	probeID uint64
 }
 
@@ -77,6 +78,9 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 	if response != nil {
 		call.finish(response)
 		return
+	}
+	if needsProbes(request) {
+		call.probeID = router.allocateID()
 	}
 	a.calls = append(a.calls, call)
 	a.sendCall(call)
@@ -167,7 +171,10 @@ func (a *adminRelay) rankVoters() []string {
 }
 
 func (a *adminRelay) sendCall(call *adminCall) {
-	if call.sentAt = a.router.now; a.probeAttestedNodes(call) {
+	if call.sentAt = a.router.now; call.probeID != 0 {
+		a.sendProbes(call)
+	}
+	if call.probeID != 0 {
 		return
 	}
 	a.router.environment.Send(&peerpb.Envelope{
@@ -186,7 +193,7 @@ func (a *adminRelay) tick() {
 	now := a.router.now
 	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
 		if now.Sub(call.startedAt) >= call.timeout {
-			call.finish(newFailure(meridianv1.Status_STATUS_UNAVAILABLE, "%s did not answer within %s", call.target, call.timeout))
+			call.finish(call.describeTimeout())
 			return true
 		}
 		if now.Sub(call.sentAt) >= adminRetryInterval && !call.connection.isClosed {
@@ -210,15 +217,16 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 		a.setPrecondition(call, from, reply.Precondition)
 		return
 	}
-	a.calls = slices.Delete(a.calls, index, index+1)
+	response := reply.Response
 	if call.probeID == reply.Id {
-		call.finish(describeRunningNode(from))
-		return
-	}
-	if call.role == meridianv1.Role_ROLE_VOTER && call.message.Request.Node == "" {
+		response = a.handleProbeReply(call, from, response.GetAdmin().GetNodeStatus())
+	} else if call.role == meridianv1.Role_ROLE_VOTER && call.message.Request.Node == "" {
 		a.lastVoter = from
 	}
-	call.finish(reply.Response)
+	if response != nil {
+		a.calls = slices.Delete(a.calls, index, index+1)
+		call.finish(response)
+	}
 }
 
 // setPrecondition sends call again, to the member that reported precondition. It

@@ -26,7 +26,7 @@ type route struct {
 	group     *group
 }
 
-// unroutedRun holds requests for a namespace that is not in the directory.
+// unroutedRun holds requests for a namespace that needs a confirmation.
 type unroutedRun struct {
 	namespace    string
 	kind         peerpb.BatchKind
@@ -40,12 +40,12 @@ type unroutedRun struct {
 // owner. Every request is eventually answered, by the owner or by the router.
 func (r *Router) forward(namespace string, kind peerpb.BatchKind, segment protocol.Segment, cost, requestCount int) {
 	route, isKnown := r.routes[namespace]
-	switch {
+	switch isQueueFull := r.unroutedSize+len(segment.Items) > maxUnroutedSize; {
 	case route.group != nil:
 		route.group.admitSegment(kind, segment, cost, requestCount)
-	case isKnown:
+	case isKnown && (isQueueFull || !r.needsConfirmation(namespace)):
 		r.refuseSegment(segment, r.describeMissingOwner)
-	case r.unroutedSize+len(segment.Items) > maxUnroutedSize:
+	case isQueueFull:
 		r.refuseSegment(segment, describeUnroutedOverflow)
 	default:
 		segment.Items = slices.Clone(segment.Items)
@@ -55,14 +55,20 @@ func (r *Router) forward(namespace string, kind peerpb.BatchKind, segment protoc
 	}
 }
 
-// expireUnrouted answers NOT_FOUND only if the namespace is absent from a directory
-// that was confirmed after the request arrived.
+// needsConfirmation reports whether namespace is absent, or has lost its sessions in a
+// recovery. Clients do not retry after either answer, so a stale directory must not give it.
+func (r *Router) needsConfirmation(namespace string) bool {
+	route, isKnown := r.routes[namespace]
+	return !isKnown || route.group == nil && r.follower.Current().GetRecovery() != nil
+}
+
+// expireUnrouted gives a final answer only from a directory that was confirmed after the request arrived.
 func (r *Router) expireUnrouted() {
 	expiredCount := 0
 	for _, run := range r.unrouted {
 		describeFailure := r.describeUnconfirmedNamespace
 		if r.follower.IsConfirmedSince(run.queuedAt) {
-			describeFailure = describeAbsentNamespace
+			describeFailure = func(namespace string) *meridianv1.Response { return r.describeConfirmedNamespace(namespace, run.kind) }
 		} else if r.now.Sub(run.queuedAt) < unroutedTimeout {
 			r.follower.Refresh()
 			r.follower.RequestConfirmation()
@@ -128,12 +134,12 @@ func (r *Router) updateRoutes() {
 
 	// Waiting requests go first, which keeps each namespace's writes in order.
 	r.unrouted = slices.DeleteFunc(r.unrouted, func(run unroutedRun) bool {
-		_, isKnown := r.routes[run.namespace]
-		if isKnown {
+		isResolved := !r.needsConfirmation(run.namespace)
+		if isResolved {
 			r.unroutedSize -= len(run.segment.Items)
 			r.forward(run.namespace, run.kind, run.segment, run.cost, run.requestCount)
 		}
-		return isKnown
+		return isResolved
 	})
 
 	reassigned := map[string]bool{}
@@ -179,6 +185,9 @@ func (r *Router) findGroup(name string) *group {
 }
 
 func (r *Router) describeUnconfirmedNamespace(namespace string) *meridianv1.Response {
+	if _, isKnown := r.routes[namespace]; isKnown {
+		return r.describeMissingOwner(namespace)
+	}
 	if r.follower.Current() == nil {
 		return r.describeMissingDirectory()
 	}
@@ -186,8 +195,15 @@ func (r *Router) describeUnconfirmedNamespace(namespace string) *meridianv1.Resp
 		"gateway %q does not know namespace %q, and reaches no global majority that could confirm its absence", r.environment.Node().Name, namespace)
 }
 
-func describeAbsentNamespace(namespace string) *meridianv1.Response {
-	return newFailure(meridianv1.Status_STATUS_NOT_FOUND, "namespace %q does not exist", namespace)
+func (r *Router) describeConfirmedNamespace(namespace string, kind peerpb.BatchKind) *meridianv1.Response {
+	if _, isKnown := r.routes[namespace]; !isKnown {
+		return newFailure(meridianv1.Status_STATUS_NOT_FOUND, "namespace %q does not exist", namespace)
+	}
+	// After a mere power failure, holders keep the validity that they were promised.
+	failure, current := r.describeMissingOwner(namespace), r.follower.Current()
+	isNewLog := current.GetRecovery().GetId() == current.GetLogId()
+	failure.SessionsLost = isNewLog || kind != peerpb.BatchKind_BATCH_KIND_RENEW
+	return failure
 }
 
 func (r *Router) describeMissingDirectory() *meridianv1.Response {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // confirmDirectory answers the router's pending challenges with its own directory.
@@ -73,4 +75,43 @@ func TestAttestationIsRejectedWhileANodeAnswers(t *testing.T) {
 		calls := takeSent[*peerpb.Envelope_AdminCall](f)
 		require.NotNil(t, calls[len(calls)-1].GetAdminCall().Request.GetAttestDestroyed())
 	}
+}
+
+func TestSessionLossNeedsAConfirmationAfterTheRequest(t *testing.T) {
+	f := newFixture(t)
+	recovering := f.buildDirectory(map[string]string{"east": ""})
+	recovering.Recovery = &meridianv1.Recovery{Id: 1}
+	f.receive(&peerpb.Envelope{Body: &peerpb.Envelope_Directory{Directory: recovering}})
+	client := f.connect()
+	for _, isConfirmed := range []bool{true, false} {
+		client.send(newAcquire("east"))
+		if f.advanceClock(actor.TickInterval); isConfirmed {
+			f.confirmDirectory()
+		}
+		f.advanceClock(unroutedTimeout)
+		require.Equal(t, isConfirmed, client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "has lost its sessions").SessionsLost)
+	}
+}
+
+func TestDeletionWithoutForceNeedsAnOwnerWithoutLocks(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	// requestDeletion answers the first probe from node, and reports whether the deletion was sent.
+	requestDeletion := func(node string, lockCount uint64) bool {
+		action := &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: "west"}}
+		client.send(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: &meridianv1.AdminRequest{Action: action}})
+		status := &meridianv1.NodeStatus{
+			Consensus: &meridianv1.ConsensusStatus{Leader: "west-1"}, Namespaces: []*meridianv1.NamespaceStatus{{Name: "west", Serving: true, LockCount: lockCount}},
+		}
+		probe := takeSent[*peerpb.Envelope_AdminCall](f)[0].GetAdminCall()
+		reply := &peerpb.AdminReply{Id: probe.Id, Response: &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: status}}}
+		f.receive(&peerpb.Envelope{From: node, Body: &peerpb.Envelope_AdminReply{AdminReply: reply}})
+		f.advanceClock(protocol.AdminCallTimeout)
+		return slices.ContainsFunc(takeSent[*peerpb.Envelope_AdminCall](f), func(sent *peerpb.Envelope) bool { return sent.GetAdminCall().Request.GetDeleteNamespace() != nil })
+	}
+	require.False(t, requestDeletion("west-1", 2))
+	client.requireResponse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "has 2 held locks")
+	require.False(t, requestDeletion("west-2", 0))
+	client.requireResponse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "may be in use")
+	require.True(t, requestDeletion("west-1", 0))
 }

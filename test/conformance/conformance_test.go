@@ -39,6 +39,7 @@ var scenarios = map[string]func(*fixture){
 	"RefusedCancelIsRetried":        checkRefusedCancelIsRetried,
 	"IndefiniteRefusalIsCanceled":   checkIndefiniteRefusalIsCanceled,
 	"LaterIncarnationEndsGrants":    checkLaterIncarnationEndsGrants,
+	"LostSessionsEndCalls":          checkLostSessionsEndCalls,
 	"EarlierIncarnationIsIgnored":   checkEarlierIncarnationIsIgnored,
 	"ReconnectKeepsState":           checkReconnectKeepsState,
 	"FailoverKeepsLocks":            checkFailoverKeepsLocks,

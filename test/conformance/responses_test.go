@@ -121,3 +121,26 @@ func checkRepeatedExpiryIsReported(f *fixture) {
 	f.startInterceptor().dropsAcquires.Store(true)
 	f.createSession(shortTTL, "").callMethod(command.TryAcquire, f.path).requireError("UNAVAILABLE")
 }
+
+// A restore has discarded the namespace's table. Each of these would outlast a plain UNAVAILABLE.
+func checkLostSessionsEndCalls(f *fixture) {
+	gateway := f.startInterceptor()
+	lossResponse := &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, SessionsLost: true}
+	grant := f.createSession(longTTL, "").callMethod(command.Acquire, f.otherPath).requireSuccess()
+	gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW).sendResponse(lossResponse)
+	grant.callMethod(command.WaitForEnd).requireError("LOCK_LOST")
+
+	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_WATCH)
+	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
+	firstState := watch.callMethod(command.ReadWatch)
+	request.sendResponse(&meridianv1.Response{State: &meridianv1.LockState{Held: true, Token: 1, Revision: 1}})
+	firstState.requireSuccess()
+	request.sendResponse(lossResponse)
+	watch.callMethod(command.ReadWatch).requireError("UNAVAILABLE")
+
+	_, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
+	request = gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+	gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW).sendResponse(lossResponse)
+	request.sendResponse(lossResponse)
+	acquisition.requireError("UNAVAILABLE")
+}

@@ -44,6 +44,11 @@ type testCluster struct {
 func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
 	reserveNodes(t, cmp.Or(len(options.Regions), len(devcluster.ListDefaultRegions())))
+	return startReservedCluster(t, options)
+}
+
+func startReservedCluster(t *testing.T, options devcluster.Options) *testCluster {
+	t.Helper()
 	options.Binary, options.DataDirectory = meridianBinary, createDataDirectory(t)
 	cluster, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)

@@ -55,8 +55,12 @@ func TestMain(m *testing.M) {
 // reserveNodes makes t parallel, and waits until it may run a cluster of
 // regionCount regions.
 func reserveNodes(t *testing.T, regionCount int) {
-	const nodesPerRegion, witnessCount = 4, 2
 	t.Parallel()
+	acquireNodeCapacity(t, regionCount)
+}
+
+func acquireNodeCapacity(t *testing.T, regionCount int) {
+	const nodesPerRegion, witnessCount = 4, 2
 	nodeCount := int64(nodesPerRegion*regionCount + witnessCount)
 	require.NoError(t, nodeCapacity.Acquire(t.Context(), nodeCount))
 	t.Cleanup(func() { nodeCapacity.Release(nodeCount) })

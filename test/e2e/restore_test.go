@@ -3,6 +3,7 @@ package e2e
 // Each of these tests waits for protocol.MaxValidity, so they use the smallest clusters.
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -24,6 +25,15 @@ var (
 	lowDriftTiming = config.Timing{MaxClockDrift: 0.01}
 	restartedNodes = []string{"us-east-1", "us-east-2", "us-east-3", "us-east-voter", otherGateway}
 )
+
+// startClusterFirst is startCluster ahead of all other tests, so that the waits of this
+// file overlap, and none prolongs the end of a run. Its callers must fit nodeCapacity together.
+func startClusterFirst(t *testing.T, options devcluster.Options) *testCluster {
+	t.Helper()
+	acquireNodeCapacity(t, len(options.Regions))
+	t.Parallel()
+	return startReservedCluster(t, options)
+}
 
 // initializeAgain kills the nodes, empties their disks, runs init and starts them.
 func (c *testCluster) initializeAgain(nodes []string, initFlags ...string) {
@@ -59,7 +69,7 @@ func (c *testCluster) waitForUnavailable(target, path, cause string) {
 func TestRestoredClusterExceedsEveryIssuedToken(t *testing.T) {
 	const path = "orders/lock"
 	var generation uint32
-	c := startCluster(t, devcluster.Options{
+	c := startClusterFirst(t, devcluster.Options{
 		Regions: oneRegion, SeparateGateways: 2, Timing: lowDriftTiming, EditConfig: func(cfg *config.Config) { cfg.Generation = generation },
 	})
 	cli, backupPath := c.newCLI(otherGateway), filepath.Join(t.TempDir(), "backup")
@@ -87,34 +97,40 @@ func TestRestoredClusterExceedsEveryIssuedToken(t *testing.T) {
 
 func TestInitWithoutBackupOutlastsTheOldCluster(t *testing.T) {
 	const path = "us-east/lock"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, SeparateGateways: 2, Timing: lowDriftTiming})
+	c := startClusterFirst(t, devcluster.Options{Regions: oneRegion, SeparateGateways: 2, Timing: lowDriftTiming})
 	cli := c.newCLI(otherGateway)
 	oldGrant := c.acquireLock(holderGateway, path)
 	watch := cli.startCommand("watch", path, "--json")
 	watch.waitForToken(oldGrant.Token())
 	waiter := c.startAcquire(c.newSession(otherGateway), path)
-	c.waitForWaiterCount(path, 1)
+	queuedCommand := cli.startCommand("lock", path, "--", "true")
+	c.waitForWaiterCount(path, 2)
 
 	require.NoError(t, c.Kill(holderGateway))
 	c.initializeAgain(restartedNodes)
 	c.waitForUnavailable(otherGateway, path, "has lost its sessions")
+	for _, oldCommand := range []*process{watch, queuedCommand} {
+		oldCommand.requireExit(exitUnavailable)
+		require.Contains(t, oldCommand.stderr.String(), "has lost its sessions")
+	}
 	grant := receiveValue(t, waiter).requireGrant(t)
 	require.False(t, oldGrant.Valid(), "%s has two holders", path)
 	require.Greater(t, grant.Token(), oldGrant.Token())
-	watch.waitForToken(grant.Token())
 }
 
 func TestVotersAreInitializedAgainWhileReplicasRun(t *testing.T) {
 	const path, secondGroup = "us-east/lock", "us-east-g2"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, GroupsPerRegion: 3, SeparateGateways: 1, Timing: lowDriftTiming})
+	c := startClusterFirst(t, devcluster.Options{Regions: oneRegion, GroupsPerRegion: 3, SeparateGateways: 1, Timing: lowDriftTiming})
 	cli := c.newCLI(usEast)
 	cli.runCommand("namespace", "move", usEast, "--to-group", secondGroup)
 	cli.runCommand("namespace", "set-policy", usEast, "pinned")
-	oldGrant := c.acquireLock(usEast, path)
+	oldGrant := c.acquireLock(usEast, path, client.WithTTL(15*time.Second))
 
 	require.NoError(t, c.Kill(c.Config().ListReplicas("us-east-g3")...))
 	c.initializeAgain([]string{"us-east-voter"})
 	c.waitForUnavailable(usEast, path, "a report from these groups: us-east-g3")
+	receiveValue(t, oldGrant.Context().Done())
+	require.ErrorContains(t, context.Cause(oldGrant.Context()), "has lost its sessions")
 	cli.waitForWarning("global_recovery")
 	cli.runFailingCommand(exitUnavailable, "namespace", "create", "early")
 	cli.runFailingCommand(exitUnavailable, "group", "remove", "us-east-g3")
@@ -124,7 +140,7 @@ func TestVotersAreInitializedAgainWhileReplicasRun(t *testing.T) {
 
 func TestVotersAreRestoredFromDiskImages(t *testing.T) {
 	const path = "us-east/lock"
-	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral}, Timing: lowDriftTiming})
+	c := startClusterFirst(t, devcluster.Options{Regions: []string{usEast, euCentral}, Timing: lowDriftTiming})
 	cli, voters, imageDirectory := c.newCLI(usEast), c.Config().ListVoters(), t.TempDir()
 	restartVoters := func(updateDisk func(target, backupDirectory string) error) {
 		require.NoError(t, c.Kill(voters...))

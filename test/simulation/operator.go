@@ -50,7 +50,7 @@ func (s *simulation) changePolicy(*node) {
 }
 
 func (s *simulation) deleteNamespace(name string) {
-	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name}}})
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name, Force: true}}})
 }
 
 func (s *simulation) createNamespace(name string) {

@@ -515,8 +515,10 @@ func (x *CreateNamespace) GetFailoverRegions() []string {
 
 // DeleteNamespace starts a deletion, which ends once no holder can be left.
 type DeleteNamespace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Without force, the gateway rejects the request unless the owner reports that no lock is in use.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *DeleteNamespace) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteNamespace) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 // MoveNamespace starts a planned move. Unless the move is aborted, the destination
@@ -1821,9 +1830,10 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12)\n" +
-	"\x10failover_regions\x18\x05 \x03(\tR\x0ffailoverRegions\"%\n" +
+	"\x10failover_regions\x18\x05 \x03(\tR\x0ffailoverRegions\";\n" +
 	"\x0fDeleteNamespace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"~\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"~\n" +
 	"\rMoveNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +

@@ -733,6 +733,9 @@ type Response struct {
 	// A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
 	// Such a request counts against the identity's rate limit.
 	Redundant bool `protobuf:"varint,17,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// With UNAVAILABLE: a new or rolled-back global log has ended every session, grant and
+	// waiter that the namespace had when the request arrived.
+	SessionsLost bool `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	// The features that the gateway and all other servers support.
 	Capabilities  []string `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -884,6 +887,13 @@ func (x *Response) GetLastRequestId() uint64 {
 func (x *Response) GetRedundant() bool {
 	if x != nil {
 		return x.Redundant
+	}
+	return false
+}
+
+func (x *Response) GetSessionsLost() bool {
+	if x != nil {
+		return x.SessionsLost
 	}
 	return false
 }
@@ -1368,7 +1378,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\x88\x05\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xad\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1390,7 +1400,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x04page\x18\x0e \x01(\v2\x15.meridian.v1.ListPageR\x04page\x120\n" +
 	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12&\n" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
-	"\tredundant\x18\x11 \x01(\bR\tredundant\x12\"\n" +
+	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
+	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
 	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\"\xeb\x01\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -160,6 +160,7 @@ func (m *Response) CloneVT() *Response {
 	r.Admin = m.Admin.CloneVT()
 	r.LastRequestId = m.LastRequestId
 	r.Redundant = m.Redundant
+	r.SessionsLost = m.SessionsLost
 	if rhs := m.Renewals; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -562,6 +563,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.Redundant != that.Redundant {
+		return false
+	}
+	if this.SessionsLost != that.SessionsLost {
 		return false
 	}
 	if len(this.Capabilities) != len(that.Capabilities) {
@@ -1193,6 +1197,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.SessionsLost {
+		i--
+		if m.SessionsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Redundant {
 		i--
@@ -1902,6 +1918,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRequestId))
 	}
 	if m.Redundant {
+		n += 3
+	}
+	if m.SessionsLost {
 		n += 3
 	}
 	if len(m.Capabilities) > 0 {
@@ -3474,6 +3493,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Redundant = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SessionsLost = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capabilities", wireType)
@@ -5940,6 +5979,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Redundant = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SessionsLost = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capabilities", wireType)

@@ -84,7 +84,8 @@ export class Acquisition implements Dependent, Waiter {
       buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
       cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
-      handleUnavailable: (error) => {
+      handleUnavailable: (error, areSessionsLost) => {
+        if (areSessionsLost) this.#wasQueued = false;
         // Unlike UNAVAILABLE, this refusal means that the last transmission has no effect.
         const isRefused = error.code === "RESOURCE_EXHAUSTED";
         if (isRefused) this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };

@@ -88,7 +88,7 @@ export class Attachment {
         sentIncarnation = this.incarnation;
         return this.#addressRequest(handlers.buildRequest());
       },
-      handleUnavailable: (error) => handlers.handleUnavailable(error),
+      handleUnavailable: (error, areSessionsLost) => handlers.handleUnavailable(error, areSessionsLost),
       cancel: (error) => handlers.cancel?.(error),
       handleResponse: (response, sentAt) => {
         if (this.checkDeadline() === 0) return;

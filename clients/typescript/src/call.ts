@@ -29,7 +29,7 @@ export interface CallHandlers {
   /** Takes a response that calls for no retry. */
   handleResponse(response: Response, sentAt: number): void;
   /** Takes UNAVAILABLE or RESOURCE_EXHAUSTED. A retry follows unless it finishes or parks the call. */
-  handleUnavailable(error: MeridianError): void;
+  handleUnavailable(error: MeridianError, areSessionsLost?: boolean): void;
   /** Takes an error that waiting cannot remove. Without this handler, the call continues. */
   cancel?(error: MeridianError): void;
   /** Takes the ID of a transmission on the current connection whose responses are now ignored. */
@@ -114,7 +114,7 @@ export class Call {
       case Status.UNAVAILABLE:
       case Status.RESOURCE_EXHAUSTED:
         this.scheduleRetry(Math.max(response.retryAfterMs, MIN_RETRY_DELAY_MS));
-        this.handlers.handleUnavailable(createResponseError(response));
+        this.handlers.handleUnavailable(createResponseError(response), response.sessionsLost);
         break;
       default:
         this.#stopTimer();

@@ -33,8 +33,8 @@ export class Query {
     this.#call = new Call(channel, {
       buildRequest: () => request,
       handleResponse: (response, sentAt) => this.#handleResponse(response, sentAt),
-      handleUnavailable: (error) => {
-        if (!options.waitForAvailability && !this.#isEstablished) this.fail(error);
+      handleUnavailable: (error, areSessionsLost) => {
+        if (this.#isEstablished ? areSessionsLost : !options.waitForAvailability) this.fail(error);
       },
       cancel: (error) => this.fail(error),
       handleSuperseded: (watchId) => {

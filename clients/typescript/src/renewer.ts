@@ -1,6 +1,7 @@
 import type { Attachment } from "./attachment.js";
 import type { Channel } from "./channel.js";
 import { addJitter } from "./clock.js";
+import { MeridianError } from "./errors.js";
 import { Event, Operation, type Response, Status } from "./wire.js";
 
 const MAX_SESSIONS_PER_RENEWAL = 8192;
@@ -45,7 +46,8 @@ export class Renewer {
       const retryFraction = addJitter(1) / RETRIES_PER_TTL;
       for (const [index, attachment] of batch.entries()) {
         const renewal = response.status === Status.OK ? response.renewals[index] : undefined;
-        if (renewal === undefined) attachment.scheduleRenewal(retryFraction * attachment.options.ttlMs);
+        if (response.sessionsLost) attachment.end(new MeridianError("LOCK_LOST", response.message));
+        else if (renewal === undefined) attachment.scheduleRenewal(retryFraction * attachment.options.ttlMs);
         else attachment.handleRenewal(renewal, sentAt, response.validityMs);
       }
     });
