@@ -156,6 +156,7 @@ func TestCheckRejectsIllegalHistories(t *testing.T) {
 			"takeover before the deadline":        {lost, newReleasedGrant(nextEpoch, 100, 120)},
 			"regrant before a validated deadline": {lost, validation, newReleasedGrant(2, 120, 130)},
 			"old owner grants another lock":       {setLocks(newReleasedGrant(nextEpoch, 10, 20), lockB), second},
+			"old owner repeats a token":           {setLocks(newReleasedGrant(2, 1, 5), "n/c"), setLocks(newReleasedGrant(nextEpoch, 10, 20), lockB), second},
 		},
 		RuleVisibility: {
 			"get misses a grant":               {first, newGet(0, 0, 20)},

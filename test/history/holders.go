@@ -73,7 +73,8 @@ func (c *checker) checkEpochOrder() {
 		}
 	}
 	for namespace, grants := range grantsByNamespace {
-		slices.SortFunc(grants, func(a, b *Record) int { return cmp.Compare(b.Token, a.Token) })
+		// Of equal tokens the latest comes first, so that an earlier one cannot mask its violation.
+		slices.SortFunc(grants, func(a, b *Record) int { return cmp.Or(cmp.Compare(b.Token, a.Token), cmp.Compare(b.Return, a.Return)) })
 		first := grants[0] // The first to be acknowledged of those with a higher token.
 		for index, record := range grants[1:] {
 			if first.Token > record.Token && c.isBefore(first.Return, record.Call) {
