@@ -46,6 +46,23 @@ A margin above the clock does not help: a second restore adds the same margin. T
 
 The history checker could no longer read epochs from tokens. It now requires that tokens rise across all locks of a namespace, which is stricter.
 
-## Not covered
+## Changes after a review
 
-Under format version 1 a rollback of the voters is not handled, since voters of the earlier release cannot apply the new entries.
+**Ranges no longer start at the clock.** Only their end has to stay behind it. Starting there threw away every token since the last
+assignment, which left an isolated namespace 80 minutes to 20 hours. It was also unsafe: each assignment took at least 2^30 tokens, or 1.07 s, so
+100 moves at four per second put the tokens about 100 s ahead, beyond the wait of a restore. A range now starts at its predecessor's end, and takes
+half of the distance to the bound, up to 2^44. That is more than a year at 180,000 operations/s (calculated). Asking for more from the owner's
+side would have cost one entry per namespace; one command of the leader lengthens all ranges, about 11 times in the first 10 hours.
+
+**Images of format version 1.** Unproven voters at that version wait for the upgrade, and every upgrade starts a verifying round. Waiting
+unconditionally would stop a cluster whose only voter is upgraded first, so a query from a replica of the earlier release ends the wait. The
+upgrade entry no longer changes the directory: its index could otherwise cover a lost entry that a group had adopted.
+
+**Groups that only the configuration lists** blocked every verifying round, for example after an operator had removed a group and forgotten
+its tables. Ignoring them is unsafe if a lost entry added one. So an added group registers only after an earlier group has adopted the addition,
+and only a fencing round awaits the others. That round now also awaits attested groups in the file, which lost entries may have rebuilt.
+
+**The list of 32 branches** let a group that answered after 32 elections take a lost entry for an ancestor. A verifying round now prunes none.
+
+**Old handles.** A watch retried through the whole recovery, and so kept showing the old holder. A confirmed answer now carries `sessions_lost`.
+I first set it for renewals after a power failure too. The simulator's durability check rejected that, since such a grant is promised until its deadline.

@@ -165,6 +165,6 @@ func (s *State) checkGroupRemoval(name string) *Rejection {
 // startAcceptors makes the replicas of group differ from all earlier acceptors.
 func (t *transition) startAcceptors(group *meridianv1.Group) {
 	if t.Version >= acceptorSetVersion && t.index > initialIndex {
-		group.StartIndex = t.index
+		group.StartIndex = uint64(t.index)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/quorum"
 )
 
@@ -13,7 +14,7 @@ import (
 // that breaks a rule on which owners and acceptors rely. It compares the two states
 // and shares no code with the commands.
 func (t *transition) assertInvariants(previous *State, command *Command) {
-	if t.index <= previous.Directory.Index {
+	if t.index <= protocol.DirectoryIndex(previous.Directory.Index) {
 		invariant.Failf("global entry %d follows directory %d", t.index, previous.Directory.Index)
 	}
 	if t.Directory.LogId != previous.Directory.LogId {

@@ -13,6 +13,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestViolatedInvariantStopsTheVoter(t *testing.T) {
@@ -28,7 +29,7 @@ func TestViolatedInvariantStopsTheVoter(t *testing.T) {
 		"left an unexpired lease":      func(d *meridianv1.Directory) { d.Namespaces[1].Group = "" },
 	} {
 		t.Run(expectedMessage, func(t *testing.T) {
-			next := transition{State: f.state.CloneVT(), index: f.index + 1}
+			next := transition{State: f.state.CloneVT(), index: protocol.DirectoryIndex(f.index + 1)}
 			corrupt(next.Directory)
 			defer func() { require.Contains(t, recover(), expectedMessage) }()
 			next.assertInvariants(f.state, &Command{})

@@ -103,13 +103,13 @@ func (t *transition) startAutomaticMove(command *StartMoveCommand) *Rejection {
 func (t *transition) startMove(namespace *meridianv1.Namespace, destination LeaseID) *Rejection {
 	rejection := cmp.Or(checkNoMovePending(namespace), t.checkEpochAvailable(namespace), t.checkUnrevoked(getOwnerLease(namespace), destination))
 	if rejection == nil {
-		namespace.Move = &meridianv1.Move{Id: t.index, DestinationGroup: destination.Group, Policy: destination.Policy}
+		namespace.Move = &meridianv1.Move{Id: uint64(t.index), DestinationGroup: destination.Group, Policy: destination.Policy}
 	}
 	return rejection
 }
 
-func checkMovePending(namespace *meridianv1.Namespace, moveID uint64) *Rejection {
-	if move := namespace.GetMove(); move == nil || move.Id != moveID {
+func checkMovePending(namespace *meridianv1.Namespace, moveID protocol.MoveID) *Rejection {
+	if move := namespace.GetMove(); move == nil || protocol.MoveID(move.Id) != moveID {
 		return rejectPrecondition("move %d is not pending", moveID)
 	}
 	return nil
@@ -117,7 +117,7 @@ func checkMovePending(namespace *meridianv1.Namespace, moveID uint64) *Rejection
 
 func (t *transition) abortMove(command *AbortMoveCommand) *Rejection {
 	namespace := directory.FindNamespace(t.Directory, command.Namespace)
-	if rejection := checkMovePending(namespace, command.MoveId); rejection != nil {
+	if rejection := checkMovePending(namespace, protocol.MoveID(command.MoveId)); rejection != nil {
 		return rejection
 	}
 	if isDeleting(namespace) {
@@ -137,7 +137,7 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 	switch report.Kind {
 	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED:
 		// Guard TRANSFER_MOVE_ID: after an abort, the source serves again.
-		if rejection := checkMovePending(namespace, report.MoveId); rejection != nil || isDeleting(namespace) {
+		if rejection := checkMovePending(namespace, protocol.MoveID(report.MoveId)); rejection != nil || isDeleting(namespace) {
 			return rejection
 		}
 		// Guard TRANSFER_UNREVOKED: a confirmation that a voter has already sent

@@ -45,7 +45,7 @@ func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group str
 	}
 	namespace.Group = group
 	namespace.HomeGroup = cmp.Or(namespace.HomeGroup, group)
-	namespace.TableId, namespace.Imported = t.index, false // Guard TABLE_ID.
+	namespace.TableId, namespace.Imported = uint64(t.index), false // Guard TABLE_ID.
 	return nil
 }
 
@@ -129,7 +129,7 @@ func (t *transition) deleteNamespace(name string) *Rejection {
 	if rejection := checkNoMovePending(namespace); rejection != nil {
 		return rejection
 	}
-	namespace.Move = &meridianv1.Move{Id: t.index}
+	namespace.Move = &meridianv1.Move{Id: uint64(t.index)}
 	if needsOwner(namespace) {
 		t.completeDeletion(namespace)
 	}

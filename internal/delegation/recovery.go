@@ -6,18 +6,21 @@ package delegation
 // directory and reported, or is attested as destroyed. A group that has adopted it
 // accepts no directory of an earlier log or a lost branch. spec/restore.pml is the model.
 //
-// A verifying round follows an election with an unproven history:
+// A verifying round follows an election with an unproven history. It also follows the
+// upgrade from format version 1, under which a rollback may have gone unnoticed.
 //
 //   - If a group has adopted an entry that the log lacks, the log starts again with a
 //     new ID, like one that was just initialized.
 //   - If every group is intact, no lost entry had any effect, and the log continues.
+//     That includes a lost addition of a group: see Coordinator.IsGroupRecorded.
 //   - Otherwise a group may have lost the same entries. A namespace keeps its owner
 //     only if that group is intact and its lease is still running: the expiry of the
 //     lease would have needed an acceptor that now contradicts the log or is silent.
 //
-// A fencing round follows whenever namespaces have lost their owners. After the last
-// report no unknown grant can be extended, so the leader waits for protocol.MaxValidity.
-// It then assigns empty tables, with tokens from the wall clock.
+// A fencing round follows whenever namespaces have lost their owners. It also awaits the
+// groups that only the configuration file lists. After the last report no unknown grant
+// can be extended, so the leader waits for protocol.MaxValidity. It then assigns empty
+// tables, with tokens from the wall clock.
 
 import (
 	"cmp"
@@ -60,21 +63,29 @@ func (s *State) rejectDuringRecovery() *Rejection {
 
 func (t *transition) startTerm(command *StartTermCommand) {
 	t.LeaderTerm, t.BranchId = command.Term, command.BranchId
+	isUpgraded := t.Directory.Version < t.Version
+	if isUpgraded {
+		t.Directory.Version = t.Version
+		t.Directory.TokenLimit = max(t.Directory.TokenLimit, int64(getGenerationLimit(t.Directory.Generation)))
+	}
 	switch {
 	case !t.hasLogID():
 		t.startLog()
-	case command.Unproven: // Guard VERIFY_HISTORY.
+	case command.Unproven, isUpgraded: // Guard VERIFY_HISTORY.
 		t.startRound(true)
-		directory.MergeRecovery(t.Directory.Recovery, &meridianv1.Recovery{Groups: command.ConfiguredGroups})
+		t.ConfiguredGroups = command.ConfiguredGroups
 	}
 }
 
 // startRound also awaits the groups that an unfinished round still awaits.
 func (t *transition) startRound(isVerifying bool) {
 	// The branch ID is random and the index rises, so the sum is unique.
-	recovery := &meridianv1.Recovery{Id: cmp.Or(t.BranchId+t.index, 1), Verifying: isVerifying, WaitMs: clock.ToMilliseconds(protocol.MaxValidity)} // Guard COMPILED_WAIT.
+	recovery := &meridianv1.Recovery{Id: cmp.Or(t.BranchId+uint64(t.index), 1), Verifying: isVerifying, WaitMs: clock.ToMilliseconds(protocol.MaxValidity)} // Guard COMPILED_WAIT.
 	directory.OutlastDirectory(recovery, t.Directory)
-	t.Directory.Recovery = recovery
+	if !isVerifying {
+		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
+	}
+	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
 }
 
 // startLog gives the log a new ID, so that every group discards its tables.
@@ -143,7 +154,7 @@ func (t *transition) concludeVerification() {
 		return
 	}
 	if !t.Restoring && !slices.ContainsFunc(recovery.Groups, func(group *meridianv1.RecoveryGroup) bool { return !group.Intact }) { // Guard KEEP_INTACT.
-		t.Directory.Recovery = nil
+		t.Directory.Recovery, t.ConfiguredGroups = nil, nil
 		return
 	}
 	t.clearOwners(func(namespace *meridianv1.Namespace) bool {

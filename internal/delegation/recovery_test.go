@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/backup"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -179,4 +180,85 @@ func TestContradictedLogStartsAgainOnce(t *testing.T) {
 	require.NotZero(t, f.state.Directory.LogId)
 	require.Empty(t, f.findNamespace("a").Group)
 	require.NotNil(t, f.commitAction(contradiction))
+}
+
+func TestOnlyAFencingRoundAwaitsConfiguredGroups(t *testing.T) {
+	for _, isIntact := range []bool{true, false} {
+		f := newFixture(t)
+		start := &StartTermCommand{Term: 9, BranchId: 9, Unproven: true, ConfiguredGroups: []*meridianv1.RecoveryGroup{{Name: "z", Region: "z"}}}
+		require.Nil(t, f.commitAction(&Command_StartTerm{start}))
+		f.reportRecovery(policies, "b", "c", "d", "e")
+		if isIntact {
+			f.reportRecovery(policies, "a")
+			require.Nil(t, f.state.Directory.Recovery)
+		} else {
+			f.reportRecovery(nil, "a", "a", "b", "c", "d", "e")
+			require.Contains(t, f.callAdmin(`create_namespace {name: "n" region: "a"}`).Message, "groups: z")
+		}
+	}
+}
+
+func TestAddedGroupRegistersOnceAnEarlierGroupHasAdoptedIt(t *testing.T) {
+	f := newStartingFixture(t, "a", "b")
+	require.True(t, f.coordinator.IsGroupRecorded(f.state, "a"), "every state of the log lists a founding group")
+	f.config.Nodes = append(f.config.Nodes, config.Node{Name: "z", Region: "z", Group: "z"})
+	f.requireAdminSuccess(`add_group {name: "z" region: "z"}`)
+	f.restartReplica("z", f.state.Directory)
+	f.runAcceptor(getReplicaID("z"), f.replicas["z"])
+	f.silentNodes = []string{"a", "b"}
+	f.runFor(time.Second)
+	require.False(t, f.coordinator.IsGroupRecorded(f.state, "z"))
+	f.silentNodes = []string{"a"}
+	f.runFor(time.Second)
+	require.True(t, f.coordinator.IsGroupRecorded(f.state, "z"))
+}
+
+// newRecoveredFixture returns a log whose tokens have just started from the wall clock.
+func newRecoveredFixture(t *testing.T) *fixture {
+	f := newFixture(t).initializeAgain(&meridianv1.Directory{}, "a", "b")
+	f.reportRecovery(nil, "a", "b")
+	f.requireOwnerAfter(recoveryWait, "b")
+	return f
+}
+
+func (f *fixture) requireTokensWithinLead() {
+	f.t.Helper()
+	require.LessOrEqual(f.t, f.state.Directory.TokenLimit, minWallClock+int64(f.now)+tokenLead)
+}
+
+func TestRapidMovesDoNotOutrunTheWallClock(t *testing.T) {
+	f := newRecoveredFixture(t)
+	for moveIndex := range 100 {
+		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: "a" region: %q}`, []string{"b", "a"}[moveIndex%2]))
+		f.surrenderNamespace("a")
+		f.runFor(ReportInterval)
+	}
+	f.requireTokensWithinLead()
+}
+
+func TestTokenRangesGrowWithTheWallClock(t *testing.T) {
+	const tokensPerDay = 180_000 * 24 * 3600
+	f, entryCount := newRecoveredFixture(t), 0
+	getDaysOfTokens := func() int64 {
+		return (f.findNamespace("a").TokenLimit - f.findNamespace("a").TokenFloor) / tokensPerDay
+	}
+	advanceClock := func(duration time.Duration) {
+		for range duration / time.Second {
+			if f.now = f.now.Add(time.Second); f.state.HasShortTokenRange(minWallClock + int64(f.now)) {
+				require.Nil(t, f.commitAction(&Command_GrowTokenRanges{true}))
+				f.requireTokensWithinLead()
+				entryCount++
+			}
+		}
+	}
+	advanceClock(time.Hour)
+	require.Greater(t, getDaysOfTokens(), int64(55))
+	advanceClock(24 * time.Hour)
+	require.Greater(t, getDaysOfTokens(), int64(550))
+	require.Less(t, entryCount, 15)
+
+	f.runFor(time.Second)
+	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
+	f.surrenderNamespace("a")
+	require.Greater(t, getDaysOfTokens(), int64(550), "a new owner needs no time to reach that size")
 }

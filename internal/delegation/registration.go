@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // CheckLogRegistration rejects a registration that is stale or cannot take
@@ -32,6 +33,25 @@ func (s *State) CheckLogRegistration(registration *peerpb.LogRegistration) *Reje
 
 func isReplacement(registration *peerpb.LogRegistration) bool {
 	return registration.ReplacedLogId != 0 && registration.LogId != registration.ReplacedLogId
+}
+
+// IsGroupRecorded reports whether the group called name may register. One that was added to
+// a running cluster waits until an earlier group has adopted that addition. If the voters
+// lose the entry, that group contradicts them, so no group can serve unknown to a verifying round.
+func (c *Coordinator) IsGroupRecorded(state *State, name string) bool {
+	isAdded := func(group *meridianv1.Group) bool { return group.GetLogId() == 0 && group.GetStartIndex() != 0 }
+	isEarlier := func(group *meridianv1.Group) bool { return group != nil && !isAdded(group) && !group.Destroyed }
+	group := directory.FindGroup(state.Directory, name)
+	if !isAdded(group) || !slices.ContainsFunc(state.Directory.Groups, isEarlier) {
+		return true
+	}
+	epoch := protocol.LeaseEpoch(directory.FindLease(group, policyPinned).GetEpoch())
+	for sender := range c.reports.reports {
+		if isEarlier(directory.FindGroup(state.Directory, sender.Group)) && c.reports.findPromise(sender, LeaseID{name, policyPinned}, epoch) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // hasHistoryIDs is false for format version 1, whose rules ignore them.
@@ -71,7 +91,7 @@ func (t *transition) replaceTables(group string) *Rejection {
 			continue
 		}
 		if isDeleting(namespace) {
-			namespace.Move.Id = t.index
+			namespace.Move.Id = uint64(t.index)
 		}
 		if rejection := t.assignEmptyTable(namespace, group); rejection != nil {
 			return rejection

@@ -110,7 +110,7 @@ type Result struct {
 // discards the copy, so a command is atomic wherever it fails.
 type transition struct {
 	*State
-	index         uint64
+	index         protocol.DirectoryIndex
 	transferredTo []LeaseID
 	steps         []*Command
 	// clockToken is the command's wall clock as a token, or 0.
@@ -122,7 +122,7 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	if rejection := s.checkUnfrozen(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
 	}
-	t := transition{State: s.CloneVT(), index: index, clockToken: s.getClockToken(command.WallClock)}
+	t := transition{State: s.CloneVT(), index: protocol.DirectoryIndex(index), clockToken: s.getClockToken(command.WallClock)}
 	if rejection := t.applyCommand(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
 	}
@@ -133,7 +133,7 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	if t.Directory.EqualVT(s.Directory) && t.Directory.BranchId == t.BranchId {
 		t.Directory = s.Directory
 	} else {
-		directory.AdvancePosition(t.Directory, t.BranchId, index)
+		directory.AdvancePosition(t.Directory, t.BranchId, t.index)
 	}
 	return Result{State: t.State, TransferredTo: t.transferredTo, Steps: t.steps}
 }
@@ -160,6 +160,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.setVoters(action.SetVoters.GetVoters())
 	case *Command_MoveBatch:
 		t.applyMoveBatch(action.MoveBatch)
+	case *Command_GrowTokenRanges:
+		t.growTokenRanges()
 	case *Command_SetMembers:
 		t.setMembers(action.SetMembers)
 	case *Command_ReinstateVoter:

@@ -43,10 +43,12 @@ type State struct {
 	// At least every token of a namespace that the directory does not list, and of an earlier log.
 	TokenFloor int64 `protobuf:"varint,8,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	// From the latest StartTermCommand.
-	LeaderTerm    uint64 `protobuf:"varint,9,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	BranchId      uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderTerm uint64 `protobuf:"varint,9,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	BranchId   uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// During a verifying round: the further groups that a fencing round would await.
+	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,11,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -149,6 +151,13 @@ func (x *State) GetBranchId() uint64 {
 	return 0
 }
 
+func (x *State) GetConfiguredGroups() []*v1.RecoveryGroup {
+	if x != nil {
+		return x.ConfiguredGroups
+	}
+	return nil
+}
+
 // Command is one entry of the global log.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -176,6 +185,7 @@ type Command struct {
 	//	*Command_ReinstateVoter
 	//	*Command_LowerLongestDuration
 	//	*Command_MoveBatch
+	//	*Command_GrowTokenRanges
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -403,6 +413,15 @@ func (x *Command) GetMoveBatch() *MoveBatchCommand {
 	return nil
 }
 
+func (x *Command) GetGrowTokenRanges() bool {
+	if x != nil {
+		if x, ok := x.Action.(*Command_GrowTokenRanges); ok {
+			return x.GrowTokenRanges
+		}
+	}
+	return false
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -489,6 +508,11 @@ type Command_MoveBatch struct {
 	MoveBatch *MoveBatchCommand `protobuf:"bytes,23,opt,name=move_batch,json=moveBatch,proto3,oneof"`
 }
 
+type Command_GrowTokenRanges struct {
+	// Lengthens every range of tokens as far as wall_clock allows.
+	GrowTokenRanges bool `protobuf:"varint,24,opt,name=grow_token_ranges,json=growTokenRanges,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -526,6 +550,8 @@ func (*Command_ReinstateVoter) isCommand_Action() {}
 func (*Command_LowerLongestDuration) isCommand_Action() {}
 
 func (*Command_MoveBatch) isCommand_Action() {}
+
+func (*Command_GrowTokenRanges) isCommand_Action() {}
 
 type LeaseEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1014,7 +1040,7 @@ type StartTermCommand struct {
 	BranchId uint64 `protobuf:"fixed64,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	// No majority could prove that it has every committed entry.
 	Unproven bool `protobuf:"varint,3,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	// With unproven: the groups of the configuration file that the directory does not list.
+	// The groups of the configuration file that the directory omits, or lists as destroyed.
 	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,4,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1189,7 +1215,7 @@ var File_internal_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a%internal/peerpb/global_recovery.proto\x1a\x1ainternal/peerpb/peer.proto\"\x8e\x03\n" +
+	"\x1finternal/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a%internal/peerpb/global_recovery.proto\x1a\x1ainternal/peerpb/peer.proto\"\xd7\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1204,7 +1230,8 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\vleader_term\x18\t \x01(\x04R\n" +
 	"leaderTerm\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
-	" \x01(\x06R\bbranchId\"\x94\n" +
+	" \x01(\x06R\bbranchId\x12G\n" +
+	"\x11configured_groups\x18\v \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\"\xc2\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
@@ -1235,7 +1262,8 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\x0freinstate_voter\x18\x15 \x01(\tH\x00R\x0ereinstateVoter\x126\n" +
 	"\x16lower_longest_duration\x18\x16 \x01(\x04H\x00R\x14lowerLongestDuration\x12F\n" +
 	"\n" +
-	"move_batch\x18\x17 \x01(\v2%.meridian.delegation.MoveBatchCommandH\x00R\tmoveBatchB\b\n" +
+	"move_batch\x18\x17 \x01(\v2%.meridian.delegation.MoveBatchCommandH\x00R\tmoveBatch\x12,\n" +
+	"\x11grow_token_ranges\x18\x18 \x01(\bH\x00R\x0fgrowTokenRangesB\b\n" +
 	"\x06action\"e\n" +
 	"\n" +
 	"LeaseEpoch\x12\x14\n" +
@@ -1309,50 +1337,51 @@ var file_internal_delegation_state_proto_goTypes = []any{
 	(*MoveBatchCommand)(nil),       // 13: meridian.delegation.MoveBatchCommand
 	(*v1.Directory)(nil),           // 14: meridian.v1.Directory
 	(*v1.Voter)(nil),               // 15: meridian.v1.Voter
-	(*peerpb.NamespaceReport)(nil), // 16: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 17: meridian.peer.LogRegistration
-	(*peerpb.RecoveryReport)(nil),  // 18: meridian.peer.RecoveryReport
-	(v1.Policy)(0),                 // 19: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 20: meridian.peer.AdminCall
-	(*v1.RecoveryGroup)(nil),       // 21: meridian.v1.RecoveryGroup
+	(*v1.RecoveryGroup)(nil),       // 16: meridian.v1.RecoveryGroup
+	(*peerpb.NamespaceReport)(nil), // 17: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 18: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 19: meridian.peer.RecoveryReport
+	(v1.Policy)(0),                 // 20: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 21: meridian.peer.AdminCall
 	(*v1.Group)(nil),               // 22: meridian.v1.Group
 }
 var file_internal_delegation_state_proto_depIdxs = []int32{
 	14, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
 	15, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
-	4,  // 2: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
-	2,  // 3: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
-	5,  // 4: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
-	2,  // 5: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
-	6,  // 6: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
-	7,  // 7: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
-	8,  // 8: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	16, // 9: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
-	9,  // 10: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
-	10, // 11: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	17, // 12: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	11, // 13: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
-	18, // 14: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
-	12, // 15: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	13, // 16: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	19, // 17: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	19, // 18: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	20, // 19: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	3,  // 20: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	2,  // 21: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	3,  // 22: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 23: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	15, // 24: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	21, // 25: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	22, // 26: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	16, // 27: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	8,  // 28: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	7,  // 29: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	4,  // 3: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
+	2,  // 4: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
+	5,  // 5: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
+	2,  // 6: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
+	6,  // 7: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
+	7,  // 8: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
+	8,  // 9: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
+	17, // 10: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	9,  // 11: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
+	10, // 12: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
+	18, // 13: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	11, // 14: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	19, // 15: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	12, // 16: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	13, // 17: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	20, // 18: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	20, // 19: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	21, // 20: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	3,  // 21: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	2,  // 22: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	3,  // 23: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	3,  // 24: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	15, // 25: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	16, // 26: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	22, // 27: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	17, // 28: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	8,  // 29: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	7,  // 30: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_delegation_state_proto_init() }
@@ -1380,6 +1409,7 @@ func file_internal_delegation_state_proto_init() {
 		(*Command_ReinstateVoter)(nil),
 		(*Command_LowerLongestDuration)(nil),
 		(*Command_MoveBatch)(nil),
+		(*Command_GrowTokenRanges)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

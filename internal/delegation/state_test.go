@@ -37,7 +37,7 @@ func TestInitialState(t *testing.T) {
 		require.Equal(t, test.majorityQuorum, leases[1].Terms.RenewalQuorum)
 		require.Nil(t, leases[2].Terms)
 		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, Epoch: 1, TableId: 1}
-		expected.TokenFloor, expected.TokenLimit = protocol.MaxSequence, protocol.MaxSequence+minRangeSize
+		expected.TokenFloor, expected.TokenLimit = protocol.MaxSequence, protocol.MaxSequence+fallbackRangeSize
 		require.True(t, expected.EqualVT(state.Directory.Namespaces[0]))
 
 		slices.Reverse(cfg.Nodes)

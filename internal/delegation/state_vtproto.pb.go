@@ -58,6 +58,17 @@ func (m *State) CloneVT() *State {
 		copy(tmpContainer, rhs)
 		r.CallHashes = tmpContainer
 	}
+	if rhs := m.ConfiguredGroups; rhs != nil {
+		tmpContainer := make([]*v1.RecoveryGroup, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.RecoveryGroup }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.RecoveryGroup)
+			}
+		}
+		r.ConfiguredGroups = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -280,6 +291,15 @@ func (m *Command_MoveBatch) CloneVT() isCommand_Action {
 	}
 	r := new(Command_MoveBatch)
 	r.MoveBatch = m.MoveBatch.CloneVT()
+	return r
+}
+
+func (m *Command_GrowTokenRanges) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_GrowTokenRanges)(nil)
+	}
+	r := new(Command_GrowTokenRanges)
+	r.GrowTokenRanges = m.GrowTokenRanges
 	return r
 }
 
@@ -642,6 +662,27 @@ func (this *State) EqualVT(that *State) bool {
 	}
 	if this.BranchId != that.BranchId {
 		return false
+	}
+	if len(this.ConfiguredGroups) != len(that.ConfiguredGroups) {
+		return false
+	}
+	for i, vx := range this.ConfiguredGroups {
+		vy := that.ConfiguredGroups[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.RecoveryGroup{}
+			}
+			if q == nil {
+				q = &v1.RecoveryGroup{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.RecoveryGroup) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1146,6 +1187,23 @@ func (this *Command_MoveBatch) EqualVT(thatIface isCommand_Action) bool {
 	return true
 }
 
+func (this *Command_GrowTokenRanges) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_GrowTokenRanges)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.GrowTokenRanges != that.GrowTokenRanges {
+		return false
+	}
+	return true
+}
+
 func (this *LeaseEpoch) EqualVT(that *LeaseEpoch) bool {
 	if this == that {
 		return true
@@ -1593,6 +1651,30 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ConfiguredGroups) > 0 {
+		for iNdEx := len(m.ConfiguredGroups) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.ConfiguredGroups[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.ConfiguredGroups[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x5a
+		}
 	}
 	if m.BranchId != 0 {
 		i -= 8
@@ -2196,6 +2278,25 @@ func (m *Command_MoveBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_GrowTokenRanges) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_GrowTokenRanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.GrowTokenRanges {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
 func (m *LeaseEpoch) MarshalVT() (dAtA []byte, err error) {
@@ -2926,6 +3027,18 @@ func (m *State) SizeVT() (n int) {
 	if m.BranchId != 0 {
 		n += 9
 	}
+	if len(m.ConfiguredGroups) > 0 {
+		for _, e := range m.ConfiguredGroups {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3213,6 +3326,15 @@ func (m *Command_MoveBatch) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_GrowTokenRanges) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *LeaseEpoch) SizeVT() (n int) {
@@ -3769,6 +3891,48 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BranchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfiguredGroups = append(m.ConfiguredGroups, &v1.RecoveryGroup{})
+			if unmarshal, ok := interface{}(m.ConfiguredGroups[len(m.ConfiguredGroups)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ConfiguredGroups[len(m.ConfiguredGroups)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4625,6 +4789,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_MoveBatch{MoveBatch: v}
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowTokenRanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Action = &Command_GrowTokenRanges{GrowTokenRanges: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6302,6 +6487,48 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BranchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfiguredGroups = append(m.ConfiguredGroups, &v1.RecoveryGroup{})
+			if unmarshal, ok := interface{}(m.ConfiguredGroups[len(m.ConfiguredGroups)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ConfiguredGroups[len(m.ConfiguredGroups)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7166,6 +7393,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &Command_MoveBatch{MoveBatch: v}
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowTokenRanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Action = &Command_GrowTokenRanges{GrowTokenRanges: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

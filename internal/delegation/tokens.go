@@ -5,14 +5,17 @@ package delegation
 // Invariant: a new owner starts above every earlier range of its namespace.
 // That alone orders the tokens of one log, whatever the wall clocks read.
 //
-// Ranges also follow the wall clock, at one token per nanosecond, which no table
-// can reach. A range ends about tokenLead ahead of the clock. So a log that has
-// waited for longer than that exceeds the tokens of a predecessor, or of lost
-// entries, that it knows nothing about. Only assignments of one name that follow each
-// other within minRangeSize nanoseconds move further ahead.
+// A range also ends less than tokenLead ahead of the wall clock, counted at one token
+// per nanosecond. So a log that has waited for longer than that exceeds the tokens of
+// a predecessor, or of lost entries, that it knows nothing about.
+//
+// The tokens between a namespace's floor and that bound are available to it. An owner
+// gets half of them, up to maxRangeSize, which leaves as many to its successor. They are
+// few only shortly after a recovery, and the leader lengthens ranges as the clock advances.
 
 import (
 	"math"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -23,14 +26,16 @@ const (
 	// tokenRangeVersion is the first format version with token ranges and recovery.
 	tokenRangeVersion = 2
 
-	// tokenLead is 17 s of the wall clock, or 26 h of 180,000 operations per second.
+	// tokenLead is 17 s of the wall clock.
 	tokenLead = 1 << 34
-	// minRangeSize applies while the tokens are ahead of the wall clock.
-	minRangeSize = 1 << 30
-	// maxRangeGrowth bounds the doubling of a range.
-	maxRangeGrowth = 1 << 40
+	// maxRangeSize lasts for 3 years at 180,000 operations per second.
+	maxRangeSize = 1 << 44
+	// minRangeSize is 17 ms of the wall clock, so that a series of moves cannot outrun it.
+	minRangeSize = 1 << 24
+	// fallbackRangeSize applies if the wall clock is unknown, or far behind the tokens.
+	fallbackRangeSize = 1 << 30
 	// maxTokenLimit leaves room for one more range.
-	maxTokenLimit = math.MaxInt64 - 2*maxRangeGrowth
+	maxTokenLimit = math.MaxInt64 - 2*maxRangeSize
 
 	// A wall clock outside 2026 to 2188 is ignored. The upper bound leaves a quarter
 	// of all tokens to a cluster whose clocks were once far in the future.
@@ -63,29 +68,62 @@ func getTokenLimit(namespace *meridianv1.Namespace) protocol.Token {
 	return limit
 }
 
-// setTokenRange opens an epoch. It extends limit to tokenLead beyond the wall clock.
-func (t *transition) setTokenRange(namespace *meridianv1.Namespace, floor, limit protocol.Token) {
+// computeRangeSize returns the number of tokens above floor that an owner gets at clockToken.
+func computeRangeSize(floor, clockToken protocol.Token) protocol.Token {
+	availableCount := clockToken + tokenLead - floor
+	if clockToken == 0 || availableCount < -tokenLead {
+		return fallbackRangeSize
+	}
+	return min(max(availableCount/2, minRangeSize), maxRangeSize)
+}
+
+// setTokenRange gives namespace the tokens above floor that the wall clock allows, at least up to minLimit.
+func (t *transition) setTokenRange(namespace *meridianv1.Namespace, floor, minLimit protocol.Token) {
 	if t.Version >= tokenRangeVersion {
-		namespace.TokenFloor, namespace.TokenLimit = int64(floor), int64(max(limit, t.clockToken+tokenLead))
+		namespace.TokenFloor, namespace.TokenLimit = int64(floor), int64(max(minLimit, floor+computeRangeSize(floor, t.clockToken)))
 		t.Directory.TokenLimit = max(t.Directory.TokenLimit, namespace.TokenLimit)
 	}
-	namespace.Epoch++
 }
 
 // startTokenRange opens the epoch of a new owner or an empty table.
 func (t *transition) startTokenRange(namespace *meridianv1.Namespace) *Rejection {
 	rejection := t.checkEpochAvailable(namespace)
 	if rejection == nil {
-		floor := max(getTokenLimit(namespace), protocol.Token(t.TokenFloor), t.clockToken)
-		t.setTokenRange(namespace, floor, floor+minRangeSize)
+		floor := max(getTokenLimit(namespace), protocol.Token(t.TokenFloor))
+		t.setTokenRange(namespace, floor, floor)
+		namespace.Epoch++
 	}
 	return rejection
 }
 
-// extendTokenRange at least doubles the range of a busy table, which keeps its revision.
+// extendTokenRange opens an epoch that at least doubles the range of a busy table,
+// whatever the wall clock reads. The table keeps its revision.
 func (t *transition) extendTokenRange(namespace *meridianv1.Namespace) {
 	floor, limit := directory.GetTokenRange(namespace)
-	t.setTokenRange(namespace, floor, limit+min(limit-floor, maxRangeGrowth))
+	t.setTokenRange(namespace, floor, limit+min(limit-floor, maxRangeSize))
+	namespace.Epoch++
+}
+
+// HasShortTokenRange reports whether growTokenRanges would double a range at wallClock.
+// Waiting for that keeps the number of entries logarithmic.
+func (s *State) HasShortTokenRange(wallClock int64) bool {
+	clockToken := s.getClockToken(wallClock)
+	return s.Version >= tokenRangeVersion && clockToken != 0 && !s.IsFrozen() &&
+		slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
+			floor, limit := directory.GetTokenRange(namespace)
+			return namespace.Group != "" && computeRangeSize(floor, clockToken)/2 >= limit-floor
+		})
+}
+
+// growTokenRanges opens no epoch, so it disturbs no move. An owner that misses the
+// change stays within its earlier limit.
+func (t *transition) growTokenRanges() {
+	for _, namespace := range t.Directory.Namespaces {
+		if namespace.Group != "" {
+			floor, limit := directory.GetTokenRange(namespace)
+			t.setTokenRange(namespace, floor, limit)
+		}
+	}
 }
 
 // checkEpochAvailable keeps a range from overflowing and, under format version 1, the

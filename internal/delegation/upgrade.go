@@ -7,10 +7,6 @@ func (t *transition) upgradeFormat(version uint32) *Rejection {
 	if version != t.Version+1 {
 		return rejectPrecondition("the format version is %d, expected %d", t.Version, version-1)
 	}
-	if t.Restoring {
-		return t.rejectDuringRecovery()
-	}
-	t.Directory.TokenLimit = max(t.Directory.TokenLimit, int64(getGenerationLimit(t.Directory.Generation)))
-	t.Version, t.Directory.Version = version, version
+	t.Version = version // The directory follows in startTerm, which is the leader's next command.
 	return nil
 }

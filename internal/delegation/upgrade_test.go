@@ -41,11 +41,22 @@ func TestVersion1LogGivesTheReleasedState(t *testing.T) {
 func TestUpgradeRaisesTheVersionOnce(t *testing.T) {
 	state, upgrade := readFixtureState(t, "snapshot-after-log-v1"), &Command{Action: &Command_Upgrade{Upgrade: 2}}
 	upgraded := state.Apply(state.Directory.Index+1, upgrade).State
-	require.EqualValues(t, 2, upgraded.Directory.Version)
+	require.EqualValues(t, 2, upgraded.Version)
 	require.NotNil(t, upgraded.Apply(upgraded.Directory.Index+1, upgrade).Rejection)
 
 	unknown, err := upgraded.EncodeCommand(&Command{Action: &Command_Upgrade{Upgrade: directory.LatestVersion + 1}})
 	require.NoError(t, err)
 	_, err = DecodeCommand(unknown)
 	require.ErrorContains(t, err, "version is 3")
+}
+
+func TestUpgradeVerifiesTheHistoryOfVersion1(t *testing.T) {
+	image := readFixtureState(t, "snapshot-after-log-v1")
+	lost := directory.GetPosition(image.Directory)
+	lost.Index++
+	state := image.Apply(image.Directory.Index+2, &Command{Action: &Command_Upgrade{Upgrade: 2}}).State
+	state = state.Apply(image.Directory.Index+3, &Command{Action: &Command_StartTerm{&StartTermCommand{Term: 2, BranchId: 7}}}).State
+	require.EqualValues(t, 2, state.Directory.Version)
+	require.True(t, state.IsFrozen())
+	require.True(t, directory.Lacks(state.Directory, lost))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // queryRecorder is the environment of a Follower with one voter.
@@ -28,7 +29,7 @@ func (r *queryRecorder) Config() *config.Config {
 	return &config.Config{Nodes: []config.Node{{Name: "voter", Voter: true}}}
 }
 
-func deriveDirectory(parent *meridianv1.Directory, branchID, index uint64) *meridianv1.Directory {
+func deriveDirectory(parent *meridianv1.Directory, branchID uint64, index protocol.DirectoryIndex) *meridianv1.Directory {
 	child := parent.CloneVT()
 	AdvancePosition(child, branchID, index)
 	return child
@@ -62,11 +63,23 @@ func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
 func TestAncestorBeyondTheListIsNoContradiction(t *testing.T) {
 	history := []*meridianv1.Directory{{Index: 1}}
 	for i := range uint64(2 * maxAncestorCount) {
-		history = append(history, deriveDirectory(history[i], i+1, i+2))
+		history = append(history, deriveDirectory(history[i], i+1, protocol.DirectoryIndex(i+2)))
 	}
 	newest := history[len(history)-1]
 	require.Len(t, newest.Ancestors, maxAncestorCount)
 	for _, ancestor := range history {
 		require.False(t, Lacks(newest, GetPosition(ancestor)))
 	}
+}
+
+func TestLostBranchIsDetectedAfterAnyNumberOfElections(t *testing.T) {
+	image := &meridianv1.Directory{BranchId: 1, Index: 10}
+	lost, current := GetPosition(deriveDirectory(image, 1, 11)), image.CloneVT()
+	current.Recovery = &meridianv1.Recovery{Verifying: true}
+	for term := range uint64(2 * maxAncestorCount) {
+		current = deriveDirectory(current, 2+term, GetPosition(current).Index+2)
+		require.True(t, Lacks(current, lost), "term %d", term)
+	}
+	current.Recovery = nil
+	require.Len(t, deriveDirectory(current, 1000, 1000).Ancestors, maxAncestorCount)
 }

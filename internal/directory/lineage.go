@@ -9,14 +9,17 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxAncestorCount bounds Directory.ancestors.
+// maxAncestorCount bounds Directory.ancestors, except in a verifying round: a group that
+// answers after any number of elections must still find the branch that was rolled back.
 const maxAncestorCount = 32
 
 // Position identifies one directory. The zero value stands for none.
 type Position struct {
-	LogID, BranchID, Index uint64
+	LogID, BranchID uint64
+	Index           protocol.DirectoryIndex
 }
 
 // Positioned is a Directory or a DirectoryPosition.
@@ -28,12 +31,12 @@ type Positioned interface {
 
 // GetPosition returns the position that message names.
 func GetPosition(message Positioned) Position {
-	return Position{LogID: message.GetLogId(), BranchID: message.GetBranchId(), Index: message.GetIndex()}
+	return Position{LogID: message.GetLogId(), BranchID: message.GetBranchId(), Index: protocol.DirectoryIndex(message.GetIndex())}
 }
 
 // ToMessage returns p as a field of a peer message.
 func (p Position) ToMessage() *peerpb.DirectoryPosition {
-	return &peerpb.DirectoryPosition{LogId: p.LogID, BranchId: p.BranchID, Index: p.Index}
+	return &peerpb.DirectoryPosition{LogId: p.LogID, BranchId: p.BranchID, Index: uint64(p.Index)}
 }
 
 // Includes reports whether directory is the one at position, or descends from it.
@@ -44,27 +47,30 @@ func Includes(directory *meridianv1.Directory, position Position) bool {
 	case directory.GetLogId() != position.LogID:
 		return false
 	case directory.GetBranchId() == position.BranchID:
-		return position.Index <= directory.GetIndex()
+		return position.Index <= protocol.DirectoryIndex(directory.GetIndex())
 	}
 	return slices.ContainsFunc(directory.GetAncestors(), func(branch *meridianv1.Branch) bool {
-		return branch.Id == position.BranchID && position.Index <= branch.LastIndex
+		return branch.Id == position.BranchID && position.Index <= protocol.DirectoryIndex(branch.LastIndex)
 	})
 }
 
 // Lacks reports whether position is in the log of directory, and provably no ancestor
 // of it. A position that is older than every listed branch is presumed to be one.
 func Lacks(directory *meridianv1.Directory, position Position) bool {
-	isBeforeAncestors := len(directory.GetAncestors()) == maxAncestorCount && position.Index < directory.Ancestors[0].LastIndex
+	isBeforeAncestors := len(directory.GetAncestors()) >= maxAncestorCount && position.Index < protocol.DirectoryIndex(directory.Ancestors[0].LastIndex)
 	return directory.GetLogId() == position.LogID && !Includes(directory, position) && !isBeforeAncestors
 }
 
 // AdvancePosition moves directory, which must not be published yet, to index on a branch.
-func AdvancePosition(directory *meridianv1.Directory, branchID, index uint64) {
+func AdvancePosition(directory *meridianv1.Directory, branchID uint64, index protocol.DirectoryIndex) {
 	if branchID != directory.BranchId {
-		retained := directory.Ancestors[max(len(directory.Ancestors)+1-maxAncestorCount, 0):]
+		retained := directory.Ancestors
+		if !directory.Recovery.GetVerifying() {
+			retained = retained[max(len(retained)+1-maxAncestorCount, 0):]
+		}
 		directory.Ancestors = append(slices.Clip(retained), &meridianv1.Branch{Id: directory.BranchId, LastIndex: directory.Index})
 	}
-	directory.BranchId, directory.Index = branchID, index
+	directory.BranchId, directory.Index = branchID, uint64(index)
 }
 
 // IsLogScoped reports whether the body of envelope names epochs or moves of one

@@ -37,9 +37,12 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 	now := l.environment.Now()
 	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), call, now)
-	if rejection != nil {
+	switch {
+	case rejection != nil:
 		l.replyToAdminCall(call, rejection)
-	} else if l.hasProposalCapacity() && (call.Request.GetMoveNamespace() == nil || l.coordinator.HasCollectedReports(now)) {
+	case l.mustFollowUpgrade(command):
+		l.replyToAdminCall(call, &delegation.Rejection{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: awaitingUpgradeMessage})
+	case l.hasProposalCapacity() && (call.Request.GetMoveNamespace() == nil || l.coordinator.HasCollectedReports(now)):
 		l.proposeCommand(command)
 	}
 }

@@ -137,7 +137,7 @@ func (n *testNode) runTick() {
 }
 
 func (n *testNode) sendLeaseRequest(voter, group string, bootID uint64) {
-	request := &peerpb.LeaseRequest{Group: group, BootId: bootID, GlobalLogId: n.follower.Current().GetLogId()}
+	request := &peerpb.LeaseRequest{Group: group, BootId: bootID, ForAcceptor: true, GlobalLogId: n.follower.Current().GetLogId()}
 	for _, lease := range directory.FindGroup(n.follower.Current(), group).GetLeases() {
 		request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
 	}

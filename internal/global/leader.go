@@ -58,6 +58,9 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	isStarting := !l.hasStartedTerm()
 	l.proposeTermStart()
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
+	if l.promises.State().HasShortTokenRange(l.getWallClock()) {
+		commands = append(commands, &delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}})
+	}
 	for _, command := range commands {
 		l.submitCommand(command)
 	}
@@ -92,7 +95,8 @@ func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
 }
 
 func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
-	if l.hasProposalCapacity() && l.promises.State().CheckLogRegistration(registration) == nil {
+	state := l.promises.State()
+	if l.hasProposalCapacity() && state.CheckLogRegistration(registration) == nil && l.coordinator.IsGroupRecorded(state, registration.Group) {
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RegisterLog{RegisterLog: registration}})
 	}
 }
@@ -100,7 +104,7 @@ func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 // proposeCommand drops a command that it has recently proposed.
 func (l *leader) proposeCommand(command *delegation.Command) {
 	key := string(l.encodeCommand(command))
-	if _, isRecent := l.proposedAt[key]; isRecent || !l.proposeTermStart() {
+	if _, isRecent := l.proposedAt[key]; isRecent || l.mustFollowUpgrade(command) || !l.proposeTermStart() {
 		return
 	}
 	if l.promises.State().Version == directory.LatestVersion {

@@ -11,7 +11,7 @@ import (
 
 // hasStartedTerm reports whether the applied state includes the first command of a known leader.
 func (v *Voter) hasStartedTerm() bool {
-	return v.Directory() != nil && v.member.Leader() != "" && v.promises.State().HasStartedTerm(v.member.Term())
+	return v.Directory() != nil && v.member.Leader() != "" && !v.isAwaitingUpgrade() && v.promises.State().HasStartedTerm(v.member.Term())
 }
 
 // mayCatchUp is false while the log may lack a revocation that this voter has confirmed.
@@ -22,15 +22,13 @@ func (v *Voter) mayCatchUp() bool {
 // proposeTermStart reports whether the leader's first command is in the log.
 func (l *leader) proposeTermStart() bool {
 	state, term := l.promises.State(), l.member.Term()
-	if state.Version < directory.LatestVersion {
-		l.member.MarkHistoryHandled() // The log cannot express a recovery yet.
-	}
 	if l.isTermStartProposed || state.HasStartedTerm(term) {
 		return true
 	}
 	start := &delegation.StartTermCommand{Term: term, BranchId: l.branchID, Unproven: !l.member.IsHistoryProven()}
 	for _, node := range l.environment.Config().Nodes {
-		if start.Unproven && node.Group != "" && directory.FindGroup(state.Directory, node.Group) == nil {
+		// Lost entries may have added the group, or rebuilt it under its old name.
+		if group := directory.FindGroup(state.Directory, node.Group); node.Group != "" && (group == nil || group.Destroyed) {
 			start.ConfiguredGroups = append(start.ConfiguredGroups, &meridianv1.RecoveryGroup{Name: node.Group, Region: node.Region})
 		}
 	}

@@ -2,6 +2,7 @@ package global
 
 import (
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
@@ -11,17 +12,25 @@ import (
 	"github.com/cinderholt/meridian/internal/replication"
 )
 
+const (
+	awaitingUpgradeMessage = "the global log has format version 1 and may have been rolled back: it waits until every voter and every group runs this release and answers"
+	upgradeWarningInterval = 10 * time.Second
+)
+
 // upgradeState records which voters and groups read directory.LatestVersion.
 type upgradeState struct {
-	voters, groups replication.VersionReports
-	nextCheckAt    clock.Instant
+	voters, groups             replication.VersionReports
+	nextCheckAt, nextWarningAt clock.Instant
+	// wasLost is set if a replica has a directory from after the upgrade. Such groups
+	// send no reports, and none is needed, because the verifying round awaits every group.
+	wasLost bool
 }
 
 // tickUpgrade raises the global log's format version once every voter and every
 // group reads the latest. Those that are attested as destroyed do not count.
 func (v *Voter) tickUpgrade() {
 	now, state := v.environment.Now(), v.promises.State()
-	if state == nil || state.Version == directory.LatestVersion || state.Restoring || v.member.Leader() == "" || now < v.upgrade.nextCheckAt {
+	if state == nil || state.Version == directory.LatestVersion || v.member.Leader() == "" || now < v.upgrade.nextCheckAt {
 		return
 	}
 	v.upgrade.nextCheckAt = now.Add(delegation.ReportInterval)
@@ -30,9 +39,12 @@ func (v *Voter) tickUpgrade() {
 		return
 	}
 	voters := slices.DeleteFunc(v.member.ListOtherNodes(), func(node string) bool { return directory.FindVoter(state.Directory, node).GetDestroyed() })
-	if v.upgrade.voters.IncludesAll(voters, now) && v.upgrade.groups.IncludesAll(listSurvivingGroups(state.Directory), now) {
+	if v.upgrade.voters.IncludesAll(voters, now) && (v.upgrade.wasLost || v.upgrade.groups.IncludesAll(listSurvivingGroups(state.Directory), now)) {
 		v.environment.Logger().Info("raising the global log's format version", "version", state.Version+1)
 		v.leader.proposeCommand(&delegation.Command{Action: &delegation.Command_Upgrade{Upgrade: state.Version + 1}})
+	} else if v.isAwaitingUpgrade() && now >= v.upgrade.nextWarningAt {
+		v.upgrade.nextWarningAt = now.Add(upgradeWarningInterval)
+		v.environment.Logger().Warn(awaitingUpgradeMessage)
 	}
 }
 
@@ -43,6 +55,30 @@ func (v *Voter) receiveVersionReport(envelope *peerpb.Envelope, report *peerpb.V
 		v.upgrade.voters.RecordReport(node.Name, v.environment.Now())
 	case envelope.FromRole == meridianv1.Role_ROLE_REPLICA:
 		v.upgrade.groups.RecordReport(node.Group, v.environment.Now())
+	}
+}
+
+// isAwaitingUpgrade reports whether the log may have been rolled back to format version 1,
+// which cannot express a recovery. The voters then act as if it were frozen, until the
+// upgrade starts a verifying round.
+func (v *Voter) isAwaitingUpgrade() bool {
+	return v.promises.State().GetVersion() < directory.LatestVersion && !v.member.IsHistoryProven()
+}
+
+// mustFollowUpgrade is false for the commands that the upgrade itself may need.
+func (v *Voter) mustFollowUpgrade(command *delegation.Command) bool {
+	return v.isAwaitingUpgrade() && command.GetUpgrade() == 0 && command.GetAdmin().GetCall().GetRequest().GetAttestDestroyed() == nil
+}
+
+// inferReplicaVersion uses a replica's periodic query in place of a version report.
+func (v *Voter) inferReplicaVersion(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
+	switch {
+	case envelope.FromRole != meridianv1.Role_ROLE_REPLICA || v.promises.State().GetVersion() == directory.LatestVersion:
+	case query.GetKnown() == nil:
+		// The replica reads only version 1, so the upgrade was never logged, and must not be awaited.
+		v.member.MarkHistoryHandled()
+	case query.Known.BranchId != 0:
+		v.upgrade.wasLost = true
 	}
 }
 

@@ -9,14 +9,14 @@ import (
 	"github.com/cinderholt/meridian/internal/delegation"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/vfs"
 )
 
 func TestUpgradeWaitsForEveryVoterAndGroup(t *testing.T) {
 	c := startCluster(t)
-	for _, name := range c.config.ListVoters() {
-		state := c.nodes[name].voter.promises.State()
-		state.Version, state.Directory.Version = 1, 0
-	}
+	c.returnToVersion1("a", "b", "c", "d", "e")
 	getVersionAfterReports := func(groups ...string) uint32 {
 		for range 40 {
 			for _, group := range groups {
@@ -35,4 +35,70 @@ func TestUpgradeWaitsForEveryVoterAndGroup(t *testing.T) {
 	require.Zero(t, getVersionAfterReports("a", "b", "c", "d", "e"))
 	c.isolateNodes()
 	require.EqualValues(t, directory.LatestVersion, getVersionAfterReports("a", "b", "c", "d", "e"))
+}
+
+// returnToVersion1 gives every voter a log of format version 1, and makes groups forget their directories.
+func (c *testCluster) returnToVersion1(groups ...string) {
+	state, err := delegation.NewState(c.config, nil)
+	require.NoError(c.t, err)
+	state.Version, state.Directory.Version = 1, 0
+	for _, lease := range directory.IterateLeases(state.Directory) {
+		if lease.Terms != nil {
+			lease.Terms.Regions, lease.Terms.Voters = nil, append([]string{"voter-a", "voter-b", "voter-c", "voter-d", "voter-e"}, lease.Terms.Voters...)
+		}
+	}
+	snapshot, err := delegation.EncodeState(state)
+	require.NoError(c.t, err)
+	clear(c.inFlight)
+	for _, name := range groups {
+		c.nodes[name].follower = directory.NewFollower(c.nodes[name])
+	}
+	for _, name := range c.config.ListVoters() {
+		fs, identity := vfs.NewMemory(), storage.Identity{Cluster: c.config.Cluster, Group: groupName, Node: name}
+		require.NoError(c.t, replication.Initialize(fs, "/data/"+groupName, identity, c.config.ListVoters(), snapshot))
+		c.nodes[name].startVoter(fs)
+	}
+	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil })
+	c.runFor(time.Second)
+}
+
+// startRolledBackCluster returns voters that have all rebooted with a log of format version 1.
+// Only group e, which is cut off, still has a directory of version 2.
+func startRolledBackCluster(t *testing.T) *testCluster {
+	c := startCluster(t)
+	c.isolateNodes("e")
+	c.returnToVersion1("a", "b", "c", "d")
+	for _, name := range c.config.ListVoters() {
+		fs := c.nodes[name].fs.Clone()
+		fs.Crash(c.random)
+		c.nodes[name].startVoter(fs)
+	}
+	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil })
+	return c
+}
+
+func TestUnprovenVersion1LogChangesNothingUntilItIsVerified(t *testing.T) {
+	c := startRolledBackCluster(t)
+	voter := c.findLeader().voter
+	expected := voter.Directory()
+	c.runFor(30 * time.Second) // Longer than the takeover of group e.
+	require.Same(t, expected, voter.Directory())
+	require.False(t, voter.acceptor.IsCaughtUp())
+
+	c.isolateNodes()
+	c.runUntil(time.Minute, func() bool { return voter.Directory().Recovery.GetVerifying() })
+	require.False(t, voter.acceptor.IsCaughtUp())
+}
+
+func TestUnprovenVersion1LogContinuesForAReplicaOfThatVersion(t *testing.T) {
+	c := startRolledBackCluster(t)
+	c.nodes["a"].Send(&peerpb.Envelope{To: c.findLeader().name, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: &peerpb.DirectoryQuery{KnownIndex: 1}}})
+	c.runUntil(5*time.Second, c.nodes["witness-1"].voter.acceptor.IsCaughtUp)
+}
+
+func TestUpgradedVoterIgnoresRenewalsOfVersion1(t *testing.T) {
+	c := startCluster(t)
+	c.nodes["a"].Send(&peerpb.Envelope{To: "witness-1", Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: &peerpb.LeaseRequest{Group: "a", BootId: 1}}})
+	c.runFor(time.Second)
+	require.Nil(t, c.nodes["a"].leaseReply)
 }

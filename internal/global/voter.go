@@ -99,8 +99,12 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_Replication:
 		v.member.Receive(envelope.From, body.Replication)
 	case *peerpb.Envelope_LeaseRequest:
-		v.acceptor.AnswerLeaseRequest(envelope)
+		// A group that has returned to a release without ForAcceptor would ignore its token ranges.
+		if body.LeaseRequest.GetForAcceptor() || v.Directory().GetVersion() < directory.LatestVersion {
+			v.acceptor.AnswerLeaseRequest(envelope)
+		}
 	case *peerpb.Envelope_DirectoryQuery:
+		v.inferReplicaVersion(envelope, body.DirectoryQuery)
 		v.answerDirectoryQuery(envelope, body.DirectoryQuery)
 	case *peerpb.Envelope_AcceptorReport:
 		if v.leader != nil {

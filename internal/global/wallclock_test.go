@@ -1,13 +1,10 @@
 package global
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cinderholt/meridian/internal/directory"
 )
 
 func TestMinorityOfWallClocksDoesNotSetTokens(t *testing.T) {
@@ -17,8 +14,11 @@ func TestMinorityOfWallClocksDoesNotSetTokens(t *testing.T) {
 			node.wallClockYear = year
 		}
 		c.runFor(2 * wallClockQueryInterval)
-		name := fmt.Sprint("year-", year)
-		created := directory.FindNamespace(c.requireAdminSuccess(newCreateRequest(name)).Directory, name)
-		require.WithinDuration(t, c.nodes["a"].WallTime(), time.Unix(0, created.TokenFloor), maxWallClockAge)
+		require.WithinDuration(t, c.nodes["a"].WallTime(), time.Unix(0, c.findLeader().voter.leader.getWallClock()), maxWallClockAge)
 	}
+}
+
+func TestLeaderLengthensTheInitialTokenRanges(t *testing.T) {
+	namespace := startCluster(t).findNamespace("a", "a")
+	require.EqualValues(t, 1<<44, namespace.TokenLimit-namespace.TokenFloor)
 }

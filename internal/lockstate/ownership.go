@@ -79,7 +79,7 @@ func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) er
 		}
 	}
 	maps.DeleteFunc(s.imports, func(name string, arriving *tableImport) bool {
-		return s.hasMoveEnded(name, arriving.progress.MoveId)
+		return s.hasMoveEnded(name, protocol.MoveID(arriving.progress.MoveId))
 	})
 	s.recountCapacity()
 	return nil
@@ -142,8 +142,8 @@ func (t *rules) isOutOfTokens() bool {
 	return t.revision > limit-min(sequenceReserve, (limit-floor)/8)
 }
 
-func (s *State) hasMoveEnded(name string, moveID uint64) bool {
-	return moveID <= s.view.Index && directory.FindNamespace(s.view, name).GetMove().GetId() != moveID
+func (s *State) hasMoveEnded(name string, moveID protocol.MoveID) bool {
+	return moveID.GetStartIndex() <= protocol.DirectoryIndex(s.view.Index) && protocol.MoveID(directory.FindNamespace(s.view, name).GetMove().GetId()) != moveID
 }
 
 // importChunk returns the progress of the import, or nil if chunk is obsolete.
@@ -151,7 +151,7 @@ func (s *State) hasMoveEnded(name string, moveID uint64) bool {
 // so every stream of that move ends in the same state.
 func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 	arriving := s.imports[chunk.Namespace]
-	if s.hasMoveEnded(chunk.Namespace, chunk.MoveId) || arriving != nil && arriving.progress.MoveId > chunk.MoveId {
+	if s.hasMoveEnded(chunk.Namespace, protocol.MoveID(chunk.MoveId)) || arriving != nil && arriving.progress.MoveId > chunk.MoveId {
 		return nil
 	}
 	if arriving == nil || arriving.progress.MoveId < chunk.MoveId || !arriving.progress.Complete && arriving.progress.StreamId < chunk.StreamId {

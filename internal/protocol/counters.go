@@ -15,3 +15,6 @@ type (
 	// MoveID identifies one planned move of a namespace.
 	MoveID uint64
 )
+
+// GetStartIndex returns the index of the first directory that lists the move.
+func (id MoveID) GetStartIndex() DirectoryIndex { return DirectoryIndex(id) }

@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/lockstate"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -134,7 +135,7 @@ func (r *Replica) receiveImportReply(from string, reply *peerpb.ImportReply) {
 	if r.leadership == nil {
 		return
 	}
-	outgoing := r.findOutgoingMove(reply.Namespace, reply.MoveId)
+	outgoing := r.findOutgoingMove(reply.Namespace, protocol.MoveID(reply.MoveId))
 	if outgoing == nil || outgoing.stream == nil {
 		return
 	}

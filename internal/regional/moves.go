@@ -127,8 +127,8 @@ func (r *Replica) refreshOutgoingMoves() {
 	r.frozenAt = frozenAt
 }
 
-func (r *Replica) findOutgoingMove(namespace string, moveID uint64) *outgoingMove {
-	return r.leadership.moves.byKey[moveKey{namespace, protocol.MoveID(moveID)}]
+func (r *Replica) findOutgoingMove(namespace string, moveID protocol.MoveID) *outgoingMove {
+	return r.leadership.moves.byKey[moveKey{namespace, moveID}]
 }
 
 func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
@@ -200,7 +200,7 @@ func (r *Replica) getSurrenderAge(table *lockstate.Table, now clock.Instant) tim
 	if r.leadership == nil {
 		return 0
 	}
-	if outgoing := r.findOutgoingMove(table.Namespace().Name, table.Namespace().Move.GetId()); outgoing != nil && outgoing.firstReportedAt != 0 {
+	if outgoing := r.findOutgoingMove(table.Namespace().Name, protocol.MoveID(table.Namespace().Move.GetId())); outgoing != nil && outgoing.firstReportedAt != 0 {
 		return now.Sub(outgoing.firstReportedAt)
 	}
 	return 0

@@ -81,7 +81,7 @@ var safetyMutations = []mutation{
 	{"SURRENDER_FROZEN", "lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
 	{"SURRENDER_APPLIED", "regional/moves.go", "case table.MayUnfreeze():", "case table.MayUnfreeze(): if outgoing.isDelivered() { r.reportSurrender(outgoing, now) }"},
 	{"IMPORT_FULL_TTL", "lockstate/ownership.go", "arriving.table.renewAllPresences(now)", ""},
-	{"TRANSFER_MOVE_ID", "delegation/moves.go", "move == nil || move.Id != moveID", "move == nil"},
+	{"TRANSFER_MOVE_ID", "delegation/moves.go", "move == nil || protocol.MoveID(move.Id) != moveID", "move == nil"},
 	{"TRANSFER_PROMISE", "delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},
 	{"TRANSFER_UNREVOKED", "delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},
 	{"SNAPSHOT_PROMISE", "delegation/promises.go", "p.PromiseEveryLease(now) // Guard SNAPSHOT_PROMISE", "//"},
