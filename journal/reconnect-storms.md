@@ -47,6 +47,19 @@ The final design and commit `2c1a8f9`, alternately, on 12 cores of a machine who
 The 1 s target is **missed** on one core. Each surviving gateway needs 1,350 handshakes of about 0.75 ms, which is the whole
 second, beside its other work. The failed requests waited 3 s for a connection.
 
+## Four cores
+
+One run each, below the peak rate, on a machine with a load average of 50 or more, so the latencies are upper bounds at best:
+
+| Scenario, operations/s | Connections per displaced client | Failed requests | Slowest acquire after each fault, s |
+|---|---|---|---|
+| `follower-freeze`, 18,000 | 1.00 | 0 | 0.82; 1.25; 0.72 |
+| `leader-kill`, 60,000, before | 2.6 | 273 | 4.2; 3.7; 1.0 |
+| `leader-kill`, 60,000 | 1.20 | 0 | 2.6; 3.1; 1.8 |
+| `mass-reconnect`, 60,000 | 1.35 | 20 | 3.3 |
+
+None of them lost a session.
+
 ## The cost of a handshake
 
 Median CPU time of the server's thread in µs, over 200 interleaved handshakes, three times, on a busy machine:

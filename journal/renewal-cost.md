@@ -17,7 +17,7 @@ CPU times are not: contention enlarges batches.
 | Keep it, unrenewed, until its deadline | A command that reuses it just before the deadline is granted to an attachment that ends, which blocks the lock for a TTL. Not built. |
 | **Do not renew it, and drop it after one renewal interval** | A reused attachment has missed at most one renewal. |
 
-Reads and renewals per lock operation fell from 2.88 to 0.49. On a shape that was not used before (350 equally popular
+Reads and renewals per lock operation fell from 2.88 to 0.49, in runs without watches. On a shape that was not used before (350 equally popular
 namespaces, 61 per session, a 5 s TTL, half of the grants read) they fell from 5.08 to 1.02.
 
 The server still logs the expiry of an abandoned attachment, because all replicas must agree on when its request IDs are forgotten.
