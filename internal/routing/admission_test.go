@@ -78,3 +78,13 @@ func TestOneIdentityCannotOccupyANodeWithStatusQueries(t *testing.T) {
 	operator.send(newStatusQuery("west-2"))
 	require.Len(t, takeSent[*peerpb.Envelope_AdminCall](f), maxQueriesPerNode+1)
 }
+
+func TestLowerLinkEpochIsAcceptedInReplyToALaterQuery(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	f.receiveLeaderInfo(&peerpb.LeaderInfo{LinkEpoch: 2})
+	f.advanceClock(actor.TickInterval)
+	f.receiveLeaderInfo(&peerpb.LeaderInfo{LinkEpoch: 1, SentAt: int64(f.router.environment.Now())})
+	client.send(newAcquire("east"))
+	require.EqualValues(t, 1, f.takeBatches()[0].GetBatch().LinkEpoch)
+}

@@ -37,8 +37,9 @@ type leaderState struct {
 	queriedAt    clock.Instant
 	// clearedAt is when the leader of term last denied that it leads.
 	clearedAt clock.Instant
-	// linkEpoch is the latest LeaderInfo.link_epoch of term.
-	linkEpoch int64
+	// linkEpoch is the latest LeaderInfo.link_epoch of term. It arrived at linkEpochAt.
+	linkEpoch   int64
+	linkEpochAt clock.Instant
 }
 
 // getRecipient returns the replica that gets batches of kind, or "".
@@ -74,10 +75,11 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	}
 	g.flow.SetDemand(flowcontrol.Demand{IsShared: info.IsShared, BulkGatewayCount: int(info.BulkGatewayCount)})
 	if from != g.leader || info.Term != g.term {
-		g.linkEpoch = info.LinkEpoch
+		g.linkEpoch, g.linkEpochAt = info.LinkEpoch, g.heardAt
 		g.setLeader(from, info.Term)
-	} else if info.LinkEpoch > g.linkEpoch {
-		g.linkEpoch = info.LinkEpoch
+	} else if info.LinkEpoch > g.linkEpoch || info.LinkEpoch < g.linkEpoch && sentAt > g.linkEpochAt {
+		// A later query gets a lower epoch if a rolled-back leader repeats its term after a reboot.
+		g.linkEpoch, g.linkEpochAt = info.LinkEpoch, g.heardAt
 		g.sendBatches(func(kind peerpb.BatchKind) bool { return kind == peerpb.BatchKind_BATCH_KIND_WRITE })
 	}
 }
