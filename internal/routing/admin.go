@@ -8,6 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -15,9 +16,10 @@ import (
 
 const (
 	maxAdminCalls = 4096
-	// maxQueriesPerNode bounds one identity's status and directory queries for one node, per
-	// tick or unanswered, because each costs that node time for every namespace.
+	// A status or directory query costs its node time for every namespace. One identity may
+	// have maxQueriesPerNode unanswered or in a burst, and queriesPerTick on average.
 	maxQueriesPerNode = 64
+	queriesPerTick    = 8
 	// maxAdminCallsPerIdentity keeps one identity's status queries from excluding operators.
 	maxAdminCallsPerIdentity = maxAdminCalls / 2
 	nodeCallTimeout          = 2 * time.Second
@@ -31,8 +33,9 @@ type adminRelay struct {
 	calls  []*adminCall
 	// lastVoter answered the last call for the global leader.
 	lastVoter string
-	// queryCounts has the queries that were unanswered at the last tick, or have started since.
-	queryCounts map[queryKey]int
+	// queryCounts falls in each tick, but not below the number of unanswered queries.
+	queryCounts    map[queryKey]int
+	queryRejection *meridianv1.Response
 }
 
 type queryKey struct {
@@ -57,11 +60,16 @@ type adminCall struct {
 	probeID uint64
 }
 
+func newAdminRelay(router *Router) *adminRelay {
+	return &adminRelay{router: router, queryCounts: map[queryKey]int{}, queryRejection: newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+		"the identity's status and directory queries for one node must not exceed %d at a time or %d per second",
+		maxQueriesPerNode, queriesPerTick*int(time.Second/actor.TickInterval))}
+}
+
 func (a *adminRelay) startCall(connection *Connection, requestID uint64, request *meridianv1.AdminRequest) {
 	router := a.router
 	if a.countQuery(connection, request) > maxQueriesPerNode {
-		connection.sendResponse(requestID, newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
-			"the identity has too many admin requests in progress for one node (%d)", maxQueriesPerNode))
+		connection.sendResponse(requestID, a.queryRejection)
 		return
 	}
 	call := &adminCall{
@@ -185,11 +193,24 @@ func (a *adminRelay) sendCall(call *adminCall) {
 	call.attemptCount++
 }
 
-func (a *adminRelay) tick() {
-	clear(a.queryCounts)
+func (a *adminRelay) decayQueryCounts() {
+	previousCounts := a.queryCounts
+	if len(previousCounts) == 0 {
+		return
+	}
+	a.queryCounts = map[queryKey]int{}
 	for _, call := range a.calls {
 		a.countQuery(call.connection, call.message.Request)
 	}
+	for key, count := range previousCounts {
+		if remainder := min(count, maxQueriesPerNode) - queriesPerTick; remainder > a.queryCounts[key] {
+			a.queryCounts[key] = remainder
+		}
+	}
+}
+
+func (a *adminRelay) tick() {
+	a.decayQueryCounts()
 	now := a.router.now
 	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
 		if now.Sub(call.startedAt) >= call.timeout {

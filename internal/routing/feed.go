@@ -8,6 +8,7 @@ package routing
 // new feed and reads each lock again; the leader then omits the values that are unchanged.
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -71,8 +72,7 @@ func (t *watchTable) restartFeed(feed *feed) {
 
 func (t *watchTable) refreshFeeds() {
 	// A rejected refresh removes its feed, which moves the last one, so that is visited first.
-	for index := len(t.feeds) - 1; index >= 0; index-- {
-		feed := t.feeds[index]
+	for _, feed := range slices.Backward(t.feeds) {
 		if t.router.now < feed.refreshAt {
 			continue
 		}

@@ -37,7 +37,7 @@ func (h *LatencyHistogram) addRequests(latency time.Duration, requestCount int) 
 func (r *Router) ListLatencies() []LatencyHistogram {
 	var histograms []LatencyHistogram
 	for _, group := range r.groups {
-		for kind := peerpb.BatchKind_BATCH_KIND_WRITE; kind < flowcontrol.KindCount; kind++ {
+		for kind := range flowcontrol.KindCount {
 			histogram := group.queues[kind].latencies
 			histogram.Group, histogram.Region, histogram.Kind = group.name, group.region, kind
 			histograms = append(histograms, histogram)

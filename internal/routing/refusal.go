@@ -36,13 +36,14 @@ func (r *Router) admitOrRefuse(
 	)
 	r.refusals = r.refusals[:0]
 	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
+		cost += flowcontrol.GetLocalCost(len(item), 1)
 		if admit(request, item) || request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
 			return
 		}
 		if request.Namespace != namespace {
 			namespace, failure = request.Namespace, describeFailure(request.Namespace)
 		}
-		failure.Id, cost = request.Id, cost+flowcontrol.GetLocalCost(len(item), 1)
+		failure.Id = request.Id
 		r.refusals = protocol.AppendItem(r.refusals, failure)
 		r.counters.countRefusal(failure.Status)
 	})

@@ -68,7 +68,7 @@ func NewRouter(environment actor.Environment) *Router {
 		batches:     map[uint64]*batch{},
 	}
 	r.watches = newWatchTable(r)
-	r.admin = &adminRelay{router: r, queryCounts: map[queryKey]int{}}
+	r.admin = newAdminRelay(r)
 	return r
 }
 
@@ -105,7 +105,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 	}
 	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
-		connection.localCost.Add(int64(flowcontrol.GetLocalCost(run.cost, run.requestCount)))
+		connection.localCost.Add(int64(flowcontrol.GetLocalCost(len(items), run.requestCount)))
 		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })
 		return
 	}
