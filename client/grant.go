@@ -58,15 +58,20 @@ func (g *Grant) Context() context.Context {
 	c.beginUpdate()
 	defer c.endUpdate()
 	if g.ctx == nil {
-		ctx, cancel := context.WithCancelCause(context.Background())
-		g.ctx = ctx
-		c.grantContextCount++
-		g.acquisition.SetEndHook(func(cause error) {
-			c.grantContextCount--
-			cancel(cause)
-		})
+		g.createContext(context.Background())
 	}
 	return g.ctx
+}
+
+// createContext requires the client's mutex.
+func (g *Grant) createContext(parent context.Context) {
+	ctx, cancel := context.WithCancelCause(parent)
+	g.ctx = ctx
+	g.client.grantContextCount++
+	g.acquisition.SetEndHook(func(cause error) {
+		g.client.grantContextCount--
+		cancel(cause)
+	})
 }
 
 // Release ends the grant at once, and returns nil when the release is durable.

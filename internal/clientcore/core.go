@@ -63,6 +63,8 @@ type Core struct {
 	lastCommandAt clock.Instant
 	// renewals has the unanswered RENEW requests, by ID.
 	renewals map[uint64]renewal
+	// electors has those that have not stopped polling.
+	electors []*Elector
 }
 
 // New returns a core that has no connection yet. Session IDs come from random.

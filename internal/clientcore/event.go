@@ -12,6 +12,15 @@ func (c *Core) handleEvent(event *meridianv1.Response) {
 				c.scheduleRenewal(a, c.now)
 			}
 		}
+		for _, elector := range c.electors {
+			elector.poll.sendWithin(0)
+		}
+	case meridianv1.Event_EVENT_ASSIGNMENT_CHANGED:
+		for _, elector := range c.electors {
+			if elector.poll.memberID == event.SessionId {
+				elector.poll.sendWithin(0)
+			}
+		}
 	default: // Events of later protocol revisions are ignored.
 	}
 }

@@ -1,6 +1,9 @@
 package lockstate
 
-import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/electionset"
+)
 
 // call is one request in progress, with this replica's local knowledge.
 type call struct {
@@ -10,6 +13,7 @@ type call struct {
 	// leaseMilliseconds is how long the namespace's lease covers a client.
 	leaseMilliseconds uint32
 	logsRenewals      bool
+	electionSets      *electionset.Registry
 }
 
 // applyRequest executes a logged request. Its effect on the replicated state

@@ -20,6 +20,8 @@ func (t *Table) answerRead(c *call) {
 		t.validateToken(c)
 	case meridianv1.Operation_OPERATION_LIST:
 		t.listRecords(c)
+	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
+		t.pollElectionSet(c)
 	default:
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "operation %s is not a read", request.Operation)
 	}

@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/electionset"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -43,6 +44,7 @@ type State struct {
 	prefetchSum    uint32
 	call           call
 	counters       Counters
+	electionSets   electionset.Registry
 }
 
 // Counters holds a replica's totals.
@@ -175,7 +177,7 @@ func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) {
 func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func(*Table, *call)) (requestCount uint64) {
 	c := &s.call
 	c.Context, c.maxTTLMilliseconds, c.logsRenewals = context, s.view.DurationMs, s.LogsRenewals()
-	c.route.Gateway, c.version = context.GetGatewayID(batch.Gateway), s.version
+	c.route.Gateway, c.version, c.electionSets = context.GetGatewayID(batch.Gateway), s.version, &s.electionSets
 
 	var table *Table
 	count := 0

@@ -31,6 +31,7 @@ type capability struct {
 var capabilities = []capability{
 	{name: "strict-requests"},
 	{name: "final-try", minClusterVersion: 2},
+	{name: "election-sets", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.ElectionSet != nil }},
 }
 
 // ListCapabilities returns the names of the capabilities of a cluster at version.

@@ -72,6 +72,8 @@ var operations = [...]OperationInfo{
 	meridianv1.Operation_OPERATION_PING:           {},
 	// A query needs only RightRead.
 	meridianv1.Operation_OPERATION_ADMIN: {Right: RightAdmin, fields: fieldAdmin},
+
+	meridianv1.Operation_OPERATION_POLL_ELECTION_SET: {Path: PathRead, Right: RightLock, fields: lockFields | fieldElectionSet},
 }
 
 // DescribeOperation returns the zero value for an unknown operation.

@@ -30,12 +30,13 @@ const (
 	fieldSuccessor
 	fieldList
 	fieldAdmin
+	fieldElectionSet
 
 	lockFields = fieldNamespace | fieldName
 )
 
 var fieldNames = [...]string{
-	"namespace", "name", "value", "attach", "additional_names", "session_ids or incarnations", "successor", "list", "admin",
+	"namespace", "name", "value", "attach", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
 }
 
 // ValidateRequest checks everything about a client's request that does not
@@ -82,7 +83,8 @@ func getPresentFields(request *meridianv1.Request) fieldSet {
 		selectField(fieldSessions, len(request.SessionIds)+len(request.Incarnations) > 0) |
 		selectField(fieldSuccessor, request.Successor != "") |
 		selectField(fieldList, request.List != nil) |
-		selectField(fieldAdmin, request.Admin != nil)
+		selectField(fieldAdmin, request.Admin != nil) |
+		selectField(fieldElectionSet, request.ElectionSet != nil)
 }
 
 func selectField(field fieldSet, isPresent bool) fieldSet {
@@ -153,6 +155,8 @@ func validateOperands(request *meridianv1.Request) error {
 		return validateRenewal(len(request.SessionIds), len(request.Incarnations))
 	case meridianv1.Operation_OPERATION_LIST:
 		return validateListQuery(request.List)
+	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
+		return validateElectionSetPoll(request.Name, request.ElectionSet)
 	case meridianv1.Operation_OPERATION_ADMIN:
 		return validateAdminRequest(request.Admin)
 	default:

@@ -60,6 +60,7 @@ type leadership struct {
 func (r *Replica) SetLeadership(isLeader bool) {
 	if !isLeader {
 		r.leadership = nil
+		r.state.DropElectionSets()
 		return
 	}
 	now := r.environment.Now()

@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/redundancy", "internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/transport"},
 	{"internal/directory", "internal/flowcontrol", "internal/quorum", "internal/replication"},
-	{"internal/acceptor"},
+	{"internal/acceptor", "internal/electionset"},
 	{"internal/clusterstatus", "internal/delegation", "internal/lockstate"},
 	{"internal/global", "internal/regional", "internal/routing"},
 	{"internal/gateway", "internal/metrics"},
@@ -40,7 +40,7 @@ var layers = [][]string{
 // deterministicTrees run in the simulator, so they must not import operatingSystemPackages.
 var (
 	deterministicTrees = []string{
-		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/flowcontrol", "internal/global", "internal/lockstate",
+		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/electionset", "internal/flowcontrol", "internal/global", "internal/lockstate",
 		"internal/quorum", "internal/redundancy", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
 	}
 	operatingSystemPackages = []string{

@@ -40,16 +40,21 @@ func (c *client) acquire(acquisition *clientcore.Acquisition, onGrant func(*gran
 		if err != nil {
 			s.tracef("%s did not acquire %s/%v: %v", c.name, acquisition.Namespace, names, err)
 		} else if acquisition.Deadline() != 0 { // One frame can both start and end a grant.
-			granted := &grant{
-				Acquisition: acquisition, client: c, token: acquisition.Token(), holderName: c.name, holderClock: c.clock,
-				names: names, ttl: owner.ttl, deadline: acquisition.Deadline(),
-			}
-			s.recordGrant(granted)
-			c.grants = append(c.grants, granted)
-			granted.SetEndHook(granted.recordEnd)
-			onGrant(granted)
+			onGrant(c.trackGrant(acquisition, names, owner.ttl))
 		}
 	}))
+}
+
+// trackGrant checks a grant now, and until it ends.
+func (c *client) trackGrant(acquisition *clientcore.Acquisition, names []string, ttl time.Duration) *grant {
+	granted := &grant{
+		Acquisition: acquisition, client: c, token: acquisition.Token(), holderName: c.name, holderClock: c.clock,
+		names: names, ttl: ttl, deadline: acquisition.Deadline(),
+	}
+	c.simulation.recordGrant(granted)
+	c.grants = append(c.grants, granted)
+	granted.SetEndHook(granted.recordEnd)
+	return granted
 }
 
 func (g *grant) release(successor string) {

@@ -23,8 +23,11 @@ var RandomOutages = Scenario{"random-outages", (*simulation).runRandomOutages}
 // RandomOverload draws a flood by one identity, and checks that it harms no other.
 var RandomOverload = Scenario{"random-overload", (*simulation).runRandomOverload}
 
+// RandomElections draws the faults of Random, while the members of an election set come and go.
+var RandomElections = Scenario{"random-elections", (*simulation).runRandomElections}
+
 // Randomized lists the scenarios that draw their faults from the seed.
-var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomOutages, RandomOverload}
+var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomOutages, RandomOverload, RandomElections}
 
 // Directed lists the scenarios for sequences of faults that Random rarely draws.
 var Directed = []Scenario{

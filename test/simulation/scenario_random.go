@@ -35,10 +35,15 @@ func (s *simulation) startRandomRun() {
 	})
 }
 
-// runRandomFaults enables a random subset of the faults and operations, since a
-// run with all of them rarely gets far in any one direction.
 func (s *simulation) runRandomFaults() {
 	s.startRandomRun()
+	s.injectRandomFaults()
+	s.checkRecovery()
+}
+
+// injectRandomFaults enables a random subset of the faults, since a run with all of
+// them rarely gets far in any one direction. It returns at faultsEndAt.
+func (s *simulation) injectRandomFaults() {
 	enabled := []fault{drawItem(s.random, faults...)}
 	for _, kind := range drawSubset(s.random, faults, drawItem(s.random, 0.1, 0.25, 0.5)) {
 		enabled = append(enabled, slices.Repeat([]fault{kind}, kind.weight)...)
@@ -50,7 +55,6 @@ func (s *simulation) runRandomFaults() {
 		// Some faults come in bursts.
 		s.runFor(min(s.random.drawDuration(0, drawItem(s.random, meanInterval/8, 3*meanInterval, 3*meanInterval)), s.faultsEndAt-s.now))
 	}
-	s.checkRecovery()
 }
 
 // drawTarget favors leaders.

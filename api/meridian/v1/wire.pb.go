@@ -66,6 +66,8 @@ const (
 	// Answers OK, with the gateway's region in message.
 	Operation_OPERATION_PING  Operation = 15
 	Operation_OPERATION_ADMIN Operation = 16
+	// Declares a member of the election set name, and returns its assignment. It is not logged.
+	Operation_OPERATION_POLL_ELECTION_SET Operation = 17
 )
 
 // Enum value maps for Operation.
@@ -88,25 +90,27 @@ var (
 		14: "OPERATION_UNWATCH",
 		15: "OPERATION_PING",
 		16: "OPERATION_ADMIN",
+		17: "OPERATION_POLL_ELECTION_SET",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":    0,
-		"OPERATION_ACQUIRE":        1,
-		"OPERATION_RELEASE":        2,
-		"OPERATION_CANCEL":         3,
-		"OPERATION_PROCLAIM":       4,
-		"OPERATION_OPEN_SESSION":   5,
-		"OPERATION_CLOSE_SESSION":  6,
-		"OPERATION_FORCE_RELEASE":  7,
-		"OPERATION_DISCONNECT":     8,
-		"OPERATION_RENEW":          9,
-		"OPERATION_GET":            10,
-		"OPERATION_VALIDATE_TOKEN": 11,
-		"OPERATION_LIST":           12,
-		"OPERATION_WATCH":          13,
-		"OPERATION_UNWATCH":        14,
-		"OPERATION_PING":           15,
-		"OPERATION_ADMIN":          16,
+		"OPERATION_UNSPECIFIED":       0,
+		"OPERATION_ACQUIRE":           1,
+		"OPERATION_RELEASE":           2,
+		"OPERATION_CANCEL":            3,
+		"OPERATION_PROCLAIM":          4,
+		"OPERATION_OPEN_SESSION":      5,
+		"OPERATION_CLOSE_SESSION":     6,
+		"OPERATION_FORCE_RELEASE":     7,
+		"OPERATION_DISCONNECT":        8,
+		"OPERATION_RENEW":             9,
+		"OPERATION_GET":               10,
+		"OPERATION_VALIDATE_TOKEN":    11,
+		"OPERATION_LIST":              12,
+		"OPERATION_WATCH":             13,
+		"OPERATION_UNWATCH":           14,
+		"OPERATION_PING":              15,
+		"OPERATION_ADMIN":             16,
+		"OPERATION_POLL_ELECTION_SET": 17,
 	}
 )
 
@@ -231,6 +235,8 @@ const (
 	Event_EVENT_GRANTED Event = 1
 	// Events may have been lost. Renew every attachment that has waiters now.
 	Event_EVENT_RESYNC Event = 2
+	// The election set member whose member_id is in session_id should poll now.
+	Event_EVENT_ASSIGNMENT_CHANGED Event = 8
 )
 
 // Enum value maps for Event.
@@ -239,11 +245,13 @@ var (
 		0: "EVENT_UNSPECIFIED",
 		1: "EVENT_GRANTED",
 		2: "EVENT_RESYNC",
+		8: "EVENT_ASSIGNMENT_CHANGED",
 	}
 	Event_value = map[string]int32{
-		"EVENT_UNSPECIFIED": 0,
-		"EVENT_GRANTED":     1,
-		"EVENT_RESYNC":      2,
+		"EVENT_UNSPECIFIED":        0,
+		"EVENT_GRANTED":            1,
+		"EVENT_RESYNC":             2,
+		"EVENT_ASSIGNMENT_CHANGED": 8,
 	}
 )
 
@@ -458,7 +466,8 @@ type Request struct {
 	// increments notification_count.
 	SingleUse bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
 	// PING: also answer with capabilities.
-	ListCapabilities bool `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
+	ListCapabilities bool             `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
+	ElectionSet      *ElectionSetPoll `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -640,6 +649,13 @@ func (x *Request) GetListCapabilities() bool {
 	return false
 }
 
+func (x *Request) GetElectionSet() *ElectionSetPoll {
+	if x != nil {
+		return x.ElectionSet
+	}
+	return nil
+}
+
 // Attach creates a session's attachment to a namespace if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +753,8 @@ type Response struct {
 	// waiter that the namespace had when the request arrived.
 	SessionsLost bool `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	// The features that the gateway and all other servers support.
-	Capabilities  []string `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	Capabilities  []string          `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	ElectionSet   *ElectionSetReply `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +918,13 @@ func (x *Response) GetSessionsLost() bool {
 func (x *Response) GetCapabilities() []string {
 	if x != nil {
 		return x.Capabilities
+	}
+	return nil
+}
+
+func (x *Response) GetElectionSet() *ElectionSetReply {
+	if x != nil {
+		return x.ElectionSet
 	}
 	return nil
 }
@@ -1343,11 +1367,11 @@ var File_api_meridian_v1_wire_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/meridian/v1/wire.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\"@\n" +
+	"\x1aapi/meridian/v1/wire.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1eapi/meridian/v1/election.proto\"@\n" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xcb\x05\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\x8c\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1374,11 +1398,12 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnly\x12\x1d\n" +
 	"\n" +
 	"single_use\x18\x15 \x01(\bR\tsingleUse\x12+\n" +
-	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilitiesJ\x04\b\x13\x10\x14\"K\n" +
+	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilities\x12?\n" +
+	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSetJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xad\x05\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xef\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1402,7 +1427,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
-	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\"\xeb\x01\n" +
+	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\x12@\n" +
+	"\felection_set\x18( \x01(\v2\x1d.meridian.v1.ElectionSetReplyR\velectionSet\"\xeb\x01\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -1442,7 +1468,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"lock_count\x18\x05 \x01(\rR\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked*\xa1\x03\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked*\xc2\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -1461,7 +1487,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0fOPERATION_WATCH\x10\r\x12\x15\n" +
 	"\x11OPERATION_UNWATCH\x10\x0e\x12\x12\n" +
 	"\x0eOPERATION_PING\x10\x0f\x12\x13\n" +
-	"\x0fOPERATION_ADMIN\x10\x10*\xc3\x02\n" +
+	"\x0fOPERATION_ADMIN\x10\x10\x12\x1f\n" +
+	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11*\xc3\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_QUEUED\x10\x01\x12\x11\n" +
@@ -1476,11 +1503,12 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x15STATUS_ALREADY_EXISTS\x10\n" +
 	"\x12\x1c\n" +
 	"\x18STATUS_PERMISSION_DENIED\x10\v\x12\x1e\n" +
-	"\x1aSTATUS_FAILED_PRECONDITION\x10\f*C\n" +
+	"\x1aSTATUS_FAILED_PRECONDITION\x10\f*a\n" +
 	"\x05Event\x12\x15\n" +
 	"\x11EVENT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rEVENT_GRANTED\x10\x01\x12\x10\n" +
-	"\fEVENT_RESYNC\x10\x02*i\n" +
+	"\fEVENT_RESYNC\x10\x02\x12\x1c\n" +
+	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b*i\n" +
 	"\bListKind\x12\x19\n" +
 	"\x15LIST_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fLIST_KIND_LOCKS\x10\x01\x12\x15\n" +
@@ -1502,22 +1530,24 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
-	(Operation)(0),        // 0: meridian.v1.Operation
-	(Status)(0),           // 1: meridian.v1.Status
-	(Event)(0),            // 2: meridian.v1.Event
-	(ListKind)(0),         // 3: meridian.v1.ListKind
-	(*RequestFrame)(nil),  // 4: meridian.v1.RequestFrame
-	(*ResponseFrame)(nil), // 5: meridian.v1.ResponseFrame
-	(*Request)(nil),       // 6: meridian.v1.Request
-	(*Attach)(nil),        // 7: meridian.v1.Attach
-	(*Response)(nil),      // 8: meridian.v1.Response
-	(*LockState)(nil),     // 9: meridian.v1.LockState
-	(*ListQuery)(nil),     // 10: meridian.v1.ListQuery
-	(*ListPage)(nil),      // 11: meridian.v1.ListPage
-	(*WaiterState)(nil),   // 12: meridian.v1.WaiterState
-	(*SessionState)(nil),  // 13: meridian.v1.SessionState
-	(*AdminRequest)(nil),  // 14: meridian.v1.AdminRequest
-	(*AdminResponse)(nil), // 15: meridian.v1.AdminResponse
+	(Operation)(0),           // 0: meridian.v1.Operation
+	(Status)(0),              // 1: meridian.v1.Status
+	(Event)(0),               // 2: meridian.v1.Event
+	(ListKind)(0),            // 3: meridian.v1.ListKind
+	(*RequestFrame)(nil),     // 4: meridian.v1.RequestFrame
+	(*ResponseFrame)(nil),    // 5: meridian.v1.ResponseFrame
+	(*Request)(nil),          // 6: meridian.v1.Request
+	(*Attach)(nil),           // 7: meridian.v1.Attach
+	(*Response)(nil),         // 8: meridian.v1.Response
+	(*LockState)(nil),        // 9: meridian.v1.LockState
+	(*ListQuery)(nil),        // 10: meridian.v1.ListQuery
+	(*ListPage)(nil),         // 11: meridian.v1.ListPage
+	(*WaiterState)(nil),      // 12: meridian.v1.WaiterState
+	(*SessionState)(nil),     // 13: meridian.v1.SessionState
+	(*AdminRequest)(nil),     // 14: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),  // 15: meridian.v1.ElectionSetPoll
+	(*AdminResponse)(nil),    // 16: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil), // 17: meridian.v1.ElectionSetReply
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	6,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
@@ -1526,20 +1556,22 @@ var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	7,  // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
 	10, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
 	14, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
-	1,  // 6: meridian.v1.Response.status:type_name -> meridian.v1.Status
-	2,  // 7: meridian.v1.Response.event:type_name -> meridian.v1.Event
-	9,  // 8: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	11, // 9: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	15, // 10: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	3,  // 11: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	9,  // 12: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	12, // 13: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	13, // 14: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 6: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
+	1,  // 7: meridian.v1.Response.status:type_name -> meridian.v1.Status
+	2,  // 8: meridian.v1.Response.event:type_name -> meridian.v1.Event
+	9,  // 9: meridian.v1.Response.state:type_name -> meridian.v1.LockState
+	11, // 10: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	16, // 11: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	17, // 12: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	3,  // 13: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	9,  // 14: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	12, // 15: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	13, // 16: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -1548,6 +1580,7 @@ func file_api_meridian_v1_wire_proto_init() {
 		return
 	}
 	file_api_meridian_v1_admin_proto_init()
+	file_api_meridian_v1_election_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

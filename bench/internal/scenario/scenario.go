@@ -84,6 +84,7 @@ func ListScenarios() []Scenario {
 			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runMove,
 		},
 		{Name: "handoff", Description: "leaders resign to the next or a named candidate; a client closes cleanly", run: runHandoff},
+		{Name: "election-set", Description: "T15: 100 instances share 12,000 elections, and are redeployed one at a time", run: runElectionSet},
 		{Name: "saturation", Description: "a closed loop at capacity causes no election", run: runSaturation},
 		{Name: "overload", Description: "several times capacity, with retries, pollers and stalled watchers", run: runOverload},
 		{Name: "noisy-neighbor", Description: "another identity floods with each kind of request in turn", run: noisyNeighbor{hotRegion}.run},

@@ -61,7 +61,7 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 		return err
 	}
 	defer t.cluster.Stop()
-	if err = scenario.run(ctx, t); err == nil {
+	if err = scenario.run(ctx, t); err == nil && t.outcome.Load != nil {
 		t.recordChecks()
 	}
 	for _, pool := range t.pools {
