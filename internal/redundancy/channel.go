@@ -6,7 +6,7 @@
 // datagrams, and the peer acknowledges what it has. The channel then also sends each
 // envelope in datagrams, which do not wait for a retransmission:
 //   - While packets are lost, it sends up to maxCopyCount copies, a few milliseconds apart.
-//   - While acknowledgements are late, or the direct path is down or much slower, it
+//   - When an acknowledgement is late, and while the direct path is down or much slower, it
 //     hedges: it also sends copies through the fastest relay in a third region.
 //
 // The receiver delivers the first copy to arrive and drops the others. A channel only
@@ -28,12 +28,11 @@ const (
 	// An active channel with nothing to send checks for late acknowledgements every
 	// waitingPollInterval. If it expects none, it only has to send probes.
 	waitingPollInterval     = 20 * time.Millisecond
-	acknowledgementInterval = 10 * time.Millisecond
-	// lateMargin is how much longer than a round trip an acknowledgement may take.
-	lateMargin = 50 * time.Millisecond
-	// activeDuration and hedgeDuration count from the last reason to be active or to hedge.
+	acknowledgementInterval = 15 * time.Millisecond
+	// activeDuration counts from the last sign of a stall or a loss.
 	activeDuration = 10 * time.Second
-	hedgeDuration  = time.Second
+	// maxStallMargin is how much longer than a round trip a stall may be and activate nothing.
+	maxStallMargin = time.Second
 	// After idleTimeout without an envelope to send, a channel is inactive. After as long
 	// without a packet from the peer, it sends only probes.
 	idleTimeout = 5 * time.Second
@@ -55,12 +54,10 @@ type Channel[N comparable] struct {
 	routes   [routeCount]route
 	paths    pathSet[N]
 	loss     lossMeter
+	hedger   hedger
 
 	activatedAt, activeUntil time.Time
-	// needsRelayUntil follows from local measurements, and hedgeUntil also from the peer's.
-	// Only the former is reported, or two nodes would keep each other hedging.
-	needsRelayUntil, hedgeUntil time.Time
-	addedAt, polledAt           time.Time
+	addedAt, polledAt        time.Time
 
 	// heardAt is the time of the peer's last packet, and probedAt of its last probe.
 	heardAt, probedAt time.Time
@@ -87,6 +84,13 @@ func NewChannel[N comparable](seed uint64, now time.Time) *Channel[N] {
 
 // SetRelays replaces the possible relays. Each element has one region's, best first.
 func (c *Channel[N]) SetRelays(regions [][]N) { c.paths.setRelays(regions) }
+
+// ReportStall takes the time for which a ping on TCP has been unanswered, and activates the channel if that is too long.
+func (c *Channel[N]) ReportStall(stall, roundTrip time.Duration, now time.Time) {
+	if stall > roundTrip+min(2*c.hedger.getMargin(), maxStallMargin) {
+		c.Activate(roundTrip, now)
+	}
+}
 
 // Activate reports that TCP is stalled or loses packets. roundTrip is the link's normal one.
 func (c *Channel[N]) Activate(roundTrip time.Duration, now time.Time) {
@@ -119,6 +123,7 @@ func (c *Channel[N]) AddEnvelope(envelope *peerpb.Envelope, now time.Time) {
 
 // Tick must be called several times per second, also while the channel is inactive.
 func (c *Channel[N]) Tick(now time.Time) {
+	c.hedger.decayMargin(now)
 	maxAge := inactiveRetention
 	if c.isActive(now) {
 		maxAge = activeRetention
@@ -164,10 +169,10 @@ func (c *Channel[N]) HandlePacket(packet Packet[N], now time.Time) ([]Packet[N],
 	c.loss.addPacket(getRouteKind(packet.Relay), packet.LinkPacket, now)
 	c.heardAt, c.requestedCopyCount, c.isCongested = now, int(min(packet.CopyCount, maxCopyCount)), packet.IsCongested
 	if packet.NeedsRelay {
-		c.hedgeUntil = now.Add(hedgeDuration)
+		c.hedger.extendHedging(now)
 		c.paths.suggestRelay(packet.Relay)
 	}
-	if now.Before(c.hedgeUntil) || c.getCopyCount(now) > 0 {
+	if c.hedger.isHedging(now) || c.getCopyCount(now) > 0 {
 		c.extendActivity(now)
 	}
 	if packet.ProbeEcho != 0 {
@@ -191,7 +196,7 @@ func (c *Channel[N]) Poll(now time.Time) (packets []Packet[N], delay time.Durati
 	var copyCounts [routeCount]int
 	if c.isActive(now) {
 		copyCounts = c.selectCopyCounts(now)
-		for _, relay := range c.paths.selectProbes(now.Before(c.hedgeUntil), now) {
+		for _, relay := range c.paths.selectProbes(c.hedger.isHedging(now), now) {
 			packets = append(packets, c.completeProbe(relay, &peerpb.LinkPacket{Probe: c.paths.encodeTime(now)}, now))
 		}
 	}
@@ -223,20 +228,18 @@ func (c *Channel[N]) Poll(now time.Time) (packets []Packet[N], delay time.Durati
 // selectCopyCounts decides how often each route carries an envelope, and which envelopes it carries again.
 func (c *Channel[N]) selectCopyCounts(now time.Time) (copyCounts [routeCount]int) {
 	hasRelayFailed := c.paths.selectRelay()
-	if c.isAcknowledgementLate(now) || c.paths.isRelayBetter() {
-		c.needsRelayUntil, c.hedgeUntil = now.Add(hedgeDuration), now.Add(hedgeDuration)
-	}
+	c.hedger.updateState(c.paths.isRelayAhead(), c.isAcknowledgementLate(now), now)
 	if min(now.Sub(c.heardAt), now.Sub(c.activatedAt)) >= idleTimeout {
 		return copyCounts
 	}
 	for lane := range c.outgoing {
-		c.outgoing[lane].rewindIfLost(now.Add(-c.paths.getRoundTrip() - retransmissionMargin))
+		c.outgoing[lane].rewindIfLost(now.Add(-c.paths.getRoundTrip() - c.hedger.getMargin() - retransmissionMargin))
 		if hasRelayFailed {
 			c.outgoing[lane].cursors[relayedRoute] = cursor{}
 		}
 	}
 	copyCounts[directRoute] = c.getCopyCount(now)
-	if now.Before(c.hedgeUntil) {
+	if c.hedger.isHedging(now) {
 		copyCounts[directRoute] = max(copyCounts[directRoute], 1)
 		if c.paths.selected.getRank() < downRank {
 			copyCounts[relayedRoute] = copyCounts[directRoute]
@@ -247,14 +250,16 @@ func (c *Channel[N]) selectCopyCounts(now time.Time) (copyCounts [routeCount]int
 
 // isAcknowledgementLate ignores the bulk lane, whose envelopes take long to transmit.
 func (c *Channel[N]) isAcknowledgementLate(now time.Time) bool {
-	cutoff := now.Add(-c.paths.getRoundTrip() - lateMargin)
+	cutoff := now.Add(-c.paths.direct.roundTrip - c.hedger.getMargin())
 	return c.outgoing[peerpb.Lane_LANE_CONTROL].hasOlder(cutoff) || c.outgoing[peerpb.Lane_LANE_DATA].hasOlder(cutoff)
 }
 
 func (c *Channel[N]) getPollDelay(now time.Time) time.Duration {
 	switch {
-	case c.owesAcknowledgement || c.routes[directRoute].isBusy() || c.routes[relayedRoute].isBusy():
+	case c.routes[directRoute].isBusy(now) || c.routes[relayedRoute].isBusy(now):
 		return PollInterval
+	case c.owesAcknowledgement:
+		return acknowledgementInterval - now.Sub(c.acknowledgedAt)
 	case !c.isActive(now):
 		return 0
 	}
@@ -281,6 +286,6 @@ func (c *Channel[N]) completePacket(relay N, packet *peerpb.LinkPacket, now time
 		packet.Acknowledgements[lane] = c.incoming[lane].getAcknowledgement()
 	}
 	packet.CopyCount, packet.IsCongested = uint32(c.loss.getCopyCount(now)), now.Before(c.loss.congestedUntil)
-	packet.NeedsRelay = now.Before(c.needsRelayUntil)
+	packet.NeedsRelay = c.hedger.needsRelay(now)
 	return Packet[N]{relay, packet}
 }

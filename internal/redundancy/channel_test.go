@@ -16,7 +16,7 @@ import (
 func newLossyNetwork(t *testing.T, seed uint64) *testNetwork {
 	n := newTestNetwork(t, seed)
 	n.lossRate = 0.03
-	n.sendTraffic(5 * time.Second)
+	n.sendTraffic(marginHalfLife + 2*time.Second)
 	n.latencies = nil
 	return n
 }
@@ -60,6 +60,27 @@ func TestConstantDelayOnAllPathsEndsHedging(t *testing.T) {
 	n.sendTraffic(12 * time.Second)
 	require.Equal(t, []string{direct}, n.listUsedPaths())
 	n.requireAllDelivered((directDelay + time.Second) * 5 / 4)
+}
+
+// A busy machine delays all paths alike, and copies would only add to its load.
+func TestSlowPeerGetsFewCopies(t *testing.T) {
+	const envelopeCount, size = 1200, 100
+	n := newTestNetwork(t, 1)
+	normalDelays := maps.Clone(n.delays)
+	for millisecond := range 100 * envelopeCount {
+		// The peer pauses for 400 ms of every second.
+		pause := time.Duration(max(400-millisecond%1000, 0)) * time.Millisecond
+		for name, delay := range normalDelays {
+			n.delays[name] = delay + pause
+		}
+		if millisecond%100 == 0 {
+			n.channels[0].ReportStall(2*directDelay+pause, 2*directDelay, n.now)
+			envelope, arrival := n.addEnvelope(dataLane, size), n.now.Add(n.delays[direct])
+			n.arrivals[arrival] = append(n.arrivals[arrival], func() { n.channels[1].HandleEnvelope(dataLane, envelope, n.now) })
+		}
+		n.advanceClock(time.Millisecond)
+	}
+	require.Less(t, n.copiedSizes[direct], envelopeCount*size/5)
 }
 
 func TestRelayChangesOnlyForAClearGain(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	maxUnansweredCount = 4
 	// Another relay replaces the selected one only if it is faster by switchMargin.
 	switchMargin = 15 * time.Millisecond
+	// minRelayLead allows for one lost probe, and for a healthy link that is a little slower than a relay.
+	minRelayLead = 2*fastProbeInterval + lateMargin
 
 	// A relay that has not answered yet ranks below those that have, and above those that are down.
 	downRank       = time.Duration(math.MaxInt64)
@@ -100,7 +102,7 @@ func (s *pathSet[N]) selectProbes(isHedging bool, now time.Time) (relays []N) {
 	}
 	for p := range s.visitCandidates {
 		interval := slowProbeInterval
-		if isHedging && p == s.selected && !p.isDown() {
+		if (isHedging || s.direct.isDown()) && p == s.selected && !p.isDown() {
 			interval = fastProbeInterval
 		}
 		if p.startProbe(interval, now) {
@@ -152,15 +154,15 @@ func (s *pathSet[N]) selectRelay() (hasFailed bool) {
 	return selectedRank >= unmeasuredRank
 }
 
-// isRelayBetter requires a wide margin, because a healthy link may be a little slower than a relay.
-func (s *pathSet[N]) isRelayBetter() bool {
-	rank := s.selected.getRank()
-	return rank < unmeasuredRank && (s.direct.isDown() || s.direct.roundTrip > rank+rank/2+lateMargin)
+// isRelayAhead reports whether the selected relay has echoed a much later probe than the direct
+// path has. A slow peer delays both paths, and so never causes that.
+func (s *pathSet[N]) isRelayAhead() bool {
+	return s.selected.getRank() < unmeasuredRank && s.selected.answeredProbe > s.direct.answeredProbe+uint64(minRelayLead)
 }
 
 // getRoundTrip returns the time in which the paths in use should deliver an acknowledgement.
 func (s *pathSet[N]) getRoundTrip() time.Duration {
-	if s.isRelayBetter() {
+	if s.isRelayAhead() {
 		return s.selected.roundTrip
 	}
 	return s.direct.roundTrip

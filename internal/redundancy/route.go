@@ -19,7 +19,7 @@ const (
 	maxCopyRate      = 2 << 20
 	maxBurstDuration = 10 * time.Millisecond
 	// The last of several copies is rarely needed, so it waits lastCopyDelay to outlast a burst of loss.
-	lastCopyDelay = 25 * time.Millisecond
+	lastCopyDelay = waitingPollInterval
 )
 
 type routeKind int
@@ -52,7 +52,9 @@ type repeat struct {
 	dueAt          time.Time
 }
 
-func (r *route) isBusy() bool { return len(r.repeats) > 0 || r.isRateLimited }
+func (r *route) isBusy(now time.Time) bool {
+	return r.isRateLimited || slices.ContainsFunc(r.repeats, func(next repeat) bool { return !now.Before(next.dueAt) })
+}
 
 func (r *route) dropFragments() { r.repeats, r.isRateLimited = nil, false }
 

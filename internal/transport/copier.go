@@ -11,12 +11,8 @@ import (
 	"github.com/cinderholt/meridian/internal/redundancy"
 )
 
-const (
-	// A connection is stalled once a ping is unanswered for stallMargin longer than its
-	// handshake's round trip, or than maxHealthyRoundTrip.
-	stallMargin         = 100 * time.Millisecond
-	maxHealthyRoundTrip = 350 * time.Millisecond
-)
+// maxHealthyRoundTrip bounds a link's normal round trip, in case it was slow during its handshake.
+const maxHealthyRoundTrip = 350 * time.Millisecond
 
 // copier runs the redundancy.Channel for one peer in another region.
 type copier struct {
@@ -96,6 +92,10 @@ func (c *copier) activateChannel(roundTrip time.Duration) {
 	c.updateChannel(func(now time.Time) { c.channel.Activate(roundTrip, now) })
 }
 
+func (c *copier) reportStall(stall, roundTrip time.Duration) {
+	c.updateChannel(func(now time.Time) { c.channel.ReportStall(stall, roundTrip, now) })
+}
+
 func (c *copier) addEnvelope(envelope *peerpb.Envelope) {
 	c.updateChannel(func(now time.Time) { c.channel.AddEnvelope(envelope, now) })
 }
@@ -171,15 +171,15 @@ func (t *Transport) dispatchDatagram(sender *peer, payload []byte) error {
 	}
 }
 
-// getStallLocked reports whether the link is to another region and stalled, and its normal round trip.
-// A ping on the bulk lane can wait behind a long transfer, so only silence counts there.
-func (l *link) getStallLocked(now time.Time) (isStalled bool, roundTrip time.Duration) {
-	if l.peer.copier == nil || l.unansweredSince.IsZero() {
-		return false, 0
+// getStallLocked returns how long a ping or dial has been unanswered, and how long it normally
+// takes. A ping on the bulk lane can wait behind a long transfer, so only silence counts there.
+func (l *link) getStallLocked(now time.Time) (stall, roundTrip time.Duration) {
+	switch {
+	case l.unansweredSince.IsZero():
+	case l.connection != nil && l.lane != peerpb.Lane_LANE_BULK:
+		return now.Sub(l.unansweredSince), l.connection.stream.roundTrip
+	case l.isSilentLocked(now):
+		return now.Sub(l.unansweredSince), maxHealthyRoundTrip
 	}
-	if l.connection == nil || l.lane == peerpb.Lane_LANE_BULK {
-		return l.isSilentLocked(now), maxHealthyRoundTrip
-	}
-	roundTrip = l.connection.stream.roundTrip
-	return now.Sub(l.unansweredSince) > roundTrip+stallMargin, roundTrip
+	return 0, 0
 }

@@ -246,11 +246,11 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 	}
 	hasChanged, lastError := isSilent != l.isSilenceLogged, l.dialer.lastError
 	l.isSilenceLogged = isSilent
-	isStalled, roundTrip := l.getStallLocked(now)
+	stall, roundTrip := l.getStallLocked(now)
 	l.mutex.Unlock()
 
-	if isStalled {
-		l.peer.copier.activateChannel(roundTrip)
+	if stall > roundTrip && l.peer.copier != nil {
+		l.peer.copier.reportStall(stall, roundTrip)
 	}
 	if hasChanged {
 		l.logSilence(isSilent, lastError)
