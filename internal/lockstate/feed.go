@@ -21,7 +21,8 @@ import (
 type watchers struct {
 	feeds map[feedKey]*feed
 	// subscriptions is indexed by lock name.
-	subscriptions map[string][]subscription
+	subscriptions   map[string][]subscription
+	lastIncarnation uint64
 }
 
 type feedKey struct {
@@ -31,7 +32,8 @@ type feedKey struct {
 
 type feed struct {
 	gateway GatewayID
-	// incarnation is the time of creation, so it differs from that of an expired feed with the same key.
+	// incarnation is the time of creation, raised until it is unique in the table. A
+	// gateway distinguishes the changes of its current feed from all others by it alone.
 	incarnation uint64
 	expiresAt   clock.Instant
 	sequence    uint64
@@ -50,7 +52,8 @@ func (t *Table) ensureFeed(key feedKey, now clock.Instant) *feed {
 		t.watchers = &watchers{feeds: map[feedKey]*feed{}, subscriptions: map[string][]subscription{}}
 	}
 	if t.watchers.feeds[key] == nil {
-		t.watchers.feeds[key] = &feed{gateway: key.gateway, incarnation: uint64(now)}
+		t.watchers.lastIncarnation = max(t.watchers.lastIncarnation+1, uint64(now))
+		t.watchers.feeds[key] = &feed{gateway: key.gateway, incarnation: t.watchers.lastIncarnation}
 	}
 	return t.watchers.feeds[key]
 }

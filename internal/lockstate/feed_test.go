@@ -79,3 +79,13 @@ func TestWatchOmitsOnlyTheValueThatTheGatewayHas(t *testing.T) {
 	require.Zero(t, f.read(watch).Token)
 	require.EqualValues(t, "second", f.response.State.Value)
 }
+
+// A new leader can get the reads of a gateway's old feed and of its new one together. The
+// gateway would count a change of the old feed in place of a lost change of the new one.
+func TestFeedsCreatedInOneInstantHaveDistinctIncarnations(t *testing.T) {
+	f := newFixture(t)
+	restarted := buildWatch("a")
+	restarted.WatchId++
+	previousIncarnation := f.read(buildWatch("a")).Incarnation
+	require.NotEqual(t, previousIncarnation, f.read(restarted).Incarnation)
+}

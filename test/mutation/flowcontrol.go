@@ -4,6 +4,7 @@ package main
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"feed-incarnation", "routing/watchtable.go", "response.Incarnation != feed.incarnation || ", ""},
+		{"feed-unique-incarnation", "lockstate/feed.go", "t.watchers.lastIncarnation+1", "0"},
 		{"feed-gap", "routing/feed.go", "missingCount > protocol.FeedHistoryLength", "false"},
 		{"feed-value-digest", "lockstate/feed.go", "bytes.Equal(digest[:], request.Value)", "bytes.Equal(digest[:0], nil)"},
 		{"feed-needs-lease", "lockstate/feed.go", " && context.getLeaseMilliseconds(t) > 0", ""},
