@@ -20,6 +20,10 @@ CPU times are not: contention enlarges batches.
 Reads and renewals per lock operation fell from 2.88 to 0.49, in runs without watches. On a shape that was not used before (350 equally popular
 namespaces, 61 per session, a 5 s TTL, half of the grants read) they fell from 5.08 to 1.02.
 
+The first version measured the interval from the last command that was sent. That was **wrong**: rejected commands extend no
+deadline, so a series of them kept an unrenewed attachment until just before its deadline, as in the second option. The interval
+now starts at the last request that got a validity.
+
 The server still logs the expiry of an abandoned attachment, because all replicas must agree on when its request IDs are forgotten.
 Those expiries now share one command per namespace every 250 ms, in entries that are written anyway under load. Creating, expiring
 and reclaiming attachments is 5% of the hot region's CPU in `mixed`.

@@ -26,9 +26,10 @@ type attachment struct {
 	lastUnconfirmedID uint64
 	// deadline is the latest send time plus validity over all responses. Before
 	// confirmation it is one TTL after the first send, and covers no grant.
-	deadline          clock.Instant
-	renewAt           clock.Instant
-	lastCommandAt     clock.Instant
+	deadline clock.Instant
+	renewAt  clock.Instant
+	// extendedAt is the latest send time of a request that got a validity, or the time of creation.
+	extendedAt        clock.Instant
 	notificationCount uint64
 
 	// commands has the unfinished session commands, queued acquisitions included.
@@ -56,14 +57,14 @@ func (a *attachment) isIdle() bool { return a.commands.length+a.grants.length ==
 
 func (c *Core) newAttachment(session *Session, namespace string) *attachment {
 	a := &attachment{
-		session:       session,
-		namespace:     namespace,
-		attach:        &meridianv1.Attach{Nonce: c.random.Uint64(), TtlMs: clock.ToMilliseconds(session.ttl), Label: session.label},
-		deadline:      clock.Never,
-		renewAt:       clock.Never,
-		lastCommandAt: c.now,
-		commands:      callList{linkIndex: attachmentLink},
-		grants:        callList{linkIndex: attachmentLink},
+		session:    session,
+		namespace:  namespace,
+		attach:     &meridianv1.Attach{Nonce: c.random.Uint64(), TtlMs: clock.ToMilliseconds(session.ttl), Label: session.label},
+		deadline:   clock.Never,
+		renewAt:    clock.Never,
+		extendedAt: c.now,
+		commands:   callList{linkIndex: attachmentLink},
+		grants:     callList{linkIndex: attachmentLink},
 	}
 	for a.id == 0 || c.attachmentsByID[a.id] != nil {
 		a.id = c.random.Uint64()
@@ -76,7 +77,7 @@ func (c *Core) newAttachment(session *Session, namespace string) *attachment {
 // addressRequest sets the session fields of a command that is being sent.
 func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
 	request.SessionId, request.Incarnation, request.Attach = a.id, a.incarnation, a.attach
-	a.lastCommandAt, c.lastCommandAt = c.now, c.now
+	c.lastCommandAt = c.now
 	if a.deadline == clock.Never {
 		a.deadline = c.now.Add(a.session.ttl)
 		c.scheduleMaintenance(a)
@@ -118,6 +119,7 @@ func hasValidity(status meridianv1.Status) bool {
 
 // extendDeadline counts validityMs from sentAt, and ends a if no time is left.
 func (c *Core) extendDeadline(a *attachment, sentAt clock.Instant, validityMs uint32) {
+	a.extendedAt = max(a.extendedAt, sentAt)
 	a.deadline = max(a.deadline, sentAt.Add(min(clock.FromMilliseconds(validityMs), a.session.ttl)))
 	if a.deadline <= c.now.Add(expiryMargin) {
 		c.endAttachment(a, errDeadlinePassed)

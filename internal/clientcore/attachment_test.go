@@ -246,3 +246,18 @@ func TestDelayedAnswersFromAnEarlierIncarnationEndNoGrant(t *testing.T) {
 	h.ErrorIs(granted.err, errPending)
 	h.ErrorIs(end.err, errPending)
 }
+
+// A grant to an attachment that ends before the response would block its lock for a TTL.
+func TestRejectedCommandsDoNotKeepAnAttachmentUntilItsDeadline(t *testing.T) {
+	for _, firstStatus := range []meridianv1.Status{meridianv1.Status_STATUS_LOCKED, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED} {
+		h := newHarness(t)
+		first := h.requestLock().request
+		h.answerRequest(first, firstStatus)
+		for range 9 {
+			h.advanceTime(testTTL / 10)
+			h.answerRequest(h.requestLock().request, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED)
+		}
+		h.advanceTime(testTTL / 12)
+		h.NotEqual(first.SessionId, h.requestLock().request.SessionId, firstStatus)
+	}
+}

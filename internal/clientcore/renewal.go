@@ -43,11 +43,11 @@ func (c *Core) SetWallTime(wallTime time.Time) {
 
 func (a *attachment) getRenewalInterval() time.Duration { return a.session.ttl / renewalsPerTTL }
 
-// isTooOldToReuse reports that a is idle and has had no command for a renewal
+// isTooOldToReuse reports that a is idle and was not extended for a renewal
 // interval. It is tested at least once per interval, so an attachment that is reused
 // has missed at most one renewal, and its next command has time to be answered.
 func (c *Core) isTooOldToReuse(a *attachment) bool {
-	return a.isIdle() && c.now.Sub(a.lastCommandAt) >= a.getRenewalInterval()
+	return a.isIdle() && c.now.Sub(a.extendedAt) >= a.getRenewalInterval()
 }
 
 // scheduleRenewal makes a's next renewal happen no later than renewAt.

@@ -45,6 +45,11 @@ func (s *Session) findAttachment(namespace string) (index int, found bool) {
 // bindCall adds call to the attachment for namespace, which is created if necessary.
 func (s *Session) bindCall(call *call, namespace string) {
 	index, found := s.findAttachment(namespace)
+	// An unconfirmed attachment has no renewal times at which its age is tested.
+	if found && !s.attachments[index].isConfirmed() && s.core.isTooOldToReuse(s.attachments[index]) {
+		s.core.endAttachment(s.attachments[index], errDeadlinePassed)
+		found = false
+	}
 	if !found {
 		s.attachments = slices.Insert(s.attachments, index, s.core.newAttachment(s, namespace))
 	}

@@ -58,7 +58,8 @@ export class Attachment {
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
   #endsAt = Infinity;
   #renewAt = Infinity;
-  #lastCommandAt = readClock();
+  /** The latest send time of a request that got a validity, or the time of creation. */
+  #extendedAt = readClock();
   #notificationCount = 0n;
   #timer: NodeJS.Timeout | undefined;
 
@@ -148,8 +149,9 @@ export class Attachment {
 
   #addressRequest(request: RequestFields): RequestFields {
     const { namespace, ttlMs, label } = this.options;
-    this.#lastCommandAt = Attachment.#lastCommandOfProcessAt = readClock();
-    if (this.#endsAt === Infinity) this.#endsAt = this.#lastCommandAt + ttlMs - EXPIRY_MARGIN_MS;
+    const now = readClock();
+    Attachment.#lastCommandOfProcessAt = now;
+    if (this.#endsAt === Infinity) this.#endsAt = now + ttlMs - EXPIRY_MARGIN_MS;
     const attach = this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label } : undefined;
     return Object.assign(request, { namespace, sessionId: this.id, incarnation: this.incarnation, attach });
   }
@@ -180,6 +182,7 @@ export class Attachment {
   }
 
   #extendDeadline(sentAt: number, validityMs: number): void {
+    this.#extendedAt = Math.max(this.#extendedAt, sentAt);
     this.#endsAt = Math.max(this.#endsAt, sentAt + Math.min(validityMs, this.options.ttlMs) - EXPIRY_MARGIN_MS);
   }
 
@@ -215,8 +218,7 @@ export class Attachment {
     const now = readClock();
     // An idle attachment is not renewed. It ends while its next command would still have time to be answered.
     const isIdle = this.dependents.size === 0;
-    if (isIdle && now - this.#lastCommandAt >= this.options.ttlMs / RENEWALS_PER_TTL)
-      this.#expire("the session was idle");
+    if (isIdle && now - this.#extendedAt >= this.options.ttlMs / RENEWALS_PER_TTL) this.#expire("the session was idle");
     if (this.checkDeadline() === 0) return;
     if (now >= this.#renewAt) {
       this.#renewAt = now + this.#getRenewalDelay(now);

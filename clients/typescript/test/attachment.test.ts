@@ -49,9 +49,9 @@ function createSession(channel: Channel): Session {
   return new Session({ channel, renewer: new Renewer(channel), activeSessions: new Set(), closed }, { ttlMs: TTL_MS });
 }
 
-/** Advances the uptime and the wall clock past the deadline. Timers and performance.now() do not advance. */
-function simulateSuspend(context: TestContext): void {
-  const [uptimeMs, wallTime] = [readClock() + TTL_MS, Date.now() + TTL_MS];
+/** Advances the uptime and the wall clock by durationMs. Timers and performance.now() do not advance. */
+function simulateSuspend(context: TestContext, durationMs = TTL_MS): void {
+  const [uptimeMs, wallTime] = [readClock() + durationMs, Date.now() + durationMs];
   context.mock.method(os, "uptime", () => uptimeMs / 1000);
   context.mock.method(Date, "now", () => wallTime);
 }
@@ -78,6 +78,27 @@ await test("an event that is read after the deadline grants nothing", LINUX_ONLY
   attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is late") });
   simulateSuspend(context);
   attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION, acquireId: 7n, token: 2n }));
+});
+
+await test("a rejected command does not keep an idle attachment", LINUX_ONLY, async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const [channel, onEnd] = [new FakeChannel({ endpoints: [] }), context.mock.fn()];
+  const options = { namespace: "orders", ttlMs: TTL_MS, label: "", onRenewalDue: context.mock.fn(), onEnd };
+  const attachment = new Attachment(channel, options);
+  await runCleanup(attachment, {});
+  simulateSuspend(context, TTL_MS / 2);
+  context.mock.method(channel, "sendRequest", (...[, handler]: Parameters<Channel["sendRequest"]>) => {
+    handler?.(create(ResponseSchema, { status: Status.PERMISSION_DENIED }), readClock());
+    return channel.allocateId();
+  });
+  const handlers = {
+    buildRequest: () => ({}),
+    handleResponse: context.mock.fn(),
+    handleUnavailable: context.mock.fn(),
+  };
+  attachment.createCall(handlers).transmit();
+  context.mock.timers.tick(1000);
+  assert.equal(onEnd.mock.callCount(), 1);
 });
 
 await test("a step of the wall clock does not end a grant", async (context) => {
