@@ -191,7 +191,7 @@ func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run,
 		run = state.backlogs[class].popRun()
 		state.unanswered[class] += run.Cost
 		if isPaced {
-			state.pacedUntil = max(state.pacedUntil, now.Add(-c.getMaxBurst())).Add(time.Second * time.Duration(run.Cost*c.countBulkGateways()) / sharedRate)
+			state.pacedUntil = max(state.pacedUntil, now.Add(-c.getMaxBurst(kind))).Add(time.Second * time.Duration(run.Cost*c.countBulkGateways()) / sharedRate)
 		}
 		return run, true
 	}
@@ -200,9 +200,10 @@ func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run,
 
 // getMaxBurst returns for how long unused pacing credit accumulates. Only a tick is certain
 // to wake the gateway, and a local window bounds the burst by itself. But most of a remote
-// window is meant to be on the link, and must not reach the leader at once.
-func (c *Controller) getMaxBurst() time.Duration {
-	if c.isRemote {
+// window is meant to be on the link, and must not reach the leader at once. Renewals
+// leave once per tick in any case.
+func (c *Controller) getMaxBurst(kind peerpb.BatchKind) time.Duration {
+	if c.isRemote && kind != peerpb.BatchKind_BATCH_KIND_RENEW {
 		return time.Second * sharedQueueCost / sharedRate
 	}
 	return actor.TickInterval
@@ -290,6 +291,10 @@ func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
 	if c.probesLink(kind) {
 		maxWindow = min(maxWindow, sharedQueueCost+c.kinds[kind].sharedLinkCost)
 	}
-	groupWindow := min(queueCost+int(rate*c.minRoundTrip.Seconds()), maxGroupWindow)
+	delay := c.minRoundTrip
+	if kind == peerpb.BatchKind_BATCH_KIND_RENEW {
+		delay += 2*actor.TickInterval + c.GetControlInterval() // Renewals wait for a tick at the gateway and at the leader.
+	}
+	groupWindow := min(queueCost+int(rate*delay.Seconds()), maxGroupWindow)
 	return min(groupWindow/c.countBulkGateways(), maxWindow)
 }

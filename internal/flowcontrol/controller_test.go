@@ -209,3 +209,32 @@ func TestDemandFollowsIdentitiesAndBulkGateways(t *testing.T) {
 	now = now.Add(identityTimeout - bulkTimeout)
 	require.Equal(t, Demand{}, addBatch("a", 1, false))
 }
+
+// The gateway sends renewals once per tick, and the leader answers them once per tick.
+func TestFloodsAtOtherGatewaysLeaveRoomForManyRenewals(t *testing.T) {
+	const (
+		renew                        = peerpb.BatchKind_BATCH_KIND_RENEW
+		namespaceCount, sessionCount = 1000, 20
+		costPerSession               = 20
+	)
+	for _, roundTrip := range []time.Duration{0, 2 * actor.TickInterval} {
+		f := newFixture(roundTrip, Demand{IsShared: true, BulkGatewayCount: 15})
+		var meter Meter
+		for range namespaceCount {
+			if run := newRun(1, 1, sessionCount*costPerSession); !f.Admit(renew, &run, &meter) {
+				require.True(t, f.Enqueue(renew, run, false))
+			}
+		}
+		unanswered := make([]Usage, 1+roundTrip/actor.TickInterval)
+		for range time.Second / actor.TickInterval {
+			var usage Usage
+			for run, isDue := f.Dequeue(renew, f.now); isDue; run, isDue = f.Dequeue(renew, f.now) {
+				usage[run.Class] += run.Cost
+			}
+			f.ReleaseUsage(renew, unanswered[0])
+			unanswered, f.now = append(unanswered[1:], usage), f.now.Add(actor.TickInterval)
+			f.Tick(f.now)
+		}
+		require.Zero(t, f.GetBacklogSize(renew, &protocol.Segment{Identity: 1, Connection: 1}), "round trip %s", roundTrip)
+	}
+}
