@@ -47,6 +47,7 @@ func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	for f.acquireUntilRefused(identity) > 0 {
 		identity++
 	}
+	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.response.Status)
 	require.Contains(t, f.response.Message, "has reached its limit")
 	require.Less(t, len(encodeSnapshot(t, f.state)), testGroupSize+2*protocol.MaxValueSize)
 
@@ -54,6 +55,23 @@ func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	f.releaseHolder("1-0")
 	f.releaseHolder("1-1")
 	require.Positive(t, f.acquireUntilRefused(identity))
+}
+
+// A replica of release 0.1.0 applies the same log, so it must reject the same requests.
+func TestVersion2ReservesTheLastQuarterForLightIdentities(t *testing.T) {
+	f := newFixture(t)
+	f.state.version, f.state.capacity.maxSize = 2, testGroupSize
+	f.acquireUntilRefused(1)
+	for _, response := range []*meridianv1.Response{f.response, f.acquire(1000, "from a new session")} {
+		require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, response.Status)
+		require.Contains(t, response.Message, "the identity's sessions")
+	}
+	identity := protocol.IdentityID(2)
+	for ; f.acquireUntilRefused(identity) > 0; identity++ {
+		require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.response.Status)
+	}
+	require.Greater(t, int(identity), 16)
+	require.Contains(t, f.response.Message, "has reached its limit")
 }
 
 func TestShareCoversAllNamespacesFromVersion3(t *testing.T) {

@@ -236,6 +236,17 @@ func TestResyncGoesOnlyToAffectedWaiters(t *testing.T) {
 	require.Empty(t, other.takeResponses())
 }
 
+func TestRequestWithDuplicateFieldsIsNotForwarded(t *testing.T) {
+	f := newFixture(t)
+	client, request := f.connect(), newAcquire("east")
+	request.Id = 1
+	frame := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), slices.Repeat(protocol.Marshal(request), 50))
+	require.NoError(t, f.router.SubmitFrame(client.connection, frame))
+	f.router.Flush()
+	client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "duplicate fields")
+	require.Empty(t, f.takeBatches())
+}
+
 func TestRequestWithUnknownFieldIsNotForwarded(t *testing.T) {
 	acquire, admin, action := newAcquire("east"), newStatusQuery("west-1"), newStatusQuery("west-1")
 	list := &meridianv1.Request{
