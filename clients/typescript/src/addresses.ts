@@ -19,6 +19,8 @@ export class AddressResolver {
   lastConnected: GatewayAddress | undefined;
   /** The last successful lookups, so that an outage of DNS does not prevent a failover. */
   readonly #addressesByEndpoint = new Map<string, GatewayAddress[]>();
+  /** A lookup outlasts its timeout, or a DNS server that is always slower could never change the addresses. */
+  readonly #pendingLookups = new Map<string, Promise<string[]>>();
 
   constructor(private readonly config: Config) {}
 
@@ -47,8 +49,7 @@ export class AddressResolver {
   async #lookUpEndpoint(endpoint: string): Promise<void> {
     const { host, port } = parseEndpoint(endpoint);
     const timeoutMs = this.#addressesByEndpoint.has(endpoint) ? REFRESH_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
-    const { lookupHost = lookUpSystemHost } = this.config;
-    const ips = isIP(host) ? [host] : await Promise.race([lookupHost(host), sleep(timeoutMs, [], { ref: false })]);
+    const ips = isIP(host) ? [host] : await this.#awaitLookup(endpoint, host, timeoutMs);
     if (ips.length === 0) throw new Error(`no address was found within ${timeoutMs} ms`);
     const addresses = ips.map((ip) => ({
       description: ip === host ? endpoint : `${endpoint} (${ip})`,
@@ -56,6 +57,17 @@ export class AddressResolver {
       port,
     }));
     this.#addressesByEndpoint.set(endpoint, addresses);
+  }
+
+  async #awaitLookup(endpoint: string, host: string, timeoutMs: number): Promise<string[]> {
+    const { lookupHost = lookUpSystemHost } = this.config;
+    const lookup =
+      this.#pendingLookups.get(endpoint) ??
+      Promise.race([lookupHost(host), sleep(LOOKUP_TIMEOUT_MS, [], { ref: false })]);
+    this.#pendingLookups.delete(endpoint);
+    const ips = await Promise.race([lookup, sleep(timeoutMs, null, { ref: false })]);
+    if (ips === null) this.#pendingLookups.set(endpoint, lookup);
+    return ips ?? [];
   }
 }
 
