@@ -51,9 +51,10 @@ type obligation struct {
 	name string
 	// isLeaseCertain is set while the owner has had no reason to let its lease lapse.
 	// After a lapse a revocation may be committed, and only survivors can end it.
-	isLeaseCertain bool
-	canServe       condition
-	lastMoveAt     time.Duration
+	isLeaseCertain     bool
+	canServe           condition
+	renewsThroughRelay bool
+	lastMoveAt         time.Duration
 	// lostOwner is the owner from when isLeaseCertain was last cleared by a fault.
 	lostOwner *siteModel
 	probes    []*probe
@@ -109,6 +110,7 @@ func (o *availabilityOracle) checkObligations() {
 func (o *availabilityOracle) updateLeaseCertainty(b *obligation, namespace *meridianv1.Namespace, owner *siteModel) {
 	s := o.simulation
 	b.canServe.update(owner != nil && o.canServe(owner, namespace.Policy), s.now)
+	b.renewsThroughRelay = b.canServe.holds && !o.canServe(&siteModel{group: owner.group, reachable: owner.direct}, namespace.Policy)
 	isOwnerLost := owner == nil || owner.nodes&o.survivors == 0
 	switch {
 	case namespace.Move != nil && (b.isLeaseCertain || !isOwnerLost):
@@ -194,6 +196,9 @@ func (o *availabilityOracle) checkProbe(b *obligation, p *probe, owner *siteMode
 		timeout += 6 * s.wanDelay // It finds the leader, attaches and acquires.
 	}
 	start := max(p.mustBeServed.since, o.getSettledTime(p.site, owner.nodes))
+	if b.renewsThroughRelay && s.now-owner.majorityRestartedAt < reroutingTime {
+		return // A restarted group has no lease left, and must find a relay before it can renew.
+	}
 	if s.now-start < timeout {
 		return
 	}
