@@ -3,6 +3,7 @@ package nonblocking
 import (
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 )
 
@@ -32,7 +33,7 @@ func (c *Conn) Read(buffer []byte) (int, error) { return c.socket.Read(buffer) }
 func (c *Conn) Write(data []byte) (int, error) {
 	rest := data
 	if len(c.unsent) > 0 {
-		rest, c.unsent = append(c.unsent, data...), nil
+		rest, c.unsent = slices.Concat(c.unsent, data), nil
 		c.hasUnsent.Store(false)
 	}
 	rest, err := c.socket.TryWrite(rest)
