@@ -12,8 +12,12 @@ const (
 	// maxPacedLatency keeps one stall from delaying the batches that follow it.
 	maxPacedLatency = 40 * time.Millisecond
 
-	// A region's gateways send regionUnpacedRequests without delay, in equal parts.
-	regionUnpacedRequests = 48
+	// A region's gateways divide these equally. Below regionUnpacedRequests, pacing
+	// would cost blocking callers more throughput than it saves CPU.
+	regionUnpacedRequests = 192
+	regionPipelineDepth   = 64
+
+	leaderUnpacedCommands = 8
 	minPipelineDepth      = 2
 	maxPipelineDepth      = 4
 )
@@ -29,12 +33,16 @@ type Pacing struct {
 // GetGatewayPacing returns the pacing of requests from one of gatewayCount gateways
 // to a leader in their region.
 func GetGatewayPacing(gatewayCount int) Pacing {
-	share := max(regionUnpacedRequests/gatewayCount, minPipelineDepth)
-	return Pacing{UnpacedItems: share, Depth: min(share, maxPipelineDepth)}
+	return Pacing{
+		UnpacedItems: max(regionUnpacedRequests/gatewayCount, minPipelineDepth),
+		Depth:        min(max(regionPipelineDepth/gatewayCount, minPipelineDepth), maxPipelineDepth),
+	}
 }
 
 // GetLeaderPacing returns the pacing of a leader's commands into log entries.
-func GetLeaderPacing() Pacing { return Pacing{UnpacedItems: minPipelineDepth, Depth: minPipelineDepth} }
+func GetLeaderPacing() Pacing {
+	return Pacing{UnpacedItems: leaderUnpacedCommands, Depth: maxPipelineDepth}
+}
 
 // Pacer decides when a sender stops adding items to a batch and sends it.
 //

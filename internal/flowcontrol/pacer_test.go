@@ -43,7 +43,7 @@ func TestHeavyLoadSendsDepthBatchesPerLatency(t *testing.T) {
 	for _, pacing := range []Pacing{GetLeaderPacing(), GetGatewayPacing(3), GetGatewayPacing(30)} {
 		for _, latency := range []time.Duration{2 * time.Millisecond, 8 * time.Millisecond} {
 			batchCount, longestWait := runPacer(pacing, 10*time.Microsecond, latency)
-			require.InEpsilon(t, pacing.Depth*int(time.Second/latency), batchCount, 0.05, pacing)
+			require.InEpsilon(t, pacing.UnpacedItems+pacing.Depth*int(time.Second/latency), batchCount, 0.05, pacing)
 			require.LessOrEqual(t, longestWait, latency)
 		}
 	}

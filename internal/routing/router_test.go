@@ -54,8 +54,8 @@ func TestOnlyABusyLocalGroupGetsPacedBatches(t *testing.T) {
 		gatewayCount, expectedBatchCount int
 	}{
 		{"east", 3, requestCount},
-		{"east", 30, 2},
-		{"west", 30, requestCount},
+		{"east", 100, 2},
+		{"west", 100, requestCount},
 	} {
 		f := newFixture(t)
 		f.router.windowConfig, f.router.localGatewayCount = f.router.environment.Config(), test.gatewayCount
