@@ -73,3 +73,6 @@ p99 was 25 ms while the group filled, against 7 ms.
 - **A remote window of rate times round trip.** In the simulator, a flood filled a 100 Mbit/s link and delayed others by up to 2 s. The window
   now follows the queueing delay. Watch updates that a leader pushes over such a link are still not controlled.
 - **An exclusive window of 3 MiB.** Goodput in `overload` was 0.65 to 0.79 of capacity. With 6 MiB and cheaper rejections it was 1.4, in one noisy run.
+- **A shared window that covers only the network's round trip.** In a model of the controller, a commit of 5 ms limited writes to 24 KiB per commit,
+  under a third of the rate. Renewals wait for ticks, so with bulk traffic from 15 gateways a connection renewed about 3,000 sessions per second.
+  The windows now add the measured commit latency, up to 20 ms, or two ticks. The effect on another identity's p99 was not measured on real processes.

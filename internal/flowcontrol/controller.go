@@ -79,6 +79,8 @@ type kindState struct {
 	sharedLinkCost int
 	// deliveredCost sums the answered batches, with exponential decay.
 	deliveredCost int
+	// baseLatency is near the lowest latency of the latest batches: it falls at once, and rises slowly.
+	baseLatency time.Duration
 }
 
 // NewController returns a controller for a group, which isRemote if it is in another region.
@@ -221,10 +223,14 @@ func (c *Controller) RemoveExpiredRuns(kind peerpb.BatchKind, now clock.Instant)
 // RecordAnswer takes an answered batch, before ReleaseUsage. latency is 0 if it is
 // ambiguous, because the batch was sent more than once.
 func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency time.Duration) {
-	c.kinds[kind].deliveredCost += usage[Sparse] + usage[Bulk]
+	state := &c.kinds[kind]
+	state.deliveredCost += usage[Sparse] + usage[Bulk]
+	if latency > 0 {
+		state.baseLatency = min(latency, state.baseLatency+latency/baseLatencySampleCount)
+	}
 	c.peak = max(c.peak, latency)
 	if usage[Bulk] > 0 && c.probesLink(kind) {
-		c.adjustSharedLinkCost(&c.kinds[kind], usage[Bulk], latency)
+		c.adjustSharedLinkCost(state, usage[Bulk], latency)
 	}
 }
 
@@ -291,10 +297,18 @@ func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
 	if c.probesLink(kind) {
 		maxWindow = min(maxWindow, sharedQueueCost+c.kinds[kind].sharedLinkCost)
 	}
-	delay := c.minRoundTrip
-	if kind == peerpb.BatchKind_BATCH_KIND_RENEW {
-		delay += 2*actor.TickInterval + c.GetControlInterval() // Renewals wait for a tick at the gateway and at the leader.
-	}
-	groupWindow := min(queueCost+int(rate*delay.Seconds()), maxGroupWindow)
+	groupWindow := min(queueCost+int(rate*c.getPipelineDelay(kind).Seconds()), maxGroupWindow)
 	return min(groupWindow/c.countBulkGateways(), maxWindow)
+}
+
+// getPipelineDelay returns the latency of a batch that waits behind no other.
+func (c *Controller) getPipelineDelay(kind peerpb.BatchKind) time.Duration {
+	switch {
+	case kind == peerpb.BatchKind_BATCH_KIND_RENEW: // It waits for a tick at the gateway and at the leader.
+		return c.minRoundTrip + 2*actor.TickInterval + c.GetControlInterval()
+	case kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.demand.IsShared: // Unlike exclusiveQueueCost, sharedQueueCost does not cover a commit.
+		return min(max(c.kinds[kind].baseLatency, c.minRoundTrip), c.minRoundTrip+maxCommitDelay)
+	default:
+		return c.minRoundTrip
+	}
 }

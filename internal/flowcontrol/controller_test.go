@@ -238,3 +238,19 @@ func TestFloodsAtOtherGatewaysLeaveRoomForManyRenewals(t *testing.T) {
 		require.Zero(t, f.GetBacklogSize(renew, &protocol.Segment{Identity: 1, Connection: 1}), "round trip %s", roundTrip)
 	}
 }
+
+func TestSharedGroupReachesItsRateWithSlowCommits(t *testing.T) {
+	const duration = 3 * time.Second
+	for _, commitDelay := range []time.Duration{time.Millisecond, 5 * time.Millisecond, maxCommitDelay} {
+		f, deliveredCost := newFixture(0, Demand{IsShared: true}), 0
+		for range duration / commitDelay {
+			f.submitUntilRejected(newRun(1, 1, Quantum))
+			usage := sumUsage(f.sent)
+			require.LessOrEqual(t, float64(usage[Bulk]), sharedQueueCost+sharedRate*commitDelay.Seconds()+Quantum)
+			f.RecordAnswer(write, usage, commitDelay)
+			f.answerRuns(commitDelay)
+			deliveredCost += usage[Bulk]
+		}
+		require.InEpsilon(t, sharedRate*duration.Seconds(), deliveredCost, 0.1, "commit delay %s", commitDelay)
+	}
+}

@@ -8,6 +8,8 @@ import (
 const (
 	// roundTripSampleCount is about 4 s of leader queries.
 	roundTripSampleCount = 8
+	// baseLatencySampleCount is the number of batches after which kindState.baseLatency has followed a rise.
+	baseLatencySampleCount = 16
 	// peakDecayDivisor halves the peak in 7 s.
 	peakDecayDivisor = 512
 
