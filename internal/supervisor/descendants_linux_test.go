@@ -71,3 +71,18 @@ func TestStoppedSupervisorAndWatchdogEndGroupBeforeDeadline(t *testing.T) {
 func TestDaemonEndsBeforeRunReturns(t *testing.T) {
 	startScript(t, `echo $(setsid --fork sh -c 'echo $$; exec sleep 60 >&-') $PPID`).requireExit(0)
 }
+
+// A process inherits children across exec, as from a shell's "> >(tee log)".
+func TestKilledWatchdogEndsNoInheritedChild(t *testing.T) {
+	t.Parallel()
+	supervisor := newTestCommand(t, "bash", "-c",
+		`{ read line; echo "$line"; } <&0 & exec "$0" supervise sh -c 'sleep 1; echo $$ $PPID; sleep 60; true'`, os.Args[0])
+	input, err := supervisor.StdinPipe()
+	require.NoError(t, err)
+	script := startSupervisor(t, supervisor)
+	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
+	require.NoError(t, unix.Waitid(unix.P_PID, supervisor.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
+	_, err = input.Write([]byte("still running\n"))
+	require.NoError(t, err, "the inherited child has ended")
+	require.Contains(t, script.requireExit(exitOtherError), "still running")
+}

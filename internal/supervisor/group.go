@@ -34,21 +34,26 @@ func isGroupEmpty(group int) bool {
 	return !signalGroup(group, 0)
 }
 
-// killAndWait kills group and every other descendant, and returns once they are
-// gone. It has no timeout: the lock must not be released while one of them runs.
-func killAndWait(group int) {
+// killAndWait kills group and, if ownsDescendants is set, every other descendant of this
+// process. It returns once they are gone, and has no timeout: the lock must not be
+// released while one of them runs.
+func killAndWait(group int, ownsDescendants bool) {
 	warning := time.AfterFunc(killWarningDelay, func() {
 		fmt.Fprintf(os.Stderr, "meridian: a descendant of process %d has survived SIGKILL; waiting for it. "+
 			"It may run as another user or be blocked in the kernel.\n", group)
 	})
 	defer warning.Stop()
+	groupExists := true
 	for delay := time.Millisecond; ; delay = min(2*delay, pollInterval) {
-		signalGroup(group, unix.SIGKILL)
 		// Orphans are adopted, so a process without children has no descendants.
-		if !reapChildren() && !signalGroup(group, 0) {
+		hasDescendants := reapChildren() && ownsDescendants
+		// An empty group gets no further signal, because another process can reuse its ID.
+		groupExists = groupExists && signalGroup(group, unix.SIGKILL)
+		if hasDescendants {
+			killDescendants()
+		} else if !groupExists {
 			return
 		}
-		killDescendants()
 		time.Sleep(delay)
 	}
 }

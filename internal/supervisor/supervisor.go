@@ -76,12 +76,13 @@ func NotifySignals() <-chan os.Signal {
 // returns how it ended. When Run returns, with or without an error, the command's
 // process group is empty and, on Linux, its other descendants have ended too.
 //
-// Run changes process-wide state, so the process must not run other children.
+// Run changes process-wide state, so the process must not start other children.
 // The executable must call RunWatchdogIfRequested when it starts.
 func Run(options Options) (ExitStatus, error) {
 	if err := adoptOrphans(); err != nil {
 		return ExitStatus{}, err
 	}
+	hasInheritedChildren := reapChildren()
 	terminal := openTerminal()
 	defer terminal.close()
 	watchdog, instructions, events, err := startWatchdog(options)
@@ -95,7 +96,9 @@ func Run(options Options) (ExitStatus, error) {
 	waitErr := watchdog.Wait()
 	switch {
 	case last.Outcome == nil:
-		killAndWait(last.Group)
+		// The orphans of an inherited child are indistinguishable from the command's.
+		// The kernel has already killed the groups that the watchdog had registered.
+		killAndWait(last.Group, !hasInheritedChildren)
 		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
 	case last.Outcome.LeaseLost:
 		return ExitStatus{}, ErrLeaseLost

@@ -104,7 +104,11 @@ type supervisedScript struct {
 // a process group and of the watchdog.
 func startScript(t *testing.T, script string) *supervisedScript {
 	t.Parallel()
-	s := &supervisedScript{t: t, supervisor: newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c", script)}
+	return startSupervisor(t, newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c", script))
+}
+
+func startSupervisor(t *testing.T, supervisor *exec.Cmd) *supervisedScript {
+	s := &supervisedScript{t: t, supervisor: supervisor}
 	output, err := s.supervisor.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, s.supervisor.Start())

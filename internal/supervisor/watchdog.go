@@ -91,7 +91,7 @@ func (w *watchdog) runCommand(arguments []string) outcome {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
 	w.group = command.Process.Pid
-	defer killAndWait(w.group)
+	defer killAndWait(w.group, true)
 	if err := killDescendantsOnExit(w.group); err != nil {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
