@@ -13,3 +13,6 @@ raised the value and missed a node got no warning.
 A node sends its own setting and not the raised one, or the value could never fall. So a higher value reaches only the nodes that
 exchange messages with its source. Release 0.1.0 sends no value, which reads as the default: a cluster with a lower setting waits
 longer until its upgrade is complete.
+
+The first version missed the lease acceptors, which copied the setting when they started, before any peer could have raised it. So
+sessions waited for the highest value, but a takeover for the lowest. Acceptors now read the value for each promise.

@@ -21,8 +21,9 @@ const RenewingIntervalCount = 4
 // acceptor's guarantee not to confirm the expiry of a lease before a deadline.
 // Promises does no I/O; callers pass the time.
 type Promises struct {
-	id    quorum.AcceptorID
-	drift clock.Drift
+	id quorum.AcceptorID
+	// getDrift returns the max_clock_drift in effect, which a peer's setting can raise.
+	getDrift func() clock.Drift
 	// directory is nil until the first SetDirectory.
 	directory *meridianv1.Directory
 	// group is the acceptor's own entry in directory. It is nil for a voter.
@@ -47,8 +48,8 @@ type promise struct {
 }
 
 // NewPromises returns the promises of an acceptor that starts at now.
-func NewPromises(id quorum.AcceptorID, drift clock.Drift, now clock.Instant) *Promises {
-	p := &Promises{id: id, drift: drift, byLease: map[directory.LeaseID]promise{}}
+func NewPromises(id quorum.AcceptorID, getDrift func() clock.Drift, now clock.Instant) *Promises {
+	p := &Promises{id: id, getDrift: getDrift, byLease: map[directory.LeaseID]promise{}}
 	p.PromiseEveryLease(now) // Guard RESTART_PROMISE: an earlier process may have promised.
 	return p
 }
@@ -67,7 +68,7 @@ func (p *Promises) MarkCaughtUp() { p.isCaughtUp = true }
 func (p *Promises) RequireCatchUp() { p.isCaughtUp = false }
 
 func (p *Promises) getLongestWait() time.Duration {
-	return directory.GetLongestWait(p.directory, p.drift)
+	return directory.GetLongestWait(p.directory, p.getDrift())
 }
 
 // PromiseLease makes a promise to one lease that outlasts every existing grant.
@@ -154,7 +155,7 @@ func (p *Promises) promiseGrant(id directory.LeaseID, grant *peerpb.LeaseGrant, 
 	if now >= entry.renewingUntil {
 		p.reportChangesAt = 0
 	}
-	entry.deadline = max(entry.deadline, now.Add(p.drift.Stretch(duration)))
+	entry.deadline = max(entry.deadline, now.Add(p.getDrift().Stretch(duration)))
 	entry.renewingUntil = now.Add(RenewingIntervalCount * protocol.GetLeaseRenewalInterval(duration))
 	p.byLease[id] = entry
 }

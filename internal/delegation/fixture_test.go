@@ -42,6 +42,9 @@ func newTestConfig(regions ...string) *config.Config {
 
 // fixture connects acceptors and a coordinator with no network delay.
 type fixture struct {
+	// raisedDrift replaces testDrift in the acceptors if it is higher.
+	raisedDrift clock.Drift
+
 	t              testing.TB
 	config         *config.Config
 	now            clock.Instant
@@ -97,7 +100,7 @@ func getReplicaID(region string) quorum.AcceptorID {
 }
 
 func (f *fixture) restartReplica(region string, view *meridianv1.Directory) {
-	f.replicas[region] = acceptor.NewPromises(getReplicaID(region), testDrift, f.now)
+	f.replicas[region] = acceptor.NewPromises(getReplicaID(region), f.getDrift, f.now)
 	f.replicas[region].SetDirectory(view, f.now)
 	f.replicas[region].MarkCaughtUp()
 }
@@ -112,7 +115,7 @@ func (f *fixture) iterateAcceptors(node string) iter.Seq2[quorum.AcceptorID, *ac
 }
 
 func (f *fixture) restartVoter(node string) {
-	f.voters[node] = NewPromiseTable(node, testDrift, f.now)
+	f.voters[node] = NewPromiseTable(node, f.getDrift, f.now)
 	f.voters[node].InstallSnapshot(f.state, f.now)
 	f.voters[node].MarkCaughtUp()
 }
@@ -250,3 +253,5 @@ func (f *fixture) requireTakeoverAfterPromise(name string) {
 	owner := f.findNamespace(name).Group
 	f.requireTransitionAfter(promiseDuration, func() bool { return f.findNamespace(name).Group != owner })
 }
+
+func (f *fixture) getDrift() clock.Drift { return max(testDrift, f.raisedDrift) }

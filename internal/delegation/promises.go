@@ -19,8 +19,8 @@ type PromiseTable struct {
 }
 
 // NewPromiseTable returns the table of the voter on node, which starts at now.
-func NewPromiseTable(node string, drift clock.Drift, now clock.Instant) *PromiseTable {
-	return &PromiseTable{Promises: acceptor.NewPromises(quorum.AcceptorID{Node: node}, drift, now)}
+func NewPromiseTable(node string, getDrift func() clock.Drift, now clock.Instant) *PromiseTable {
+	return &PromiseTable{Promises: acceptor.NewPromises(quorum.AcceptorID{Node: node}, getDrift, now)}
 }
 
 // State returns the applied state, or nil before the first snapshot.

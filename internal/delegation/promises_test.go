@@ -33,7 +33,7 @@ func TestAcknowledgementGuards(t *testing.T) {
 			r.Leases = newLeaseRequest(f.findGroup("a")).Leases
 		}, 0},
 		"not caught up": {"b", func(f *fixture, _ *request) {
-			f.voters["b"] = NewPromiseTable("b", testDrift, f.now)
+			f.voters["b"] = NewPromiseTable("b", f.getDrift, f.now)
 			f.voters["b"].InstallSnapshot(f.state, f.now)
 		}, 0},
 		"state went backwards": {"b", func(f *fixture, _ *request) {
@@ -85,4 +85,16 @@ func TestPromiseDurations(t *testing.T) {
 			require.InDelta(t, test.expected.Milliseconds(), f.voters["b"].ListPromises(f.now)[0].RemainingMs, 1)
 		})
 	}
+}
+
+// An acceptor hears of a peer's higher max_clock_drift only after its own start.
+func TestTakeoverWaitsForARaisedClockDrift(t *testing.T) {
+	f := newFixture(t)
+	f.raisedDrift = 0.5
+	f.runFor(time.Minute)
+	f.stoppedGroups = []string{"a"}
+	f.runFor(2 * promiseDuration)
+	require.Equal(t, "a", f.findNamespace("a").Group)
+	f.runFor(promiseDuration)
+	require.NotEqual(t, "a", f.findNamespace("a").Group)
 }

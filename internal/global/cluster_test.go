@@ -172,7 +172,8 @@ func startCluster(t *testing.T) *testCluster {
 		c.nodes[entry.Name] = node
 		if !entry.Voter {
 			node.follower = directory.NewFollower(node)
-			node.acceptor = acceptor.New(node, nil, acceptor.NewPromises(quorum.AcceptorID{Node: entry.Name, Group: entry.Group}, cfg.Timing.MaxClockDrift, c.now))
+			getDrift := func() clock.Drift { return cfg.Timing.MaxClockDrift }
+			node.acceptor = acceptor.New(node, nil, acceptor.NewPromises(quorum.AcceptorID{Node: entry.Name, Group: entry.Group}, getDrift, c.now))
 			continue
 		}
 		fs := vfs.NewMemory()

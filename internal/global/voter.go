@@ -10,6 +10,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/acceptor"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/delegation"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -64,7 +65,7 @@ type Voter struct {
 func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
 	node := environment.Node()
 	v := &Voter{environment: environment, counters: newCounters()}
-	v.promises = delegation.NewPromiseTable(node.Name, environment.Config().Timing.MaxClockDrift, environment.Now())
+	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
 	var err error
 	v.member, err = replication.Open(replication.Options{
 		Environment:     environment,

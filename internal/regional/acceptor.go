@@ -22,7 +22,8 @@ type acceptorHost struct {
 
 func (r *Replica) startAcceptor() {
 	id := quorum.AcceptorID{Node: r.environment.Node().Name, Group: r.group}
-	r.acceptor.Acceptor = acceptor.New(r.environment, r.member, acceptor.NewPromises(id, r.environment.Config().Timing.MaxClockDrift, r.environment.Now()))
+	getDrift := func() clock.Drift { return r.environment.Config().Timing.MaxClockDrift }
+	r.acceptor.Acceptor = acceptor.New(r.environment, r.member, acceptor.NewPromises(id, getDrift, r.environment.Now()))
 }
 
 // refreshAcceptor precedes each use of the acceptor.

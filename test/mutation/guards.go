@@ -10,5 +10,6 @@ func init() {
 		{"kill-on-watchdog-exit", "supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
 		{"revoked-certificate", "pki/revocation.go", "l.getSerials()[serial]", "false"},
 		{"highest-clock-drift", "server/drift.go", "max(effective.Timing.MaxClockDrift, setting)", "configured.Timing.MaxClockDrift"},
+		{"raised-drift-in-promises", "acceptor/promises.go", "p.getDrift().Stretch(duration)", "clock.Drift(0.1).Stretch(duration)"},
 	}...)
 }

@@ -52,7 +52,7 @@ var safetyMutations = []mutation{
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
 	{"renewal-quorum", "quorum/quorum.go", "int(terms.GetRenewalQuorum())", "max(int(terms.GetRenewalQuorum())-1, 1)"},
-	{"promise-drift-stretch", "acceptor/promises.go", "p.drift.Stretch(duration)", "duration"},
+	{"promise-drift-stretch", "acceptor/promises.go", "p.getDrift().Stretch(duration)", "duration"},
 	{"ACK_UNREVOKED", "acceptor/promises.go", "lease.Revoked { // Guard", "false { // Guard"},
 	{"ACK_EPOCH", "acceptor/promises.go", "lease := directory.FindLease(group, requested.GetPolicy())",
 		"lease := directory.FindLease(group, requested.GetPolicy()).CloneVT(); lease.Epoch = requested.Epoch"},
