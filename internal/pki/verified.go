@@ -18,12 +18,17 @@ type clientVerifier struct {
 	authorities *x509.CertPool
 
 	mutex sync.Mutex
-	// expiries has the earliest expiry in each verified chain, by the hash of its leaf.
+	// expiries has the earliest expiry in each verified chain, by the hash of the whole
+	// chain. With the leaf alone as the key, a client could omit a revoked intermediate.
 	expiries map[[sha256.Size]byte]time.Time
 }
 
 func (v *clientVerifier) verifyClient(chain []*x509.Certificate) error {
-	key := sha256.Sum256(chain[0].Raw)
+	hash := sha256.New()
+	for _, certificate := range chain {
+		hash.Write(certificate.Raw)
+	}
+	key := [sha256.Size]byte(hash.Sum(nil))
 	v.mutex.Lock()
 	expiry := v.expiries[key]
 	v.mutex.Unlock()

@@ -1,6 +1,9 @@
 package pki
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"os"
 	"testing"
 	"time"
@@ -37,4 +40,30 @@ func TestVerifiedClientIsRejectedOnceItsCertificateIsInvalid(t *testing.T) {
 			require.ErrorContains(t, err, expected)
 		})
 	}
+}
+
+func TestVerifiedClientCannotOmitItsRevokedIntermediate(t *testing.T) {
+	directory := t.TempDir()
+	var issuer *tls.Certificate
+	var chain [][]byte
+	for _, name := range []string{AuthorityName, "intermediate", "worker"} {
+		require.NoError(t, writeKeyPair(directory, name, issuer, time.Hour, &x509.Certificate{Subject: pkix.Name{CommonName: name}, IsCA: name != "worker"}))
+		issued, err := tls.LoadX509KeyPair(GetCertificatePath(directory, name), GetKeyPath(directory, name))
+		require.NoError(t, err)
+		issuer, chain = &issued, append([][]byte{issued.Leaf.Raw}, chain...)
+	}
+	require.NoError(t, IssueNodeCertificate(directory, "node", nil, time.Hour))
+	server := loadByName(t, directory, "node")
+	presentChain := func(length int) error {
+		clientConfig := server.DialConfig("")
+		clientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &tls.Certificate{Certificate: chain[:length], PrivateKey: issuer.PrivateKey}, nil
+		}
+		_, err := runHandshake(t, server.ServerConfig(), clientConfig)
+		return err
+	}
+	require.NoError(t, presentChain(2))
+	revokeByName(t, directory, "intermediate")
+	require.ErrorContains(t, presentChain(2), "revoked")
+	require.ErrorContains(t, presentChain(1), "unknown authority")
 }
