@@ -18,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
@@ -205,4 +206,15 @@ func TestReflectionDescribesService(t *testing.T) {
 	require.Equal(t, "LockService", files[0].Service[0].GetName())
 	_, err = stream.Close()
 	require.NoError(t, err)
+}
+
+func TestUnknownBinaryFieldIsRejected(t *testing.T) {
+	t.Parallel()
+	api := startCluster(t).connect("worker", 0)
+	request := &meridianv1.AcquireRequest{Session: api.openSession(""), Lock: lockPath, AcquireId: 1}
+	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
+	_, err := api.Acquire(t.Context(), request)
+	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), err)
+	require.ErrorContains(t, err, "field 999 of AcquireRequest is unknown")
+	require.False(t, api.getState().Held)
 }

@@ -31,7 +31,7 @@ func (s *Server) buildRoutes() http.Handler {
 	services := []string{grpchealth.HealthV1ServiceName}
 	if s.service != nil {
 		services = append(services, meridianv1connect.LockServiceName)
-		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options)
+		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{}))
 		routes.Handle(path, s.rejectForms(s.bindCaller(handler)))
 		routes.Handle("GET /v1/watch", s.bindCaller(http.HandlerFunc(s.serveWatch)))
 		routes.Handle("GET /{$}", s.bindCaller(webui.NewPage(s.service, s.options.TakeSample)))
