@@ -3,11 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/clientcore"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // LockState describes a lock or an election.
@@ -55,8 +57,9 @@ func (c *Client) ForceRelease(ctx context.Context, path string, token int64, opt
 }
 
 // Admin performs an operator's action. If a response is lost, the action is sent
-// again, so a creation that succeeded can report ErrAlreadyExists.
+// again. A creation fails with ErrAlreadyExists only if another call has used the name.
 func (c *Client) Admin(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+	request = protocol.AddCreationID(request, rand.Uint64())
 	query, err := c.runQuery(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: request}, nil)
 	if err != nil {
 		return nil, err

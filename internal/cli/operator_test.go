@@ -77,7 +77,12 @@ func TestOperatorCommandsSendTheirRequest(t *testing.T) {
 		record, requests := recordRequests(meridianv1.Operation_OPERATION_ADMIN)
 		runCommandLine(t, record, commandLine, 0)
 		require.NotEmpty(t, requests, commandLine)
-		require.JSONEq(t, expected, protojson.Format((<-requests).Admin), commandLine)
+		request := (<-requests).Admin
+		if creation := request.GetCreateNamespace(); creation != nil {
+			require.NotZero(t, creation.CreationId)
+			creation.CreationId = 0
+		}
+		require.JSONEq(t, expected, protojson.Format(request), commandLine)
 	}
 }
 

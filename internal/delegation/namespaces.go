@@ -16,6 +16,8 @@ const (
 	// minAnyPeerRegionCount is the smallest topology in which an any-peer lease
 	// survives the loss of another region.
 	minAnyPeerRegionCount = 3
+	// creationIDVersion is the first global format version with Namespace.creation_id.
+	creationIDVersion = 2
 )
 
 // needsOwner reports whether namespace awaits an assignment.
@@ -105,6 +107,10 @@ func (s *State) getDefaultPolicy() meridianv1.Policy {
 }
 
 func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *placement) *Rejection {
+	index, isListed := directory.SearchNamespace(t.Directory, request.Name)
+	if isListed && request.CreationId != 0 && t.Directory.Namespaces[index].CreationId == request.CreationId {
+		return nil
+	}
 	for _, region := range request.FailoverRegions {
 		if _, rejection := t.resolveRegion(region); rejection != nil {
 			return rejection
@@ -113,6 +119,9 @@ func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *pla
 	namespace, rejection := t.insertNamespace(request.Name, request.Policy, request.FailoverRegions)
 	if rejection != nil {
 		return rejection
+	}
+	if t.Version >= creationIDVersion {
+		namespace.CreationId = request.CreationId
 	}
 	group, rejection := p.selectRequestedGroup(request.Region, request.Group, namespace.Policy)
 	if rejection != nil {

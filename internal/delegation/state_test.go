@@ -108,6 +108,21 @@ func TestTombstonesAreBoundedAndEpochsStillRise(t *testing.T) {
 	require.Len(t, f.state.listTombstones(), maxTombstoneCount)
 }
 
+func TestCopyOfACreationHasNoEffect(t *testing.T) {
+	const creation = `create_namespace {name: "n" region: "a" creation_id: 7}`
+	f := newFixture(t)
+	f.requireAdminSuccess(creation)
+	expected := f.findNamespace("n")
+	f.requireAdminSuccess(creation)
+	require.True(t, expected.EqualVT(f.findNamespace("n")))
+	require.Equal(t, meridianv1.Status_STATUS_ALREADY_EXISTS, f.callAdmin(`create_namespace {name: "n" region: "a" creation_id: 8}`).Status)
+
+	f.requireAdminSuccess(`delete_namespace {name: "n"}`)
+	f.surrenderNamespace("n")
+	f.requireAdminSuccess(creation)
+	require.Nil(t, f.findNamespace("n"))
+}
+
 func newFullFixture(t testing.TB) *fixture {
 	f := newStartingFixture(t, "a")
 	for i := range protocol.MaxNamespaceCount - 1 {

@@ -444,8 +444,11 @@ type CreateNamespace struct {
 	// Unspecified selects the default for the topology.
 	Policy          Policy   `protobuf:"varint,4,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
 	FailoverRegions []string `protobuf:"bytes,5,rep,name=failover_regions,json=failoverRegions,proto3" json:"failover_regions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random, and the same in every copy of one request. A copy of the request that last
+	// created the name succeeds without effect, even if the namespace was deleted since.
+	CreationId    uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateNamespace) Reset() {
@@ -511,6 +514,13 @@ func (x *CreateNamespace) GetFailoverRegions() []string {
 		return x.FailoverRegions
 	}
 	return nil
+}
+
+func (x *CreateNamespace) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
 }
 
 // DeleteNamespace starts a deletion, which ends once no holder can be left.
@@ -1824,13 +1834,15 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06action\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xab\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xcc\x01\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12)\n" +
-	"\x10failover_regions\x18\x05 \x03(\tR\x0ffailoverRegions\";\n" +
+	"\x10failover_regions\x18\x05 \x03(\tR\x0ffailoverRegions\x12\x1f\n" +
+	"\vcreation_id\x18\x14 \x01(\x06R\n" +
+	"creationId\";\n" +
 	"\x0fDeleteNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"~\n" +

@@ -196,6 +196,7 @@ func (m *CreateNamespace) CloneVT() *CreateNamespace {
 	r.Region = m.Region
 	r.Group = m.Group
 	r.Policy = m.Policy
+	r.CreationId = m.CreationId
 	if rhs := m.FailoverRegions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1080,6 +1081,9 @@ func (this *CreateNamespace) EqualVT(that *CreateNamespace) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CreationId != that.CreationId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2174,6 +2178,14 @@ func (m *CreateNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.FailoverRegions) > 0 {
 		for iNdEx := len(m.FailoverRegions) - 1; iNdEx >= 0; iNdEx-- {
@@ -3640,6 +3652,9 @@ func (m *CreateNamespace) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CreationId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5082,6 +5097,16 @@ func (m *CreateNamespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailoverRegions = append(m.FailoverRegions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationId", wireType)
+			}
+			m.CreationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9066,6 +9091,16 @@ func (m *CreateNamespace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FailoverRegions = append(m.FailoverRegions, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationId", wireType)
+			}
+			m.CreationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -991,8 +991,10 @@ type Namespace struct {
 	Deleted bool  `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The owner issues tokens above token_floor, up to token_limit. Both are 0 for an
 	// epoch that started under version 1, whose tokens have the epoch as their high bits.
-	TokenFloor    int64 `protobuf:"varint,11,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
-	TokenLimit    int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	TokenFloor int64 `protobuf:"varint,11,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	TokenLimit int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	// CreateNamespace.creation_id. From version 2.
+	CreationId    uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *Namespace) GetTokenFloor() int64 {
 func (x *Namespace) GetTokenLimit() int64 {
 	if x != nil {
 		return x.TokenLimit
+	}
+	return 0
+}
+
+func (x *Namespace) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
 	}
 	return 0
 }
@@ -1269,7 +1278,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\bAcceptor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
-	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\xfc\x02\n" +
+	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\x9d\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1286,7 +1295,9 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\vtoken_floor\x18\v \x01(\x03R\n" +
 	"tokenFloor\x12\x1f\n" +
 	"\vtoken_limit\x18\f \x01(\x03R\n" +
-	"tokenLimit\"\x98\x01\n" +
+	"tokenLimit\x12\x1f\n" +
+	"\vcreation_id\x18\x14 \x01(\x06R\n" +
+	"creationId\"\x98\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +

@@ -329,6 +329,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Deleted = m.Deleted
 	r.TokenFloor = m.TokenFloor
 	r.TokenLimit = m.TokenLimit
+	r.CreationId = m.CreationId
 	if rhs := m.FailoverRegions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -885,6 +886,9 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if this.TokenLimit != that.TokenLimit {
+		return false
+	}
+	if this.CreationId != that.CreationId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1769,6 +1773,14 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.TokenLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenLimit))
 		i--
@@ -2290,6 +2302,9 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.TokenLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenLimit))
+	}
+	if m.CreationId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4597,6 +4612,16 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationId", wireType)
+			}
+			m.CreationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7099,6 +7124,16 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationId", wireType)
+			}
+			m.CreationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
