@@ -34,4 +34,12 @@ After `--reissue`, the old certificate still took locks.
 
 `--reissue` revokes by default, since forgetting `--keep-previous` costs reconnects, and forgetting to revoke leaves a stolen key
 working. Open connections register with their certificate, so the check each second costs one step per certificate, not per connection.
-Nodes do not pass the list to each other, so a node that was missed still accepts the certificate.
+
+At first a node that lacked the newest file accepted the certificate, and nothing reported that.
+
+| Option | Result |
+|---|---|
+| Compare digests of the lists in `status` | Only a warning: the node still accepts the certificate. Not built |
+| Keep the list in the global log | A revocation would need a global majority, and a restore would undo it. Not built |
+| Pass on every known serial number | A mistaken revocation could be undone only by stopping all nodes at once. Not built |
+| Send the serial numbers of the node's own file to all nodes, every 5 s | Chosen. A cluster without revocations sends nothing |

@@ -277,6 +277,7 @@ type Envelope struct {
 	//	*Envelope_WallClockQuery
 	//	*Envelope_WallClockReply
 	//	*Envelope_AdoptedView
+	//	*Envelope_RevocationList
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,6 +574,15 @@ func (x *Envelope) GetAdoptedView() *v1.Directory {
 	return nil
 }
 
+func (x *Envelope) GetRevocationList() *RevocationList {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_RevocationList); ok {
+			return x.RevocationList
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -666,6 +676,11 @@ type Envelope_AdoptedView struct {
 	AdoptedView *v1.Directory `protobuf:"bytes,45,opt,name=adopted_view,json=adoptedView,proto3,oneof"`
 }
 
+type Envelope_RevocationList struct {
+	// For the node itself, so to_role is not set.
+	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
+}
+
 func (*Envelope_Replication) isEnvelope_Body() {}
 
 func (*Envelope_Batch) isEnvelope_Body() {}
@@ -710,6 +725,53 @@ func (*Envelope_WallClockReply) isEnvelope_Body() {}
 
 func (*Envelope_AdoptedView) isEnvelope_Body() {}
 
+func (*Envelope_RevocationList) isEnvelope_Body() {}
+
+// RevocationList has the serial numbers in the sender's revoked.txt, in upper-case hexadecimal.
+type RevocationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serials       []string               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RevocationList) GetSerials() []string {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
 // VersionReport goes from a replica to its leader while their group's log has an
 // earlier format version than the replica reads. Voters and regional leaders
 // likewise report to the global leader the version of the global log that they read.
@@ -722,7 +784,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +796,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +809,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionReport) GetLatestVersion() uint32 {
@@ -786,7 +848,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +860,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +873,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Batch) GetId() uint64 {
@@ -873,7 +935,7 @@ type BatchReply struct {
 
 func (x *BatchReply) Reset() {
 	*x = BatchReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +947,7 @@ func (x *BatchReply) String() string {
 func (*BatchReply) ProtoMessage() {}
 
 func (x *BatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +960,7 @@ func (x *BatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchReply.ProtoReflect.Descriptor instead.
 func (*BatchReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BatchReply) GetBatchIds() []uint64 {
@@ -942,7 +1004,7 @@ type LockChange struct {
 
 func (x *LockChange) Reset() {
 	*x = LockChange{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1016,7 @@ func (x *LockChange) String() string {
 func (*LockChange) ProtoMessage() {}
 
 func (x *LockChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1029,7 @@ func (x *LockChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockChange.ProtoReflect.Descriptor instead.
 func (*LockChange) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockChange) GetNamespace() string {
@@ -1011,7 +1073,7 @@ type LeaderQuery struct {
 
 func (x *LeaderQuery) Reset() {
 	*x = LeaderQuery{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1085,7 @@ func (x *LeaderQuery) String() string {
 func (*LeaderQuery) ProtoMessage() {}
 
 func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1098,7 @@ func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderQuery.ProtoReflect.Descriptor instead.
 func (*LeaderQuery) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderQuery) GetSentAt() int64 {
@@ -1074,7 +1136,7 @@ type LeaderInfo struct {
 
 func (x *LeaderInfo) Reset() {
 	*x = LeaderInfo{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1148,7 @@ func (x *LeaderInfo) String() string {
 func (*LeaderInfo) ProtoMessage() {}
 
 func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1161,7 @@ func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderInfo.ProtoReflect.Descriptor instead.
 func (*LeaderInfo) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderInfo) GetGroup() string {
@@ -1166,7 +1228,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DirectoryQuery) GetKnownIndex() uint64 {
@@ -1236,7 +1298,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1310,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1323,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseRequest) GetGroup() string {
@@ -1329,7 +1391,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1403,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1416,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseReply) GetBootId() uint64 {
@@ -1411,7 +1473,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1485,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1498,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -1475,7 +1537,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1549,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1562,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -1551,7 +1613,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1625,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1638,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -1642,7 +1704,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1716,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1729,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -1722,7 +1784,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1796,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1809,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -1813,7 +1875,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1887,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1900,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -1904,7 +1966,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1978,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1991,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -1986,7 +2048,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2060,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2073,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2062,7 +2124,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2136,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2149,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2115,7 +2177,7 @@ var File_internal_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xfb\r\n" +
+	"\x1ainternal/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a%internal/peerpb/global_recovery.proto\x1a!internal/peerpb/replication.proto\"\xc5\x0e\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2152,8 +2214,11 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x0frecovery_report\x18* \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
 	"\x10wall_clock_query\x18+ \x01(\v2\x1d.meridian.peer.WallClockQueryH\x00R\x0ewallClockQuery\x12I\n" +
 	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x12;\n" +
-	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedViewB\x06\n" +
-	"\x04body\"6\n" +
+	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedView\x12H\n" +
+	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationListB\x06\n" +
+	"\x04body\"*\n" +
+	"\x0eRevocationList\x12\x18\n" +
+	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xb5\x01\n" +
 	"\x05Batch\x12\x0e\n" +
@@ -2301,92 +2366,94 @@ func file_internal_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
 	(BatchOutcome)(0),             // 2: meridian.peer.BatchOutcome
 	(NamespaceReportKind)(0),      // 3: meridian.peer.NamespaceReportKind
 	(*Envelope)(nil),              // 4: meridian.peer.Envelope
-	(*VersionReport)(nil),         // 5: meridian.peer.VersionReport
-	(*Batch)(nil),                 // 6: meridian.peer.Batch
-	(*BatchReply)(nil),            // 7: meridian.peer.BatchReply
-	(*LockChange)(nil),            // 8: meridian.peer.LockChange
-	(*LeaderQuery)(nil),           // 9: meridian.peer.LeaderQuery
-	(*LeaderInfo)(nil),            // 10: meridian.peer.LeaderInfo
-	(*DirectoryQuery)(nil),        // 11: meridian.peer.DirectoryQuery
-	(*LeaseRequest)(nil),          // 12: meridian.peer.LeaseRequest
-	(*LeaseReply)(nil),            // 13: meridian.peer.LeaseReply
-	(*LeaseGrant)(nil),            // 14: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 15: meridian.peer.AcceptorReport
-	(*PromiseReport)(nil),         // 16: meridian.peer.PromiseReport
-	(*NamespaceReport)(nil),       // 17: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 18: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 19: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 20: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 21: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 22: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 23: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 24: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 25: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 26: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 27: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 28: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 29: meridian.peer.WallClockReply
-	(*v1.LockState)(nil),          // 30: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 31: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 32: meridian.peer.Challenge
-	(v1.Policy)(0),                // 33: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 34: meridian.v1.GroupMembers
-	(*v1.AdminRequest)(nil),       // 35: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 36: meridian.v1.Response
+	(*RevocationList)(nil),        // 5: meridian.peer.RevocationList
+	(*VersionReport)(nil),         // 6: meridian.peer.VersionReport
+	(*Batch)(nil),                 // 7: meridian.peer.Batch
+	(*BatchReply)(nil),            // 8: meridian.peer.BatchReply
+	(*LockChange)(nil),            // 9: meridian.peer.LockChange
+	(*LeaderQuery)(nil),           // 10: meridian.peer.LeaderQuery
+	(*LeaderInfo)(nil),            // 11: meridian.peer.LeaderInfo
+	(*DirectoryQuery)(nil),        // 12: meridian.peer.DirectoryQuery
+	(*LeaseRequest)(nil),          // 13: meridian.peer.LeaseRequest
+	(*LeaseReply)(nil),            // 14: meridian.peer.LeaseReply
+	(*LeaseGrant)(nil),            // 15: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 16: meridian.peer.AcceptorReport
+	(*PromiseReport)(nil),         // 17: meridian.peer.PromiseReport
+	(*NamespaceReport)(nil),       // 18: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 19: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 20: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 21: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 22: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 23: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 24: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 25: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 26: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 27: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 28: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 29: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 30: meridian.peer.WallClockReply
+	(*v1.LockState)(nil),          // 31: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 32: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 33: meridian.peer.Challenge
+	(v1.Policy)(0),                // 34: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 35: meridian.v1.GroupMembers
+	(*v1.AdminRequest)(nil),       // 36: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 37: meridian.v1.Response
 }
 var file_internal_peerpb_peer_proto_depIdxs = []int32{
-	23, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	23, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	24, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	24, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	24, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
-	6,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
-	7,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
-	9,  // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
-	10, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
-	11, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	25, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
-	12, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
-	13, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	15, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	17, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	19, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	20, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	21, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	22, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	18, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
-	5,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	26, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	27, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	28, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	29, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	25, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
-	1,  // 25: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 26: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	8,  // 27: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	30, // 28: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	31, // 29: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	32, // 30: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	14, // 31: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	14, // 32: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	33, // 33: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	16, // 34: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	34, // 35: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	33, // 36: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 37: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	35, // 38: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	36, // 39: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	7,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
+	8,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
+	10, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
+	11, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
+	12, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
+	26, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	13, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
+	14, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
+	16, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	18, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	20, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	21, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	22, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	23, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	19, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	6,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
+	27, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	28, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	29, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	30, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	26, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
+	5,  // 25: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	1,  // 26: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 27: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	9,  // 28: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	31, // 29: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	32, // 30: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	33, // 31: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	15, // 32: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	15, // 33: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	34, // 34: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	17, // 35: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	35, // 36: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	34, // 37: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 38: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	36, // 39: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	37, // 40: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -2419,6 +2486,7 @@ func file_internal_peerpb_peer_proto_init() {
 		(*Envelope_WallClockQuery)(nil),
 		(*Envelope_WallClockReply)(nil),
 		(*Envelope_AdoptedView)(nil),
+		(*Envelope_RevocationList)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2426,7 +2494,7 @@ func file_internal_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_peer_proto_rawDesc), len(file_internal_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,6 +73,18 @@ func (c *Credentials) Expiry() time.Time { return c.current.Load().certificate.L
 // CountRevocations returns the number of revoked certificates.
 func (c *Credentials) CountRevocations() int { return len(c.revocations.getSerials()) }
 
+// ListFileRevocations returns the serial numbers that the revocation file had when it
+// was last read. The caller must not modify them.
+func (c *Credentials) ListFileRevocations() []string {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	return c.revocations.fileSerials
+}
+
+// AddRevocations revokes a peer's ListFileRevocations, and returns how many are new.
+// It does not wait for the disk.
+func (c *Credentials) AddRevocations(serials []string) int { return c.revocations.addSerials(serials) }
+
 // ServerConfig returns a new configuration that requires a node or client
 // certificate. Setting ClientAuth to tls.RequestClientCert makes the certificate
 // optional; one that is presented is still verified.

@@ -9,7 +9,9 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -97,13 +99,17 @@ func parseRevocations(path, text string) (serials map[string]bool, firstErr erro
 	return serials, firstErr
 }
 
-// revocationList has every serial number that its file has listed since the process
-// started, so a file that is being copied, or is deleted, readmits no certificate.
+// revocationList has every serial number that its file or a peer has listed since the
+// process started, so a file that is being copied, or is deleted, readmits no certificate.
 type revocationList struct {
-	path    string
+	path string
+	// mutex serializes the replacement of serials, whose map is immutable.
+	mutex   sync.Mutex
 	serials atomic.Pointer[map[string]bool]
-	// text is the file's content at the last update without an error.
-	text string
+	// text is the file's content at the last update without an error, and
+	// fileSerials has its valid lines at the last update.
+	text        string
+	fileSerials []string
 }
 
 // update applies the file's valid lines even if it returns an error. Calls must not overlap.
@@ -113,12 +119,30 @@ func (l *revocationList) update() error {
 		return err
 	}
 	serials, err := parseRevocations(l.path, text)
-	maps.Copy(serials, l.getSerials())
-	l.serials.Store(&serials)
+	l.fileSerials = slices.Collect(maps.Keys(serials))
+	l.addSerials(l.fileSerials)
 	if err == nil {
 		l.text = text
 	}
 	return err
+}
+
+// addSerials returns the number of serial numbers that are new.
+func (l *revocationList) addSerials(added []string) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous, serials := l.getSerials(), map[string]bool{}
+	for _, serial := range added {
+		if !previous[serial] {
+			serials[strings.Clone(serial)] = true // serial may alias a whole message.
+		}
+	}
+	addedCount := len(serials)
+	if addedCount > 0 {
+		maps.Copy(serials, previous)
+		l.serials.Store(&serials)
+	}
+	return addedCount
 }
 
 func (l *revocationList) getSerials() map[string]bool {
@@ -131,7 +155,8 @@ func (l *revocationList) getSerials() map[string]bool {
 func (l *revocationList) checkChain(chain []*x509.Certificate) error {
 	for _, certificate := range chain {
 		if serial := formatSerial(certificate.SerialNumber); l.getSerials()[serial] {
-			return fmt.Errorf("the certificate of %q with serial number %s is revoked in %s", certificate.Subject.CommonName, serial, l.path)
+			return fmt.Errorf("the certificate of %q with serial number %s is revoked in %s or in a peer's copy of it",
+				certificate.Subject.CommonName, serial, l.path)
 		}
 	}
 	return nil

@@ -76,3 +76,15 @@ func TestRecheckClosesConnectionsThatAHandshakeWouldReject(t *testing.T) {
 		})
 	}
 }
+
+func TestPeerRevocationAppliesButIsNotPassedOn(t *testing.T) {
+	directory := createDirectory(t)
+	server, client := loadByName(t, directory, "node"), loadByName(t, directory, "client")
+	serial, err := ReadSerial(directory, "client")
+	require.NoError(t, err)
+	require.Equal(t, 1, server.AddRevocations([]string{serial}))
+	require.Zero(t, server.AddRevocations([]string{serial}))
+	_, err = runHandshake(t, server.ServerConfig(), client.DialConfig(""))
+	require.ErrorContains(t, err, "revoked")
+	require.Empty(t, server.ListFileRevocations())
+}

@@ -7,6 +7,8 @@ const (
 	credentialCheckInterval = time.Second
 	// checksPerWarning limits a lasting problem to one warning a minute.
 	checksPerWarning = 60
+	// checksPerAnnouncement bounds how long a restarted peer lacks this node's revocations.
+	checksPerAnnouncement = 5
 	// expiryWarningPeriod is how long before its expiry the node's certificate is reported.
 	expiryWarningPeriod = 14 * 24 * time.Hour
 )
@@ -25,6 +27,9 @@ func (s *Server) monitorCredentials() {
 		if count := s.credentials.CountRevocations(); count != revokedCount {
 			revokedCount = count
 			s.logger.Info("loaded the revocation list", "certificate_count", count)
+		}
+		if checkCount%checksPerAnnouncement == 0 {
+			s.announceRevocations()
 		}
 		for _, cause := range s.credentials.RecheckPeers() {
 			s.logger.Warn("closed the connections of a certificate", "error", cause)

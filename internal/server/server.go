@@ -196,6 +196,8 @@ func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
 	s.drift.readSetting(envelope)
 	if recipient := s.roles[envelope.ToRole]; recipient != nil {
 		recipient.loop.Deliver(envelope)
+	} else if list := envelope.GetRevocationList(); list != nil && s.credentials != nil {
+		s.receiveRevocations(envelope.From, list)
 	}
 }
 

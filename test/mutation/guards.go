@@ -9,7 +9,10 @@ func init() {
 		{"locked-uses-acquire-id", "lockstate/commands.go", "c.version >= lockedEndsIDVersion", "false"},
 		{"kill-on-watchdog-exit", "supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
 		{"revoked-certificate", "pki/revocation.go", "l.getSerials()[serial]", "false"},
+		{"peer-revocations", "pki/credentials.go", "return c.revocations.addSerials(serials)", "return 0"},
+		{"verified-whole-chain", "pki/verified.go", "range chain {", "range chain[:1] {"},
+		{"inherited-children", "supervisor/group.go", " && ownsDescendants", ""},
 		{"highest-clock-drift", "server/drift.go", "max(effective.Timing.MaxClockDrift, setting)", "configured.Timing.MaxClockDrift"},
-		{"raised-drift-in-promises", "acceptor/promises.go", "p.getDrift().Stretch(duration)", "clock.Drift(0.1).Stretch(duration)"},
+		{"raised-drift-in-promises", "delegation/promises.go", "}, getDrift, now", "}, func() clock.Drift { return 0.1 }, now"},
 	}...)
 }
