@@ -20,9 +20,9 @@ const (
 	// plan. While a holder is unknown, as at a new leader, it waits for up to recoveryDelay.
 	startDelay    = 200 * time.Millisecond
 	recoveryDelay = idleInterval + responseTimeout
-	// cooldownPerListing is the delay between an identity's passes, for each election of
-	// each catalog. It is several times the cost of a pass.
-	cooldownPerListing = time.Microsecond
+	// cooldownPerItem is the delay between an identity's passes, for each member and for
+	// each election of each catalog. It is several times the cost of a pass.
+	cooldownPerItem = time.Microsecond
 )
 
 func (s *set) getInterval(now clock.Instant, isInHandover bool) time.Duration {
@@ -44,7 +44,9 @@ func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
 	p := pass{set: s, now: now, table: table}
 	s.plannedAt = now
 	p.updateAvailability()
-	if hasUnknownHolder := p.observeHolders(); s.hasPlan || !hasUnknownHolder || now.Sub(s.createdAt) >= recoveryDelay {
+	hasUnknownHolder := p.observeHolders()
+	isRecovering := hasUnknownHolder && !s.hasPlan && now.Sub(s.createdAt) < recoveryDelay
+	if !isRecovering && (s.needsPass || s.needsBalancing || s.hasHandovers) {
 		p.assignTargets()
 		p.balanceLoads()
 		p.assignStandbys()
@@ -54,10 +56,11 @@ func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
 			p.publishAssignments()
 		}
 	}
+	itemCount := len(s.members)
 	for _, e := range s.elections {
-		cooldown += time.Duration(len(e.listings)) * cooldownPerListing
+		itemCount += len(e.listings)
 	}
-	return cooldown
+	return time.Duration(itemCount) * cooldownPerItem
 }
 
 func (p *pass) publishAssignments() {
@@ -115,7 +118,7 @@ func (p *pass) addHandover(e *election) {
 	}
 	e.holder.isInHandover = true
 	successor := ""
-	if e.target != nil && e.target.polledAt > e.targetedAt && p.table.IsQueued(e.name, e.target.sessionID) {
+	if e.target != nil && e.target.polledAt > e.targetedAt && p.table.IsQueued(e.lockName, e.target.sessionID) {
 		successor = e.target.label
 	} else if e.target != nil || p.findBestCandidate(e) != nil {
 		return

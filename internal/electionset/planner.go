@@ -58,7 +58,7 @@ func (p *pass) observeHolders() (hasUnknownHolder bool) {
 		}
 	}
 	for _, e := range p.elections {
-		previous, sessionID := e.holder, p.table.GetHolder(e.name)
+		previous, wasHeld, sessionID := e.holder, e.isHeld, p.table.GetHolder(e.lockName)
 		e.holder, e.isHeld = nil, sessionID != 0
 		if m := membersBySession[sessionID]; m != nil {
 			if _, isCandidate := e.findIndex(m); isCandidate {
@@ -66,6 +66,7 @@ func (p *pass) observeHolders() (hasUnknownHolder bool) {
 			}
 		}
 		hasUnknownHolder = hasUnknownHolder || e.hasUnknownHolder()
+		p.needsPass = p.needsPass || e.holder != previous || e.isHeld != wasHeld
 		// A standby that has just taken over is not asked to hand back.
 		if keepsTarget := e.acceptsLeader(e.target); (!keepsTarget || e.holder != previous) && e.acceptsLeader(e.holder) {
 			p.setTarget(e, e.holder)

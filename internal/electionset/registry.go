@@ -94,7 +94,7 @@ func (r *Registry) addMember(s *set, key memberKey, poll *meridianv1.ElectionSet
 	if shared == nil {
 		for _, name := range poll.Elections {
 			catalogSize += electionSize + len(s.key.name) + len(name)
-			if s.electionsByName[protocol.JoinElectionName(s.key.name, name)] == nil {
+			if s.electionsByName[name] == nil {
 				electionCount++
 			}
 		}

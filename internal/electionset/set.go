@@ -75,9 +75,9 @@ type listing struct {
 
 // election has at most two campaigns besides its holder's, however many candidates it has.
 type election struct {
-	name     string
-	nameHash uint64
-	listings []listing
+	name, lockName string
+	nameHash       uint64
+	listings       []listing
 	// holder is nil if the lock is free, or held by a session of no known member.
 	isHeld bool
 	holder *member
@@ -113,8 +113,8 @@ type set struct {
 	createdAt, plannedAt clock.Instant
 	// changedAt is when a target or an assignment last changed.
 	changedAt clock.Instant
-	// needsPass is set by a change of a member, and needsBalancing by a change of a load
-	// or of the available members.
+	// needsPass is set by a change of a member or a holder, and needsBalancing by a change
+	// of a load or of the available members.
 	needsPass, needsBalancing bool
 	hasPlan, hasHandovers     bool
 }
@@ -135,11 +135,11 @@ func (s *set) findCatalog(digest []byte) *catalog {
 func (s *set) addCatalog(c *catalog, names []string) {
 	s.catalogs = append(s.catalogs, c)
 	for index, name := range names {
-		name = protocol.JoinElectionName(s.key.name, name)
 		e := s.electionsByName[name]
 		if e == nil {
-			e = &election{name: name, nameHash: hashBytes([]byte(name))}
-			s.elections, s.electionsByName[name] = append(s.elections, e), e
+			lockName := protocol.JoinElectionName(s.key.name, name)
+			e = &election{lockName: lockName, name: lockName[len(lockName)-len(name):], nameHash: hashBytes([]byte(name))}
+			s.elections, s.electionsByName[e.name] = append(s.elections, e), e
 		}
 		e.listings = append(e.listings, listing{c, uint32(index)})
 	}
