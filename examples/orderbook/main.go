@@ -1,0 +1,137 @@
+// Command orderbook starts Meridian, a ledger and four matchers. It kills one matcher,
+// redeploys the others, and prints how long the books had no leader.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+const (
+	region         = "us-east"
+	matcherPackage = "github.com/cinderholt/meridian/examples/orderbook/matcher"
+	bookCount      = 24
+	demoTimeout    = 5 * time.Minute
+)
+
+type demo struct {
+	output        io.Writer
+	ledger        *ledger
+	ledgerURL     string
+	matcherBinary string
+	environment   []string
+	matchers      map[string]*exec.Cmd
+}
+
+func main() {
+	if err := runDemo(context.Background(), os.Stdout); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runDemo(ctx context.Context, output io.Writer) error {
+	ctx, stopSignals := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM)
+	defer stopSignals()
+	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	fmt.Fprintf(output, "starting a one-region Meridian cluster, and 4 matchers for %d order books\n", bookCount)
+	outputDirectory, err := os.MkdirTemp("", "meridian-orderbook")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(outputDirectory)
+	if message, err := exec.CommandContext(ctx, "go", "build", "-o", outputDirectory, matcherPackage).CombinedOutput(); err != nil {
+		return fmt.Errorf("build %s: %w: %s", matcherPackage, err, message)
+	}
+	meridianBinary, err := devcluster.BuildBinary(ctx, outputDirectory)
+	if err != nil {
+		return err
+	}
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Binary: meridianBinary, DataDirectory: filepath.Join(outputDirectory, "cluster"), Regions: []string{region}})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	settings, err := cluster.GetClientSettings(region)
+	if err != nil {
+		return err
+	}
+	d := &demo{
+		output: output, ledger: &ledger{lastWrites: map[string]write{}}, matchers: map[string]*exec.Cmd{},
+		matcherBinary: filepath.Join(outputDirectory, "matcher"), environment: settings.FormatEnvironment(),
+	}
+	server := httptest.NewServer(d.ledger)
+	defer server.Close()
+	d.ledgerURL = server.URL
+	defer func() {
+		for name := range d.matchers {
+			_ = d.stopMatcher(name, syscall.SIGKILL) // The error reports the signal.
+		}
+	}()
+	return d.crashAndRedeploy(ctx)
+}
+
+func (d *demo) crashAndRedeploy(ctx context.Context) error {
+	if _, err := d.startMatchers(ctx, "a", "b", "c", "d"); err != nil {
+		return err
+	}
+	time.Sleep(time.Second)                 // The crash should not coincide with the first handovers.
+	_ = d.stopMatcher("d", syscall.SIGKILL) // The error reports the signal.
+	gaps, err := d.startMatchers(ctx)
+	if err != nil {
+		return err
+	}
+	d.printGaps("kill -9 of matcher d", gaps)
+	for _, name := range []string{"a", "b", "c"} {
+		if err := d.stopMatcher(name, syscall.SIGTERM); err != nil {
+			return fmt.Errorf("stop matcher %s: %w", name, err)
+		}
+		if gaps, err = d.startMatchers(ctx, name+"2"); err != nil {
+			return err
+		}
+		d.printGaps("redeploy of matcher "+name, gaps)
+	}
+	return nil
+}
+
+// startMatchers returns the result of waitUntilEven for all running matchers.
+func (d *demo) startMatchers(ctx context.Context, names ...string) (gaps []time.Duration, err error) {
+	for _, name := range names {
+		command := exec.CommandContext(ctx, d.matcherBinary, "-name="+name, "-ledger="+d.ledgerURL)
+		for index := range bookCount {
+			command.Args = append(command.Args, fmt.Sprint("book-", index))
+		}
+		command.Env, command.Stderr = d.environment, os.Stderr
+		if err := command.Start(); err != nil {
+			return nil, err
+		}
+		d.matchers[name] = command
+	}
+	return d.ledger.waitUntilEven(ctx, slices.Collect(maps.Keys(d.matchers)))
+}
+
+func (d *demo) stopMatcher(name string, signal os.Signal) error {
+	command := d.matchers[name]
+	delete(d.matchers, name)
+	return errors.Join(command.Process.Signal(signal), command.Wait())
+}
+
+func (d *demo) printGaps(event string, gaps []time.Duration) {
+	slices.Sort(gaps)
+	fmt.Fprintf(d.output, "%s: %d leader changes; time without a leader: median %d ms, longest %d ms\n",
+		event, len(gaps), gaps[len(gaps)/2].Milliseconds(), gaps[len(gaps)-1].Milliseconds())
+}

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBooksGetNewLeadersAfterCrashAndRedeploy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds and runs a cluster")
+	}
+	var output strings.Builder
+	require.NoError(t, runDemo(t.Context(), &output))
+	require.Regexp(t, `(?s)kill -9 of matcher d: \d+ leader changes.*redeploy of matcher c: \d+ leader changes`, output.String())
+}
+
+func TestLedgerRejectsStaleToken(t *testing.T) {
+	fenced, response := &ledger{lastWrites: map[string]write{"a": {token: 2}}}, httptest.NewRecorder()
+	fenced.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/?book=a&token=1", nil))
+	require.Equal(t, http.StatusConflict, response.Code)
+}
