@@ -48,5 +48,5 @@ not overtake an earlier tick's backlog. The full wave's last regrant was 115 ms 
 
 ## A leader change during the wave
 
-A new leader gives every session a full TTL, so the remaining locks are regranted up to 12.7 s late. Avoiding that needs a
-quorum to see every renewal, which was not built. The scenario's target for this case includes the extra TTL.
+A new leader gave every session a full TTL, so the remaining locks were regranted up to 12.7 s late.
+[Expiry across leader changes](expiry-across-terms.md) has the fix.

@@ -205,13 +205,13 @@ func TestUnansweredRenewalsAreDropped(t *testing.T) {
 		h.awaitRenewals()
 		h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 1)
 	}
-	h.LessOrEqual(len(h.core.renewals), renewalsPerTTL)
+	h.LessOrEqual(len(h.core.renewals), protocol.RenewalsPerTTL)
 }
 
 func TestIdleAttachmentIsDroppedWithoutRenewal(t *testing.T) {
 	h := newHarness(t)
 	h.answerRequest(h.requestLock().request, meridianv1.Status_STATUS_LOCKED)
-	h.advanceTime(2 * testTTL / renewalsPerTTL)
+	h.advanceTime(2 * testTTL / protocol.RenewalsPerTTL)
 	h.Empty(h.renewals)
 	h.Equal(clock.Never, h.core.NextDeadline())
 	h.NotNil(h.requestLock().request.Attach)
@@ -224,7 +224,7 @@ func TestReusedAttachmentIsRenewedAgain(t *testing.T) {
 	h.advanceTime(h.core.NextDeadline().Sub(h.core.Now()))
 	h.Empty(h.renewals)
 	h.Equal(first.SessionId, h.queueWaiter().request.SessionId)
-	h.advanceTime(testTTL / renewalsPerTTL)
+	h.advanceTime(testTTL / protocol.RenewalsPerTTL)
 	h.Len(h.renewals, 1)
 }
 

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	renewalsPerTTL = 5
 	// renewalRetriesPerTTL sets the delay after a refused renewal.
 	renewalRetriesPerTTL = 20
 	// minRenewalInterval limits the renewal rate as a deadline approaches.
@@ -41,7 +40,9 @@ func (c *Core) SetWallTime(wallTime time.Time) {
 	c.wallOffset = time.Duration(wallTime.UnixNano()) - time.Duration(c.now)
 }
 
-func (a *attachment) getRenewalInterval() time.Duration { return a.session.ttl / renewalsPerTTL }
+func (a *attachment) getRenewalInterval() time.Duration {
+	return a.session.ttl / protocol.RenewalsPerTTL
+}
 
 // isTooOldToReuse reports that a is idle and was not extended for a renewal
 // interval. It is tested at least once per interval, so an attachment that is reused

@@ -11,7 +11,7 @@ import (
 
 // pollInterval is how often a waiting call renews its session. It bounds the
 // delay of a grant whose event was lost or went to another gateway.
-const pollInterval = protocol.MinSessionTTL / 5
+const pollInterval = protocol.MinSessionTTL / protocol.RenewalsPerTTL
 
 // poller renews the sessions of one identity's waiting calls, with one RENEW per
 // namespace and pollInterval, however many calls and sessions wait.

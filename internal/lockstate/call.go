@@ -3,6 +3,7 @@ package lockstate
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/electionset"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // call is one request in progress, with this replica's local knowledge.
@@ -12,8 +13,19 @@ type call struct {
 	route Route
 	// leaseMilliseconds is how long the namespace's lease covers a client.
 	leaseMilliseconds uint32
-	logsRenewals      bool
 	electionSets      *electionset.Registry
+	// isLogged is set if the request is from a log entry.
+	isLogged bool
+	// deferredSegments has the reads of the batch that must go through the log.
+	// isDeferred is set if the request is one of them.
+	deferredSegments []byte
+	isDeferred       bool
+}
+
+// deferToLog leaves a read unanswered until it is applied from the log.
+func (c *call) deferToLog() {
+	segment := protocol.Segment{Connection: c.route.Connection, Identity: c.identity, Items: protocol.AppendItem(nil, c.request)}
+	c.deferredSegments, c.isDeferred = protocol.AppendSegment(c.deferredSegments, segment), true
 }
 
 // applyRequest executes a logged request. Its effect on the replicated state

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/lockstate/statepb"
 )
 
 func TestExpiryWaitsForDriftAndStopsRenewals(t *testing.T) {
@@ -120,12 +119,9 @@ func TestRepeatedElectionsExpireOnlyTheSilentSession(t *testing.T) {
 	f := newFixture(t)
 	f.acquire(1, "silent")
 	incarnation := f.acquire(2, "renewed").Incarnation
-	for range maxUnstableTerms + 6 {
-		f.state.StartLeading(f.context.Now)
-		f.apply(&statepb.Command{Kind: &statepb.Command_TermEvent{TermEvent: statepb.TermEvent_TERM_EVENT_STARTED}})
-		if f.state.LogsRenewals() {
-			require.Equal(t, []uint64{1}, f.write(buildRenewal(2, incarnation)).Renewals)
-		}
+	for range 9 {
+		f.apply(f.state.StartLeading(f.context.Now))
+		require.Equal(t, []uint64{1}, f.read(buildRenewal(2, incarnation)).Renewals)
 		f.apply(f.advanceClock(3 * time.Second)...)
 	}
 	require.False(t, f.getLock("silent").Held)

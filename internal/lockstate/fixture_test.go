@@ -3,6 +3,7 @@ package lockstate
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +80,7 @@ func (f *fixture) setLease(milliseconds uint32) {
 func (f *fixture) apply(commands ...*statepb.Command) {
 	entry := EncodeEntry(nil, f.state.version, commands)
 	f.entries = append(f.entries, entry)
+	f.context.AppliedIndex = uint64(len(f.entries))
 	require.NoError(f.t, f.state.Apply(f.context, entry))
 }
 
@@ -93,10 +95,17 @@ func (f *fixture) reclaim(budget uint32) {
 	f.apply(&statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 }
 
-// advanceClock returns the commands that the leader would propose afterwards.
+// advanceClock returns the commands that the leader would propose afterwards. It applies
+// those that neither expire nor disconnect a session.
 func (f *fixture) advanceClock(duration time.Duration) []*statepb.Command {
 	f.context.Now = f.context.Now.Add(duration)
-	return f.state.ListTimeoutCommands(f.context)
+	return slices.DeleteFunc(f.state.ListTimeoutCommands(f.context), func(command *statepb.Command) bool {
+		if command.GetExpire() != nil || command.GetDisconnect() != nil {
+			return false
+		}
+		f.apply(command)
+		return true
+	})
 }
 
 func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
@@ -120,7 +129,9 @@ func (f *fixture) write(request *meridianv1.Request) *meridianv1.Response {
 }
 
 func (f *fixture) read(request *meridianv1.Request) *meridianv1.Response {
-	f.state.AnswerReads(f.context, f.buildBatch(request))
+	if rest := f.state.AnswerReads(f.context, f.buildBatch(request)); rest != nil {
+		f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: rest}})
+	}
 	return f.response
 }
 

@@ -20,9 +20,15 @@ const maxNeededRenewalsPerTTL = 20
 // replicated, and affects only responses and what the leader proposes.
 type presence struct {
 	// renewedAt is no earlier than the send time of any request that extended
-	// the client's deadline.
+	// the client's deadline. On a follower, that holds only if isMarked is set.
 	renewedAt clock.Instant
 	route     Route
+	// renewalIndex is the last entry that renewed the session, or 0 if a snapshot or a move covers it.
+	renewalIndex uint64
+	// isMarked is set while the session is renewed only through the log (marks.go).
+	isMarked bool
+	// isInherited is set on a leader while other replicas may have an earlier renewedAt.
+	isInherited bool
 	// isExpiring is set once this leader has decided to expire the session.
 	isExpiring bool
 	// hasProbedWaiters is set once the waiters for the session's locks were probed.
@@ -48,6 +54,9 @@ func (t *Table) renewPresence(index sessionSlot, c *call) bool {
 	known := &t.presences[index]
 	known.recordRenewal(c.Now)
 	known.route = c.route
+	if c.isLogged {
+		known.renewalIndex, known.isMarked, known.isInherited = c.AppliedIndex, false, false
+	}
 	return !known.isExpiring
 }
 
@@ -55,7 +64,9 @@ func (t *Table) renewPresence(index sessionSlot, c *call) bool {
 // have missed renewals that another leader acknowledged.
 func (t *Table) renewAllPresences(now clock.Instant) {
 	for i := range t.presences {
-		t.presences[i].recordRenewal(now)
+		known := &t.presences[i]
+		known.recordRenewal(now)
+		known.isInherited = known.isInherited || known.isMarked
 	}
 }
 
@@ -87,6 +98,10 @@ func (t *Table) renewSessions(c *call) {
 		if index == 0 {
 			continue
 		}
+		if t.needsLoggedRenewal(index, c) {
+			c.deferToLog()
+			return
+		}
 		wasRecent := c.Now.Sub(t.presences[index].renewedAt) < t.getTTL(index)/maxNeededRenewalsPerTTL
 		if record := t.sessions.get(index); record.identity == c.identity && !record.isRevoked && t.renewPresence(index, c) {
 			c.response.Redundant = c.response.Redundant && wasRecent
@@ -112,17 +127,17 @@ func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
 // appendTimeoutCommands appends the commands that expire the sessions whose TTL
 // has run out, and disconnect waiters that have been silent for half of theirs or
 // have not answered a probe. The leader must propose them: the expiring sessions
-// are no longer renewed.
+// are no longer renewed. It also reports the sessions that have missed a renewal.
 //
 // A renewal does not update checkTimes, which is only a lower bound on each
 // session's next timeout. The scan reads 8 bytes for most sessions.
-func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
+func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context, version uint32) []*statepb.Command {
 	if t.IsFrozen() {
 		return commands
 	}
 	t.setScanTime(clock.Never)
 	earliestCheckTime := clock.Never
-	var expiredLeaders, expired, silent []sessionSlot
+	var expiredLeaders, expired, silent, overdue []sessionSlot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
 			earliestCheckTime = min(earliestCheckTime, checkTime)
@@ -139,6 +154,9 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			if t.checkUnexpiredSession(index, context) && record.waiterCount > 0 && !record.isDisconnected {
 				silent = append(silent, index)
 			}
+			if version >= markVersion && t.checkRenewalOverdue(index, context.Now) {
+				overdue = append(overdue, index)
+			}
 		case t.leadsElection(index):
 			known.isExpiring, expiredLeaders = true, append(expiredLeaders, index)
 		default:
@@ -148,6 +166,9 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.scheduleScan(earliestCheckTime)
 	// Sessions are reclaimed in this order.
 	expired = slices.Concat(expiredLeaders, expired)
+	if len(overdue) > 0 {
+		commands = append(commands, t.buildSilenceReport(overdue, context))
+	}
 	if len(silent) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(silent)}})
 	}
@@ -170,11 +191,27 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	if context.Now < silenceTime {
 		nextCheckTime = min(nextCheckTime, silenceTime)
 	}
-	if rounded := t.roundDownToScan(nextCheckTime); rounded > context.Now {
-		nextCheckTime = rounded
-	}
-	t.scheduleCheck(index, nextCheckTime)
+	t.scheduleRoundedCheck(index, nextCheckTime, context.Now)
 	return context.Now >= silenceTime
+}
+
+// checkRenewalOverdue reports whether a session has missed a renewal, and schedules the next check for that.
+func (t *Table) checkRenewalOverdue(index sessionSlot, now clock.Instant) bool {
+	reportTime := t.presences[index].renewedAt.Add(getReportDelay(t.getTTL(index)))
+	isOverdue := now >= reportTime
+	if isOverdue {
+		reportTime = now.Add(silenceReportInterval)
+	}
+	t.scheduleRoundedCheck(index, reportTime, now)
+	return isOverdue
+}
+
+// scheduleRoundedCheck uses the last regular scan before checkTime, unless that has passed.
+func (t *Table) scheduleRoundedCheck(index sessionSlot, checkTime, now clock.Instant) {
+	if rounded := t.roundDownToScan(checkTime); rounded > now {
+		checkTime = rounded
+	}
+	t.scheduleCheck(index, checkTime)
 }
 
 // scheduleIdleCheck is for a session with no lock and no waiter. Clients abandon
@@ -187,7 +224,7 @@ func (t *Table) scheduleIdleCheck(index sessionSlot, context *Context) {
 
 // getFirstCheckTime precedes every timeout of a session that sends a command at now or later.
 func (t *Table) getFirstCheckTime(now clock.Instant, ttl time.Duration) clock.Instant {
-	return t.roundDownToScan(now.Add(ttl / 2))
+	return t.roundDownToScan(now.Add(getReportDelay(ttl)))
 }
 
 func (t *Table) roundDownToScan(instant clock.Instant) clock.Instant {

@@ -33,12 +33,7 @@ func (t *Table) validateToken(c *call) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	// While renewals are logged, the next leader keeps its own expiry times,
-	// which may precede this leader's, so no further validity is certain.
-	if holder := t.locks.get(index).holder; !t.presences[holder].isExpiring && !c.logsRenewals {
-		remainder := c.Drift.Shrink(t.getExpiryTime(holder, c.Drift).Sub(c.Now))
-		c.response.ValidityMs = min(clock.ToMilliseconds(remainder), c.leaseMilliseconds)
-	}
+	c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(t.locks.get(index).holder, c.Now)), c.leaseMilliseconds)
 }
 
 func (t *Table) describeLock(name, region string) *meridianv1.LockState {

@@ -8,6 +8,7 @@ package lockstate
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -18,10 +19,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxUnstableTerms is how many short terms in a row may each give every
-// session a full TTL. After that, renewals are logged instead.
-const maxUnstableTerms = 3
-
 // State is the state of one replica. It is not safe for concurrent use.
 type State struct {
 	version uint32
@@ -29,22 +26,26 @@ type State struct {
 	// namespaces that are moving to it.
 	view *meridianv1.Directory
 	// tables is in the order of view.Namespaces.
-	tables            []*Table
-	tablesByName      map[string]*Table
-	imports           map[string]*tableImport
+	tables           []*Table
+	tablesByName     map[string]*Table
+	imports          map[string]*tableImport
+	logID, historyID uint64
+	capacity         groupCapacity
+	// unstableTermCount is only passed on in snapshots. Replicas of release 0.1.0 must agree on it.
 	unstableTermCount uint32
-	logID, historyID  uint64
-	capacity          groupCapacity
 
 	// The fields below are local to this replica.
-	historySeenAt  clock.Instant
-	mayNeedReclaim bool
-	worklist       *worklist
-	window         [prefetchWindow]decodedRequest
-	prefetchSum    uint32
-	call           call
-	counters       Counters
-	electionSets   electionset.Registry
+
+	// firstAppliedIndex is the first entry after the snapshot that the state was loaded from.
+	firstAppliedIndex uint64
+	historySeenAt     clock.Instant
+	mayNeedReclaim    bool
+	worklist          *worklist
+	window            [prefetchWindow]decodedRequest
+	prefetchSum       uint32
+	call              call
+	counters          Counters
+	electionSets      electionset.Registry
 }
 
 // Counters holds a replica's totals.
@@ -88,23 +89,6 @@ func (s *State) NeedsUrgentReclaim() bool {
 	return slices.ContainsFunc(s.getWorklist().reclaimable, func(table *Table) bool { return len(table.urgentSessions) > 0 })
 }
 
-// LogsRenewals reports whether renewals must go through the log. Then every
-// replica sees them, and a new leader keeps the expiry times that it has.
-func (s *State) LogsRenewals() bool { return s.unstableTermCount > maxUnstableTerms }
-
-// StartLeading discards what the replica decided in an earlier term.
-func (s *State) StartLeading(now clock.Instant) {
-	for _, table := range s.tables {
-		table.watchers = nil
-		for index := range table.presences {
-			table.cancelExpiry(sessionSlot(index))
-		}
-		if !s.LogsRenewals() {
-			table.renewAllPresences(now)
-		}
-	}
-}
-
 // EncodeEntry returns the log entry for commands, for a state with that version.
 // It reuses buffer, which may be nil.
 func EncodeEntry(buffer []byte, version uint32, commands []*statepb.Command) []byte {
@@ -120,6 +104,7 @@ func (s *State) Apply(context *Context, data []byte) error {
 	if err := s.applyEntryVersion(&entry); err != nil {
 		return err
 	}
+	s.firstAppliedIndex = cmp.Or(s.firstAppliedIndex, context.AppliedIndex)
 	for _, command := range entry.Commands {
 		if err := s.applyCommand(context, command); err != nil {
 			return err
@@ -131,7 +116,7 @@ func (s *State) Apply(context *Context, data []byte) error {
 func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	switch kind := command.Kind.(type) {
 	case *statepb.Command_Batch:
-		s.counters.Writes += s.executeBatch(context, kind.Batch, (*Table).applyRequest)
+		s.counters.Writes += s.executeBatch(context, kind.Batch, true)
 	case *statepb.Command_Adopt:
 		return s.adoptDirectory(kind.Adopt, context.Now)
 	case *statepb.Command_Expire:
@@ -142,6 +127,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		}, (*Table).cancelExpiry)
 	case *statepb.Command_Disconnect:
 		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectSilentSession(index, context) }, func(*Table, sessionSlot) {})
+	case *statepb.Command_ReportSilence:
+		s.applySilenceReport(kind.ReportSilence, context.Now)
 	case *statepb.Command_Reclaim:
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_Freeze:
@@ -167,16 +154,24 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 }
 
 // AnswerReads answers a batch of reads or renewals. The leader must have
-// confirmed its leadership since it received the batch.
-func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) {
-	s.counters.Reads += s.executeBatch(context, batch, (*Table).answerRead)
+// confirmed its leadership since it received the batch. It returns nil, or the
+// rest of the batch, which the leader must propose.
+func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) *peerpb.Batch {
+	s.counters.Reads += s.executeBatch(context, batch, false)
+	if s.call.deferredSegments == nil {
+		return nil
+	}
+	return &peerpb.Batch{Id: batch.Id, Gateway: batch.Gateway, Kind: batch.Kind, Segments: s.call.deferredSegments}
 }
 
 // executeBatch returns the number of requests. Gateways send only well-formed
 // batches; the rest of a malformed one is skipped, alike on every replica.
-func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func(*Table, *call)) (requestCount uint64) {
-	c := &s.call
-	c.Context, c.maxTTLMilliseconds, c.logsRenewals = context, s.view.DurationMs, s.LogsRenewals()
+func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged bool) (requestCount uint64) {
+	c, execute := &s.call, (*Table).answerRead
+	if isLogged {
+		execute = (*Table).applyRequest
+	}
+	c.Context, c.maxTTLMilliseconds, c.isLogged, c.deferredSegments = context, s.view.DurationMs, isLogged, nil
 	c.route.Gateway, c.version, c.electionSets = context.GetGatewayID(batch.Gateway), s.version, &s.electionSets
 
 	var table *Table
@@ -201,7 +196,7 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, execute func
 		}
 	}
 	s.executeWindow(count, execute)
-	if context.Output != nil {
+	if context.Output != nil && c.deferredSegments == nil {
 		context.Output.CompleteBatch(c.route.Gateway, batch.Id)
 	}
 	return requestCount
@@ -225,7 +220,10 @@ func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
 	}
 	c.response = meridianv1.Response{Id: c.request.Id}
 	c.leaseMilliseconds = c.getLeaseMilliseconds(table)
-	execute(table, c)
+	c.isDeferred = false
+	if execute(table, c); c.isDeferred {
+		return
+	}
 	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 	if c.leaseMilliseconds == 0 && c.Output != nil {
 		// Another region may own the namespace by now. Only the response is replaced:
@@ -245,16 +243,32 @@ func (c *call) sendResponse() {
 // applyToSessions calls apply for each live session of list, or skip if its
 // table is frozen.
 func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Table, sessionSlot)) {
-	table := s.tablesByName[list.Namespace]
-	if table == nil || table.namespace.TableId != list.TableId {
+	table := s.findListedTable(list)
+	if table == nil {
 		return
 	}
 	if table.IsFrozen() {
 		apply = skip
 	}
-	for i := range min(len(list.SessionIds), len(list.Incarnations)) {
-		if index := table.findLiveSession(list.SessionIds[i], list.Incarnations[i]); index != 0 {
-			apply(table, index)
+	for _, index := range table.iterateLiveSessions(list) {
+		apply(table, index)
+	}
+}
+
+func (s *State) findListedTable(list *statepb.SessionList) *Table {
+	if table := s.tablesByName[list.GetNamespace()]; table != nil && table.namespace.TableId == list.GetTableId() {
+		return table
+	}
+	return nil
+}
+
+// iterateLiveSessions yields the position in list and the slot of each session that has not ended.
+func (t *Table) iterateLiveSessions(list *statepb.SessionList) iter.Seq2[int, sessionSlot] {
+	return func(yield func(int, sessionSlot) bool) {
+		for i := range min(len(list.SessionIds), len(list.Incarnations)) {
+			if index := t.findLiveSession(list.SessionIds[i], list.Incarnations[i]); index != 0 && !yield(i, index) {
+				return
+			}
 		}
 	}
 }
@@ -270,16 +284,4 @@ func (s *State) reclaimSessions(context *Context, budget int) {
 		}
 	}
 	s.mayNeedReclaim = budget <= 0
-}
-
-func (s *State) applyTermEvent(event statepb.TermEvent, now clock.Instant) {
-	if event == statepb.TermEvent_TERM_EVENT_STABLE {
-		s.unstableTermCount = 0
-		return
-	}
-	if s.unstableTermCount++; s.unstableTermCount == maxUnstableTerms+1 {
-		for _, table := range s.tables {
-			table.renewAllPresences(now)
-		}
-	}
 }

@@ -32,6 +32,8 @@ const (
 	MaxFrameSize = 1 << 20
 	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.
 	MinSessionTTL = time.Second
+	// RenewalsPerTTL is how often a client renews a session. Less frequent renewals cause log writes.
+	RenewalsPerTTL = 5
 	// MaxValidity bounds the delegation duration and the validity in any response. A new
 	// global log waits for this long, so it can be raised only with a new format version.
 	MaxValidity = time.Minute

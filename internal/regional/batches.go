@@ -100,10 +100,8 @@ func (r *Replica) answerConfirmedReads(queue *readQueue, lane peerpb.Lane) {
 	for isDue := true; isDue; isDue = len(queue.confirmed) > 0 && r.environment.Now().Sub(context.Now) < maxReadSlice {
 		batch := queue.confirmed[0]
 		queue.confirmed[0], queue.confirmed, queue.size = nil, queue.confirmed[1:], queue.size-len(batch.Segments)
-		if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW && r.state.LogsRenewals() {
-			r.queueBatch(batch)
-		} else {
-			r.state.AnswerReads(context, batch)
+		if rest := r.state.AnswerReads(context, batch); rest != nil {
+			r.queueBatch(rest)
 		}
 	}
 	r.outbox.flush(lane)

@@ -30,8 +30,7 @@ type proposal struct {
 
 // leadership is what a replica keeps only for one term as leader.
 type leadership struct {
-	startedAt        clock.Instant
-	isReportedStable bool
+	startedAt clock.Instant
 
 	// version is the format version of the state after the last proposed entry.
 	version        uint32
@@ -66,9 +65,8 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	now := r.environment.Now()
 	r.leadership = &leadership{startedAt: now, version: r.state.Version()}
 	r.leadership.adoption.queued = directory.GetPosition(r.state.View())
-	r.state.StartLeading(now)
+	r.queueCommand(r.state.StartLeading(now))
 	r.leases.startLeading(now)
-	r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STARTED)
 	if r.state.LogID() == 0 {
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_SetLogId{SetLogId: r.environment.Random().Uint64() | 1}})
 	}
@@ -80,10 +78,6 @@ func (r *Replica) SetLeadership(isLeader bool) {
 func (r *Replica) queueCommand(command *statepb.Command) {
 	r.leadership.pendingCommands = append(r.leadership.pendingCommands, command)
 	r.leadership.pendingSize += command.SizeVT()
-}
-
-func (r *Replica) queueTermEvent(event statepb.TermEvent) {
-	r.queueCommand(&statepb.Command{Kind: &statepb.Command_TermEvent{TermEvent: event}})
 }
 
 // getLongestSessionWait returns a time after which every session has expired,
@@ -110,10 +104,6 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		r.queueCommand(command)
 	}
 
-	if !leader.isReportedStable && now.Sub(leader.startedAt) > r.getLongestSessionWait() {
-		leader.isReportedStable = true
-		r.queueTermEvent(statepb.TermEvent_TERM_EVENT_STABLE)
-	}
 	r.requestEpochs(now)
 	r.registerLog(now)
 	r.reportGlobalVersion(now)

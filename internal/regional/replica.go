@@ -164,6 +164,7 @@ func (r *Replica) Flush() {
 
 // Apply implements replication.StateMachine.
 func (r *Replica) Apply(index uint64, data []byte) {
+	r.context.AppliedIndex = index
 	if err := r.state.Apply(r.refreshContext(), data); err != nil {
 		r.environment.Fail(fmt.Errorf("group %s: apply index %d: %w", r.group, index, err))
 		return

@@ -35,10 +35,9 @@ var safetyMutations = []mutation{
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
 	{"session-expiry-wait", "lockstate/presence.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index) / 2"},
 	{"session-drift-stretch", "lockstate/presence.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
-	{"validation-drift-shrink", "lockstate/reads.go", "c.Drift.Shrink(", "("},
-	{"new-leader-full-ttl", "lockstate/state.go", "if !s.LogsRenewals() {", "if false {"},
-	{"logged-renewals", "regional/batches.go", "r.state.LogsRenewals()", "false"},
-	{"logged-renewals-full-ttl", "lockstate/state.go", "s.unstableTermCount == maxUnstableTerms+1", "false"},
+	{"validation-drift-shrink", "lockstate/marks.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
+	{"new-leader-full-ttl", "lockstate/marks.go", "known.isMarked = now, ", "known.isMarked = known.renewedAt, "},
+	{"MARK_LOGS_RENEWAL", "lockstate/presence.go", "t.needsLoggedRenewal(index, c)", "false"},
 	{"no-renewal-while-expiring", "lockstate/presence.go", "return !known.isExpiring", "return true"},
 	{"forced-release-wait", "lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
 	{"token-floor", "lockstate/ownership.go", "max(table.revision, floor)", "max(table.revision, min(floor, 1))"},
@@ -99,8 +98,8 @@ var livenessMutations = []mutation{
 	{"forwarded-commit", "replication/recovery/machine.go", "m.getNewestCommitted(local),", "CommittedEntry{local.Applied, local.Term},"},
 	{"attestation-clears-floor", "replication/recovery/machine.go", "if m.IsRecovering(local) {", "if !m.isActive {"},
 	{"unfreeze", "regional/moves.go", "case hasTimedOut:", "case false:"},
-	{"deletion-under-elections", "regional/leadership.go", "r.state.StartLeading(now)", "r.state.StartLeading(now); clear(r.frozenAt)"},
-	{"expiry-under-elections", "lockstate/state.go", "maxUnstableTerms = 3", "maxUnstableTerms = 1 << 30"},
+	{"deletion-under-elections", "regional/leadership.go", "r.leases.startLeading(now)", "r.leases.startLeading(now); clear(r.frozenAt)"},
+	{"expiry-under-elections", "lockstate/marks.go", "markVersion = 3", "markVersion = 1 << 30"},
 }
 
 // unitTestMutations remove a guard against a message order that no scenario

@@ -56,6 +56,7 @@ var Directed = []Scenario{
 
 	{"deposed-leader", (*simulation).runDeposedLeader},
 	{"dead-holder", (*simulation).runDeadHolder},
+	{"dead-holder-under-elections", (*simulation).runDeadHolderUnderElections},
 	{"repeated-elections", (*simulation).runRepeatedElections},
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},
 

@@ -32,7 +32,7 @@ func (s *simulation) runDeadHolder() {
 	s.finishScript()
 }
 
-// runRepeatedElections keeps a lock while renewals start to go through the log.
+// runRepeatedElections keeps a lock through short terms and a long one.
 // The last two leaders have not led before.
 func (s *simulation) runRepeatedElections() {
 	s.configureScript(5, 1)

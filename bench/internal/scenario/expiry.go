@@ -24,8 +24,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
 	var script func() error
 	if v.killsLeader {
-		// A new leader gives every session a full TTL. That lengthens the run, but
-		// not the target.
+		// The run is long enough to measure a leader that gives every session a full TTL.
 		killOffset := (firstExpiry + lastExpiry) / 2
 		lastExpiry = killOffset + failoverTargets.maxGap + expiryWait
 		script = func() error {

@@ -31,7 +31,8 @@ type TermEvent int32
 const (
 	TermEvent_TERM_EVENT_UNSPECIFIED TermEvent = 0
 	TermEvent_TERM_EVENT_STARTED     TermEvent = 1
-	// The leader has led for longer than any session's TTL.
+	// Before version 3: the next leader must give every session a full TTL. Release
+	// 0.1.0 does not do so after four STARTED events in a row.
 	TermEvent_TERM_EVENT_STABLE TermEvent = 2
 )
 
@@ -154,6 +155,7 @@ type Command struct {
 	//	*Command_StartHistory
 	//	*Command_Surrender
 	//	*Command_Unfreeze
+	//	*Command_ReportSilence
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -304,6 +306,15 @@ func (x *Command) GetUnfreeze() *MoveStep {
 	return nil
 }
 
+func (x *Command) GetReportSilence() *SilenceReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportSilence); ok {
+			return x.ReportSilence
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -364,6 +375,11 @@ type Command_Unfreeze struct {
 	Unfreeze *MoveStep `protobuf:"bytes,21,opt,name=unfreeze,proto3,oneof"`
 }
 
+type Command_ReportSilence struct {
+	// From version 3.
+	ReportSilence *SilenceReport `protobuf:"bytes,60,opt,name=report_silence,json=reportSilence,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Adopt) isCommand_Kind() {}
@@ -387,6 +403,8 @@ func (*Command_StartHistory) isCommand_Kind() {}
 func (*Command_Surrender) isCommand_Kind() {}
 
 func (*Command_Unfreeze) isCommand_Kind() {}
+
+func (*Command_ReportSilence) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,6 +474,69 @@ func (x *SessionList) GetIncarnations() []uint64 {
 	return nil
 }
 
+// SilenceReport lists sessions that have missed a renewal. Their next one is logged.
+type SilenceReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions *SessionList           `protobuf:"bytes,1,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	// For each session, the time since its last renewal on the leader's clock.
+	SilenceMs []uint32 `protobuf:"varint,2,rep,packed,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// The last entry that the leader had applied when it measured silence_ms.
+	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SilenceReport) Reset() {
+	*x = SilenceReport{}
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilenceReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilenceReport) ProtoMessage() {}
+
+func (x *SilenceReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilenceReport.ProtoReflect.Descriptor instead.
+func (*SilenceReport) Descriptor() ([]byte, []int) {
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SilenceReport) GetSessions() *SessionList {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *SilenceReport) GetSilenceMs() []uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return nil
+}
+
+func (x *SilenceReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 type MoveStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -466,7 +547,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +559,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +572,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -528,7 +609,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +621,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +634,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -625,7 +706,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +718,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +731,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -704,7 +785,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +797,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +810,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -790,7 +871,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +883,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +896,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Session) GetId() uint64 {
@@ -924,7 +1005,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1017,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1030,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1009,7 +1090,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1102,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1115,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -1091,7 +1172,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1184,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1197,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -1148,7 +1229,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x83\x05\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xcf\x05\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
@@ -1166,14 +1247,20 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\rstart_history\x18\n" +
 	" \x01(\x06H\x00R\fstartHistory\x12<\n" +
 	"\tsurrender\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\tsurrender\x12:\n" +
-	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreezeB\x06\n" +
+	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12J\n" +
+	"\x0ereport_silence\x18< \x01(\v2!.meridian.lockstate.SilenceReportH\x00R\rreportSilenceB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vsession_ids\x18\x03 \x03(\x06R\n" +
 	"sessionIds\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"A\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"\x90\x01\n" +
+	"\rSilenceReport\x12;\n" +
+	"\bsessions\x18\x01 \x01(\v2\x1f.meridian.lockstate.SessionListR\bsessions\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x02 \x03(\rR\tsilenceMs\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x9d\x03\n" +
@@ -1258,49 +1345,52 @@ func file_internal_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
 	(*Entry)(nil),              // 1: meridian.lockstate.Entry
 	(*Command)(nil),            // 2: meridian.lockstate.Command
 	(*SessionList)(nil),        // 3: meridian.lockstate.SessionList
-	(*MoveStep)(nil),           // 4: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 5: meridian.lockstate.Record
-	(*Header)(nil),             // 6: meridian.lockstate.Header
-	(*TableStart)(nil),         // 7: meridian.lockstate.TableStart
-	(*Session)(nil),            // 8: meridian.lockstate.Session
-	(*Lock)(nil),               // 9: meridian.lockstate.Lock
-	(*Waiter)(nil),             // 10: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 11: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 12: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 13: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 14: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 15: meridian.peer.ImportReply
+	(*SilenceReport)(nil),      // 4: meridian.lockstate.SilenceReport
+	(*MoveStep)(nil),           // 5: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 6: meridian.lockstate.Record
+	(*Header)(nil),             // 7: meridian.lockstate.Header
+	(*TableStart)(nil),         // 8: meridian.lockstate.TableStart
+	(*Session)(nil),            // 9: meridian.lockstate.Session
+	(*Lock)(nil),               // 10: meridian.lockstate.Lock
+	(*Waiter)(nil),             // 11: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 12: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 13: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 14: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 15: meridian.peer.ImportChunk
+	(*peerpb.ImportReply)(nil), // 16: meridian.peer.ImportReply
 }
 var file_internal_lockstate_statepb_state_proto_depIdxs = []int32{
 	2,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	12, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	13, // 2: meridian.lockstate.Command.adopt:type_name -> meridian.v1.Directory
+	13, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	14, // 2: meridian.lockstate.Command.adopt:type_name -> meridian.v1.Directory
 	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	4,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	14, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	5,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	15, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	4,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
-	4,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	6,  // 10: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	7,  // 11: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	8,  // 12: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	9,  // 13: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	10, // 14: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	11, // 15: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	13, // 16: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	15, // 17: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
+	5,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	4,  // 10: meridian.lockstate.Command.report_silence:type_name -> meridian.lockstate.SilenceReport
+	3,  // 11: meridian.lockstate.SilenceReport.sessions:type_name -> meridian.lockstate.SessionList
+	7,  // 12: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	8,  // 13: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	9,  // 14: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	10, // 15: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	11, // 16: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	12, // 17: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	14, // 18: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	16, // 19: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_lockstate_statepb_state_proto_init() }
@@ -1321,6 +1411,7 @@ func file_internal_lockstate_statepb_state_proto_init() {
 		(*Command_StartHistory)(nil),
 		(*Command_Surrender)(nil),
 		(*Command_Unfreeze)(nil),
+		(*Command_ReportSilence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1328,7 +1419,7 @@ func file_internal_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lockstate_statepb_state_proto_rawDesc), len(file_internal_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
