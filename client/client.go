@@ -17,12 +17,14 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/clientcore"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/gatewaylink"
 )
 
 // closeTimeout bounds how long Client.Close waits for acknowledgements.
@@ -31,20 +33,12 @@ const closeTimeout = 2 * time.Second
 // Client is a connection to a Meridian cluster. It reconnects and fails over
 // between its endpoints by itself, without losing locks.
 type Client struct {
-	// dialer belongs to the goroutine that has set isDialing.
-	dialer *dialer
-	// lifetime ends when Close has finished with the connection.
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	closeOnce   func() error
+	closeOnce func() error
 
 	// mutex guards the fields below, and the state of all sessions and grants.
 	mutex sync.Mutex
 	core  *clientcore.Core
-	// connection is nil while no gateway is connected.
-	connection *connection
-	isDialing  bool
-	nextDialAt time.Time
+	link  *gatewaylink.Link
 
 	isDispatching    bool
 	spareCompletions []clientcore.Completion
@@ -59,30 +53,24 @@ type Client struct {
 // does, it fails with ErrUnavailable and the cause for each, or keeps trying if
 // options has [WithWaitForAvailability]. ctx bounds only this call.
 func Connect(ctx context.Context, config Config, options ...CallOption) (*Client, error) {
-	config, err := config.normalize()
-	if err != nil {
-		return nil, err
-	}
-	dialer := newDialer(config)
-	connection, err := dialer.dialAnyAddress(ctx)
-	if err != nil && mergeCallOptions(options).waitForAvailability {
-		connection, err = dialer.redialUntilConnected(ctx, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: no gateway is reachable: %w", ErrUnavailable, err)
-	}
-
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	c := &Client{dialer: dialer, core: clientcore.New(clock.Now(), rand.New(rand.NewChaCha8(seed)))}
+	c := &Client{core: clientcore.New(clock.Now(), rand.New(rand.NewChaCha8(seed)))}
 	c.core.SetWallTime(time.Now())
-	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.closeOnce = sync.OnceValue(c.shutDown)
+	c.timer, c.timerDeadline = time.AfterFunc(math.MaxInt64, c.handleTimer), clock.Never
+	c.timer.Stop() // flushOutput starts it.
 
-	c.beginUpdate()
-	defer c.endUpdate()
-	c.timer, c.timerDeadline = time.AfterFunc(idlePingInterval, c.handleTimer), clock.Never
-	c.adoptConnection(connection)
+	var err error
+	c.link, err = gatewaylink.New(gatewaylink.Config(config), &c.mutex, c.core, gatewaylink.Hooks{
+		PrepareConnection: c.prepareConnection, FinishUpdate: c.finishUpdate, FinishReceive: c.finishReceive, ReportDialFailure: c.handleDialFailure,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	if err := c.link.Connect(ctx, mergeCallOptions(options).waitForAvailability); err != nil {
+		return nil, fmt.Errorf("%w: no gateway is reachable: %w", ErrUnavailable, err)
+	}
 	return c, nil
 }
 
@@ -90,10 +78,7 @@ func Connect(ctx context.Context, config Config, options ...CallOption) (*Client
 func (c *Client) Region() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.connection == nil {
-		return ""
-	}
-	return c.connection.region
+	return c.link.Region()
 }
 
 // Close closes every session, which frees its locks at once, and then the
@@ -108,9 +93,8 @@ func (c *Client) shutDown() error {
 
 	c.beginUpdate()
 	defer c.endUpdate()
-	c.endLifetime()
 	c.timer.Stop()
-	c.dropConnection(ErrClosed)
+	c.link.Close(ErrClosed)
 	c.core.Abort()
 	if err != nil {
 		return fmt.Errorf("close sessions: %w", err)

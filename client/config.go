@@ -1,32 +1,29 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/pki"
 )
 
-const defaultDialTimeout = 5 * time.Second
-
 // Config says how to reach a cluster.
 type Config struct {
 	// Endpoints lists gateways as host:port, normally those of the local region.
-	// A host name stands for all of its addresses.
+	// A host name stands for all of its addresses. unix:PATH names the socket of a
+	// host agent, which needs no TLS and is preferred to any gateway.
 	Endpoints []string
 	// TLS is usually the result of LoadTLS. Nil selects plaintext.
 	TLS *tls.Config
 	// DialTimeout bounds one attempt to connect to one address, handshakes
 	// included. The default is 5 s. An address that sends nothing is skipped sooner.
 	DialTimeout time.Duration
-	// DialContext opens the TCP connection to an endpoint, for example through a
+	// DialContext opens the connection to an endpoint, for example through a
 	// proxy. Nil selects a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// LookupHost returns the IP addresses of a host name. Nil selects the system's
@@ -44,7 +41,7 @@ func LoadTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 	return credentials.DialConfig(""), nil
 }
 
-// ConfigFromEnvironment reads MERIDIAN_ENDPOINTS (comma-separated host:port) and,
+// ConfigFromEnvironment reads MERIDIAN_ENDPOINTS (comma-separated host:port or unix:PATH) and,
 // for TLS, all of MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE.
 func ConfigFromEnvironment() (Config, error) {
 	var config Config
@@ -67,28 +64,4 @@ func ConfigFromEnvironment() (Config, error) {
 	var err error
 	config.TLS, err = LoadTLS(caFile, certFile, keyFile)
 	return config, err
-}
-
-// normalize validates c and returns an independent copy with defaults applied.
-func (c Config) normalize() (Config, error) {
-	if len(c.Endpoints) == 0 {
-		return c, fmt.Errorf("%w: Config.Endpoints must list at least one gateway", ErrInvalidArgument)
-	}
-	for _, endpoint := range c.Endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return c, fmt.Errorf("%w: endpoint %q must be host:port: %w", ErrInvalidArgument, endpoint, err)
-		}
-	}
-	if c.DialTimeout < 0 {
-		return c, fmt.Errorf("%w: Config.DialTimeout (%s) must not be negative", ErrInvalidArgument, c.DialTimeout)
-	}
-	c.DialTimeout = cmp.Or(c.DialTimeout, defaultDialTimeout)
-	if c.DialContext == nil && c.LookupHost == nil {
-		c.LookupHost = net.DefaultResolver.LookupHost
-	}
-	if c.DialContext == nil {
-		c.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext // PING does the work of TCP keep-alives.
-	}
-	c.Endpoints = slices.Clone(c.Endpoints)
-	return c, nil
 }

@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/clientcore"
 	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/gatewaylink"
+	"github.com/cinderholt/meridian/internal/hostprocess"
 )
 
 // This file drives the core: it supplies the time, runs completions, and starts
@@ -30,6 +33,11 @@ func (c *Client) beginUpdate() {
 
 // endUpdate acts on what the core has produced, and unlocks the client.
 func (c *Client) endUpdate() {
+	c.finishUpdate()
+	c.mutex.Unlock()
+}
+
+func (c *Client) finishUpdate() {
 	if !c.isDispatching { // Otherwise the dispatcher flushes after its batch.
 		c.flushOutput()
 		if c.core.HasCompletions() {
@@ -41,7 +49,28 @@ func (c *Client) endUpdate() {
 			}()
 		}
 	}
-	c.mutex.Unlock()
+}
+
+// finishReceive runs the callbacks on the reader, which saves a goroutine switch per batch.
+func (c *Client) finishReceive() {
+	if !c.isDispatching {
+		c.isDispatching = true
+		c.dispatchCompletions()
+	}
+}
+
+// prepareConnection makes sessions name this process to a host agent, and to no gateway.
+func (c *Client) prepareConnection(isLocal bool) {
+	c.core.SetProcess(nil)
+	if isLocal {
+		c.core.SetProcess(hostprocess.GetOwnName())
+	}
+}
+
+func (c *Client) handleDialFailure(err error) {
+	if errors.Is(err, gatewaylink.ErrCertificateRejected) {
+		c.core.CancelCalls()
+	}
 }
 
 // dispatchCompletions runs completions until none is left. The caller holds the
@@ -62,15 +91,10 @@ func (c *Client) dispatchCompletions() {
 
 // flushOutput starts a write if there are requests, and schedules the timer.
 func (c *Client) flushOutput() {
-	now, deadline := c.core.Now(), c.core.NextDeadline()
-	if c.connection != nil {
-		if c.core.HasOutput() {
-			c.startWrite(c.connection)
-		}
-		deadline = min(deadline, c.connection.liveness.getNextDeadline())
-	} else if c.lifetime.Err() != nil {
+	if c.link.IsClosed() {
 		return
 	}
+	now, deadline := c.core.Now(), min(c.core.NextDeadline(), c.link.Flush())
 	if c.grantContextCount > 0 {
 		deadline = min(deadline, now.Add(suspendPollInterval))
 	}
@@ -85,7 +109,7 @@ func (c *Client) handleTimer() {
 	defer c.endUpdate()
 	c.timerDeadline = clock.Never
 	c.core.Advance(clock.Now())
-	c.checkLiveness()
+	c.link.CheckLiveness()
 	c.flushOutput() // Deadlines must not wait for a slow callback.
 }
 

@@ -12,8 +12,9 @@ const DefaultTTL = 10 * time.Second
 type SessionOption func(*sessionOptions)
 
 type sessionOptions struct {
-	ttl   time.Duration
-	label string
+	ttl             time.Duration
+	label           string
+	outlivesProcess bool
 }
 
 // WithTTL sets how long the session's locks outlive its last renewal: from 1 s
@@ -25,6 +26,13 @@ func WithTTL(ttl time.Duration) SessionOption {
 // WithLabel names the session for operators and for Leadership.ResignTo.
 func WithLabel(label string) SessionOption {
 	return func(options *sessionOptions) { options.label = label }
+}
+
+// WithoutReleaseOnExit keeps the session's locks until its TTL has passed if this
+// process dies. Without it, a host agent frees them as soon as the process has exited.
+// Use it if work under a lock can outlive the process, as that of a child process can.
+func WithoutReleaseOnExit() SessionOption {
+	return func(options *sessionOptions) { options.outlivesProcess = true }
 }
 
 // CallOption configures one acquisition, read or watch.

@@ -27,6 +27,7 @@ func (c *Client) NewSession(options ...SessionOption) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	state.OutlivesProcess = merged.outlivesProcess
 	return &Session{client: c, state: state}, nil
 }
 

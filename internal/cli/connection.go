@@ -28,7 +28,7 @@ const (
 )
 
 var connectionFlags = []struct{ name, variable, usage string }{
-	{"endpoints", endpointsVariable, "comma-separated gateways as host:port"},
+	{"endpoints", endpointsVariable, "comma-separated gateways as host:port, or a host agent as unix:PATH"},
 	{"ca-file", "MERIDIAN_CA_FILE", "certificate of the cluster's authority"},
 	{"cert-file", "MERIDIAN_CERT_FILE", "client certificate"},
 	{"key-file", "MERIDIAN_KEY_FILE", "private key of the client certificate"},
@@ -44,9 +44,7 @@ type invocation struct {
 // bindClient gives command the connection flags and --timeout, and makes it
 // connect and call run. It returns command.
 func bindClient(command *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *invocation) error) *cobra.Command {
-	for _, flag := range connectionFlags {
-		command.Flags().String(flag.name, "", fmt.Sprintf("%s (default $%s)", flag.usage, flag.variable))
-	}
+	addConnectionFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait, such as 30s; 0 waits without limit")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if *timeout < 0 {
@@ -72,24 +70,38 @@ func bindClient(command *cobra.Command, defaultTimeout time.Duration, run func(c
 	return command
 }
 
-// connectClient copies the connection flags to the environment, so that a
-// supervised command addresses the same cluster, and connects.
-func connectClient(ctx context.Context, command *cobra.Command) (*client.Client, error) {
+func addConnectionFlags(command *cobra.Command) {
+	for _, flag := range connectionFlags {
+		command.Flags().String(flag.name, "", fmt.Sprintf("%s (default $%s)", flag.usage, flag.variable))
+	}
+}
+
+// loadClientConfig first copies the connection flags to the environment, so that a
+// supervised command addresses the same cluster.
+func loadClientConfig(command *cobra.Command) (client.Config, error) {
 	for _, flag := range connectionFlags {
 		if given := command.Flag(flag.name); given.Changed {
 			if err := os.Setenv(flag.variable, given.Value.String()); err != nil {
-				return nil, err
+				return client.Config{}, err
 			}
 		}
 	}
 	if os.Getenv(endpointsVariable) == "" {
-		return nil, newUsageError(`no cluster is selected: pass --endpoints or set %s
+		return client.Config{}, newUsageError(`no cluster is selected: pass --endpoints or set %s
 For a local cluster, start "meridian dev" and run:
   eval "$(meridian dev env --region us-east)"`, endpointsVariable)
 	}
 	config, err := client.ConfigFromEnvironment()
 	if err != nil {
-		return nil, &exitError{exitUsage, err}
+		return client.Config{}, &exitError{exitUsage, err}
+	}
+	return config, nil
+}
+
+func connectClient(ctx context.Context, command *cobra.Command) (*client.Client, error) {
+	config, err := loadClientConfig(command)
+	if err != nil {
+		return nil, err
 	}
 	connected, err := client.Connect(ctx, config)
 	// A command without the flag does not wait.

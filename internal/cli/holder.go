@@ -72,7 +72,12 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 		host, _ := os.Hostname() // The process ID alone is still a usable label.
 		h.label = fmt.Sprintf("%.100s:%d", host, os.Getpid())
 	}
-	session, err := call.NewSession(client.WithTTL(h.ttl), client.WithLabel(h.label))
+	sessionOptions := []client.SessionOption{client.WithTTL(h.ttl), client.WithLabel(h.label)}
+	if len(h.commandLine) > 0 {
+		// The exit of this process does not prove that the command's processes are gone.
+		sessionOptions = append(sessionOptions, client.WithoutReleaseOnExit())
+	}
+	session, err := call.NewSession(sessionOptions...)
 	if err != nil {
 		return nil, err
 	}

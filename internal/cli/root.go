@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newServerCommand(),
+		newAgentCommand(),
 		newInitCommand(),
 		newDevCommand(),
 		newCertsCommand(),

@@ -22,6 +22,8 @@ type attachment struct {
 	// attach is sent until a response confirms the attachment with an incarnation.
 	attach      *meridianv1.Attach
 	incarnation uint64
+	// binding is the original attach, unless the session outlives its process.
+	binding *meridianv1.Attach
 	// lastUnconfirmedID is the last request ID before the confirmation.
 	lastUnconfirmedID uint64
 	// deadline is the latest send time plus validity over all responses. Before
@@ -66,6 +68,9 @@ func (c *Core) newAttachment(session *Session, namespace string) *attachment {
 		commands:   callList{linkIndex: attachmentLink},
 		grants:     callList{linkIndex: attachmentLink},
 	}
+	if !session.OutlivesProcess {
+		a.binding = a.attach
+	}
 	for a.id == 0 || c.attachmentsByID[a.id] != nil {
 		a.id = c.random.Uint64()
 	}
@@ -81,6 +86,7 @@ func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
 	if a.deadline == clock.Never {
 		a.deadline = c.now.Add(a.session.ttl)
 		c.scheduleMaintenance(a)
+		c.sendBinding(a)
 	}
 }
 
@@ -131,6 +137,7 @@ func (c *Core) extendDeadline(a *attachment, sentAt clock.Instant, validityMs ui
 // deadline while it stops.
 func (c *Core) endAttachment(a *attachment, cause error) {
 	a.isEnded = true
+	c.sendBinding(a)
 	delete(c.attachmentsByID, a.id)
 	a.session.removeAttachment(a.namespace)
 	for _, list := range []*callList{&a.grants, &a.commands} {

@@ -31,6 +31,8 @@ type Core struct {
 	isClosed bool
 	// disconnectCause is nil while there is a connection.
 	disconnectCause error
+	// process is nil unless the connection is to a host agent.
+	process *meridianv1.ProcessName
 
 	lastRequestID uint64
 	lastAcquireID uint64
@@ -116,6 +118,7 @@ func (c *Core) SetConnected(now clock.Instant) {
 	}
 	c.Advance(now)
 	c.disconnectCause = nil
+	c.rebindAttachments()
 	for _, call := range append(c.parked.collect(), c.awaiting.collect()...) {
 		c.transmit(call)
 	}

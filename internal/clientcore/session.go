@@ -13,6 +13,9 @@ import (
 // Session is a TTL and a label, with one attachment for each namespace in use.
 // It outlives its attachments.
 type Session struct {
+	// OutlivesProcess keeps the session from being bound to its process. It must be set before the first command.
+	OutlivesProcess bool
+
 	core  *Core
 	ttl   time.Duration
 	label string

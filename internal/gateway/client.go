@@ -27,7 +27,6 @@ type client struct {
 	address           string
 	route             *routing.Connection
 	output            outputQueue
-	deliver           func(items []byte)
 	pendingAuditCount atomic.Int32
 	overdraft         access.Overdraft
 
@@ -43,7 +42,7 @@ func (c *client) open(identity string, notifyWriter func()) error {
 		return err
 	}
 	c.gateway.counters.openedCount.Add(1)
-	c.deliver = func(items []byte) {
+	deliver := func(items []byte) {
 		c.overdraft.SettleResponses(c.identity, items)
 		if c.output.add(items) {
 			notifyWriter()
@@ -51,8 +50,10 @@ func (c *client) open(identity string, notifyWriter func()) error {
 	}
 	c.route = c.gateway.router.NewConnection(routing.ConnectionOptions{
 		Identity:      c.identity.ID,
-		Deliver:       c.deliver,
+		Deliver:       deliver,
 		Admit:         c.admitRequest,
+		AddStream:     c.identity.AddConnection,
+		RemoveStream:  c.identity.RemoveConnection,
 		IsCongested:   c.output.isCongested,
 		GetWatchLimit: c.identity.MaxWatches,
 		CanRead:       func(namespace string) bool { return c.identity.Rights().CanRead(namespace) },
@@ -78,7 +79,7 @@ func (c *client) addFrame(destination *intake, frame []byte, now time.Time) (nee
 	return len(responses) > 0 && c.output.add(responses), err
 }
 
-func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response {
+func (c *client) admitRequest(route *routing.Connection, request *meridianv1.Request) *meridianv1.Response {
 	c.intake.requestCount++
 	if err := c.identity.Rights().Authorize(request); err != nil {
 		c.gateway.counters.deniedCount.Add(1)
@@ -102,7 +103,7 @@ func (c *client) admitRequest(request *meridianv1.Request) *meridianv1.Response 
 			fmt.Errorf("%d operator actions of this connection are waiting for the audit log", maxPendingAudits))
 	}
 	c.pendingAuditCount.Add(1)
-	go c.submitAfterAudit(protocol.Marshal(request))
+	go c.submitAfterAudit(route, protocol.Marshal(request))
 	return routing.Deferred
 }
 
@@ -134,7 +135,7 @@ func (c *client) getReadPause(now time.Time) <-chan struct{} {
 
 // submitAfterAudit lets no action take effect without a durable record. It runs
 // on its own goroutine, so the sync delays no other request.
-func (c *client) submitAfterAudit(encoded []byte) {
+func (c *client) submitAfterAudit(route *routing.Connection, encoded []byte) {
 	defer c.pendingAuditCount.Add(-1)
 	request := &meridianv1.Request{}
 	err := request.UnmarshalVT(encoded)
@@ -146,11 +147,11 @@ func (c *client) submitAfterAudit(encoded []byte) {
 			Id: request.Id, Status: meridianv1.Status_STATUS_UNAVAILABLE,
 			Message: "this gateway cannot write its audit log; use another gateway: " + err.Error(),
 		})
-		c.gateway.options.Loop.Post(func() { c.deliver(failure) })
+		c.gateway.options.Loop.Post(func() { route.Deliver(failure) })
 		return
 	}
 	var submission routing.Submission
-	submission.AddAdmittedRequest(c.route, request, protocol.AppendItem(nil, request))
+	submission.AddAdmittedRequest(route, request, protocol.AppendItem(nil, request))
 	c.gateway.inbox.add(&submission)
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 )
 
 // Conn reads and writes through a Socket. It allows one reader and one writer at a time.
@@ -17,11 +18,12 @@ type Conn struct {
 	mustNotBlock, hasUnsent atomic.Bool
 }
 
-// WrapConn returns a *Conn for a *net.TCPConn. It returns any other conn unchanged,
-// because a Socket would bypass that type's methods.
+// WrapConn returns a *Conn for a *net.TCPConn or a *net.UnixConn. It returns any other
+// conn unchanged, because a Socket would bypass that type's methods.
 func WrapConn(conn net.Conn) net.Conn {
-	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
-		if socket, err := NewSocket(tcp); err == nil {
+	switch conn.(type) {
+	case *net.TCPConn, *net.UnixConn:
+		if socket, err := NewSocket(conn.(syscall.Conn)); err == nil {
 			return &Conn{Conn: conn, socket: socket}
 		}
 	}

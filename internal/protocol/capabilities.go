@@ -27,9 +27,13 @@ type capability struct {
 	isUsedBy func(*meridianv1.Request) bool
 }
 
+// StreamsCapability is what a host agent needs of its gateway.
+const StreamsCapability = "streams"
+
 // docs/protocol.md describes each capability.
 var capabilities = []capability{
 	{name: "strict-requests"},
+	{name: StreamsCapability},
 	{name: "final-try", minClusterVersion: 2},
 	{name: "election-sets", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.ElectionSet != nil }},
 }

@@ -1,12 +1,15 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
 // ErrMalformed reports bytes that are not a valid sequence of items or segments.
@@ -57,6 +60,47 @@ func CutItem(items []byte) (message, rest []byte, err error) {
 		return nil, nil, ErrMalformed
 	}
 	return message, items[1+size:], nil
+}
+
+// CutItems returns as many whole items as fit in maxSize bytes, but at least one, and the others.
+func CutItems(items []byte, maxSize int) (first, rest []byte, err error) {
+	if len(items) <= maxSize {
+		return items, nil, nil
+	}
+	for size := 0; ; size = len(items) - len(rest) {
+		if _, rest, err = CutItem(items[size:]); err != nil {
+			return nil, nil, err
+		}
+		if end := len(items) - len(rest); end > maxSize {
+			size = cmp.Or(size, end)
+			return items[:size], items[size:], nil
+		}
+	}
+}
+
+// AppendItemFrames appends well-formed items as the fewest frames that MaxFrameSize allows.
+func AppendItemFrames(frames, items []byte) []byte {
+	for len(items) > 0 {
+		var payload []byte
+		payload, items, _ = CutItems(items, MaxFrameSize)
+		frames = AppendFrame(frames, payload)
+	}
+	return frames
+}
+
+// DecodeRequest returns the first of items, and overwrites request with its
+// content. The strings and bytes of request alias items.
+func DecodeRequest(items []byte, request *meridianv1.Request) (item []byte, err error) {
+	message, rest, err := CutItem(items)
+	if err != nil {
+		return nil, err
+	}
+	*request = meridianv1.Request{
+		AdditionalNames: request.AdditionalNames[:0],
+		SessionIds:      request.SessionIds[:0],
+		Incarnations:    request.Incarnations[:0],
+	}
+	return items[:len(items)-len(rest)], request.UnmarshalVTUnsafe(message)
 }
 
 // ConnectionID identifies a client connection. A gateway counts from a random

@@ -25,6 +25,7 @@ const (
 	fieldName
 	fieldValue
 	fieldAttach
+	fieldProcess
 	fieldAdditionalNames
 	fieldSessions
 	fieldSuccessor
@@ -36,7 +37,7 @@ const (
 )
 
 var fieldNames = [...]string{
-	"namespace", "name", "value", "attach", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
+	"namespace", "name", "value", "attach", "process", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
 }
 
 // ValidateRequest checks everything about a client's request that does not
@@ -79,6 +80,7 @@ func getPresentFields(request *meridianv1.Request) fieldSet {
 		selectField(fieldName, request.Name != "") |
 		selectField(fieldValue, len(request.Value) > 0) |
 		selectField(fieldAttach, request.Attach != nil) |
+		selectField(fieldProcess, request.Process != nil) |
 		selectField(fieldAdditionalNames, len(request.AdditionalNames) > 0) |
 		selectField(fieldSessions, len(request.SessionIds)+len(request.Incarnations) > 0) |
 		selectField(fieldSuccessor, request.Successor != "") |
@@ -149,6 +151,12 @@ func validateOperands(request *meridianv1.Request) error {
 		if request.WatchId == 0 {
 			return fmt.Errorf("%s must set watch_id", request.Operation)
 		}
+	case meridianv1.Operation_OPERATION_SELECT_STREAM:
+		if request.StreamId == 0 || uint32(request.StreamAction) > uint32(meridianv1.StreamAction_STREAM_ACTION_CLOSE) {
+			return fmt.Errorf("stream_id (%d) must be positive, and stream_action (%d) must be known", request.StreamId, request.StreamAction)
+		}
+	case meridianv1.Operation_OPERATION_BIND_SESSION:
+		return fmt.Errorf("%s must be sent to a host agent", request.Operation)
 	case meridianv1.Operation_OPERATION_DISCONNECT:
 		return fmt.Errorf("%s is reserved for gateways", request.Operation)
 	case meridianv1.Operation_OPERATION_RENEW:

@@ -22,7 +22,7 @@ const maxAttachmentsPerGeneration = 16384
 var Deferred = &meridianv1.Response{}
 
 // ConnectionOptions links a Connection to its client. Only Identity and Deliver
-// are required. Except for Admit, the functions run on the router's thread, and
+// are required. Unless stated otherwise, the functions run on the router's thread, and
 // must neither block nor call the router.
 type ConnectionOptions struct {
 	Identity protocol.IdentityID
@@ -30,8 +30,12 @@ type ConnectionOptions struct {
 	// request that was sent to two leaders may be answered twice.
 	Deliver func(items []byte)
 	// Admit returns a new Response to refuse a valid request, or nil. It runs
-	// inside Submission.AddFrame, and must not retain any part of request.
-	Admit func(request *meridianv1.Request) *meridianv1.Response
+	// inside Submission.AddFrame, and must not retain any part of request. connection
+	// is this one, or one of its streams.
+	Admit func(connection *Connection, request *meridianv1.Request) *meridianv1.Response
+	// AddStream may reject a new stream, and RemoveStream reverses its success. Any goroutine may call them.
+	AddStream    func() error
+	RemoveStream func()
 	// IsCongested reports that the client is behind, so watch updates are coalesced.
 	IsCongested func() bool
 	// GetWatchLimit bounds the watches of all connections with this Identity.
@@ -49,6 +53,10 @@ type Connection struct {
 	clusterVersion *atomic.Uint32
 	// localCost is that of the requests that the gateway has rejected or handled itself.
 	localCost atomic.Int64
+	// carrier is nil, and streamID is 0, unless this is a stream of that connection.
+	carrier  *Connection
+	streamID uint64
+	streams  streamSet
 
 	// The other fields belong to the router's thread.
 
@@ -73,6 +81,15 @@ func (r *Router) NewConnection(options ConnectionOptions) *Connection {
 	return &Connection{options: options, region: r.region, clusterVersion: &r.clusterVersion}
 }
 
+// Deliver passes response items to the client. It must run on the router's thread.
+func (c *Connection) Deliver(items []byte) { c.options.Deliver(items) }
+
+func (c *Connection) addLocalCost(cost int) {
+	for ; c != nil; c = c.carrier {
+		c.localCost.Add(int64(cost))
+	}
+}
+
 // TakeLocalCost returns and resets the cost of the requests that went to no leader, once
 // that has reached a quantum. Any goroutine may call it.
 func (c *Connection) TakeLocalCost() int {
@@ -85,6 +102,9 @@ func (c *Connection) TakeLocalCost() int {
 // Disconnect ends the watches of connection, and tells the owners to pass over
 // its waiters. Deliver is not called again.
 func (r *Router) Disconnect(connection *Connection) {
+	for _, stream := range connection.removeAllStreams() {
+		r.Disconnect(stream)
+	}
 	connection.isClosed = true
 	delete(r.connections, connection.id)
 	for _, watch := range listByKey(connection.watches) {
@@ -134,7 +154,7 @@ func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *m
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		return &meridianv1.Response{Message: c.region}
 	case c.options.Admit != nil:
-		return c.options.Admit(request)
+		return c.options.Admit(c, request)
 	}
 	return nil
 }

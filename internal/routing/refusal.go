@@ -48,7 +48,7 @@ func (r *Router) admitOrRefuse(
 		r.counters.countRefusal(failure.Status)
 	})
 	if connection := r.connections[segment.Connection]; connection != nil && r.isShared() {
-		connection.localCost.Add(int64(cost))
+		connection.addLocalCost(cost)
 	}
 	r.deliver(segment.Connection, r.refusals)
 }

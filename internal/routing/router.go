@@ -105,7 +105,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 	}
 	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
-		connection.localCost.Add(int64(flowcontrol.GetLocalCost(len(items), run.requestCount)))
+		connection.addLocalCost(flowcontrol.GetLocalCost(len(items), run.requestCount))
 		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })
 		return
 	}
@@ -133,6 +133,8 @@ func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.
 		if watch := connection.watches[request.WatchId]; watch != nil {
 			r.watches.removeWatch(watch)
 		}
+	case meridianv1.Operation_OPERATION_SELECT_STREAM: // Only STREAM_ACTION_CLOSE is submitted.
+		r.Disconnect(connection)
 	default:
 		// The call outlives item, so it is decoded from a copy.
 		forEachRequest(append([]byte(nil), item...), func(request *meridianv1.Request, _ []byte) {

@@ -43,6 +43,8 @@ type Submission struct {
 	sessionUpdates []sessionUpdate
 	request        meridianv1.Request
 	responses      []byte
+	// responseStreamID is that of the last marker in responses, or 0.
+	responseStreamID uint64
 }
 
 // AddFrame splits the payload of a client's frame into runs. It returns the
@@ -50,22 +52,42 @@ type Submission struct {
 // until the next call. After an error the connection must be closed; the
 // requests before the malformed one have been added.
 func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses []byte, err error) {
-	s.responses = s.responses[:0]
+	s.responses, s.responseStreamID = s.responses[:0], 0
 	for index := 0; len(frame) > 0; index++ {
-		item, err := decodeRequest(frame, &s.request)
+		item, err := protocol.DecodeRequest(frame, &s.request)
 		if err != nil {
 			return s.responses, fmt.Errorf("requests[%d] of the frame cannot be decoded: %w", index, err)
 		}
 		frame = frame[len(item):]
-		if response := connection.screenRequest(&s.request, len(item)); response == nil {
-			s.AddAdmittedRequest(connection, &s.request, item)
-		} else if response != Deferred {
-			connection.localCost.Add(int64(flowcontrol.GetLocalCost(len(item), 1)))
-			response.Id = s.request.Id
-			s.responses = protocol.AppendItem(s.responses, response)
+		switch {
+		case s.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:
+			if err := s.selectStream(connection, item); err != nil {
+				return s.responses, fmt.Errorf("requests[%d] of the frame: %w", index, err)
+			}
+		case !connection.streams.isInUse:
+			s.addRequest(connection, item)
+		case connection.streams.selected != nil:
+			connection.streams.endsWithMarker = false
+			s.addRequest(connection.streams.selected, item)
+		default: // The stream was rejected or closed.
+			connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
 		}
 	}
 	return s.responses, nil
+}
+
+// addRequest routes or answers s.request, which is encoded as item.
+func (s *Submission) addRequest(connection *Connection, item []byte) {
+	if response := connection.screenRequest(&s.request, len(item)); response == nil {
+		s.AddAdmittedRequest(connection, &s.request, item)
+	} else if response != Deferred {
+		connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
+		if connection.streamID != s.responseStreamID {
+			s.appendMarker(&meridianv1.Response{StreamId: connection.streamID})
+		}
+		response.Id = s.request.Id
+		s.responses = protocol.AppendItem(s.responses, response)
+	}
 }
 
 // Append adds a copy of the requests in other.
@@ -117,27 +139,12 @@ func (s *Submission) canExtendRun(connection *Connection, kind peerpb.BatchKind,
 		string(s.data[itemsStart-last.namespaceSize:itemsStart]) == namespace
 }
 
-// decodeRequest returns the first of items, and overwrites request with its
-// content. The strings and bytes of request alias items.
-func decodeRequest(items []byte, request *meridianv1.Request) (item []byte, err error) {
-	message, rest, err := protocol.CutItem(items)
-	if err != nil {
-		return nil, err
-	}
-	*request = meridianv1.Request{
-		AdditionalNames: request.AdditionalNames[:0],
-		SessionIds:      request.SessionIds[:0],
-		Incarnations:    request.Incarnations[:0],
-	}
-	return items[:len(items)-len(rest)], request.UnmarshalVTUnsafe(message)
-}
-
 // forEachRequest decodes items that AddFrame or the router has produced. The
 // request is valid only during the call of visit.
 func forEachRequest(items []byte, visit func(request *meridianv1.Request, item []byte)) {
 	var request meridianv1.Request
 	for len(items) > 0 {
-		item, err := decodeRequest(items, &request)
+		item, err := protocol.DecodeRequest(items, &request)
 		if err != nil {
 			panic(fmt.Sprintf("a validated request cannot be decoded: %v", err))
 		}

@@ -67,7 +67,13 @@ const (
 	Operation_OPERATION_PING  Operation = 15
 	Operation_OPERATION_ADMIN Operation = 16
 	// Declares a member of the election set name, and returns its assignment. It is not logged.
-	Operation_OPERATION_POLL_ELECTION_SET Operation = 17
+	Operation_OPERATION_POLL_ELECTION_SET Operation = 17 // Operations of the host agent (docs/agent.md).
+	// Assigns the connection's following requests to stream_id, which a gateway
+	// treats as a connection of its own. The first use of a stream_id opens it.
+	Operation_OPERATION_SELECT_STREAM Operation = 18
+	// Sent only to an agent: once process has exited, close the attachment that
+	// namespace, session_id and attach name. Without process, withdraws that.
+	Operation_OPERATION_BIND_SESSION Operation = 19
 )
 
 // Enum value maps for Operation.
@@ -91,6 +97,8 @@ var (
 		15: "OPERATION_PING",
 		16: "OPERATION_ADMIN",
 		17: "OPERATION_POLL_ELECTION_SET",
+		18: "OPERATION_SELECT_STREAM",
+		19: "OPERATION_BIND_SESSION",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":       0,
@@ -111,6 +119,8 @@ var (
 		"OPERATION_PING":              15,
 		"OPERATION_ADMIN":             16,
 		"OPERATION_POLL_ELECTION_SET": 17,
+		"OPERATION_SELECT_STREAM":     18,
+		"OPERATION_BIND_SESSION":      19,
 	}
 )
 
@@ -139,6 +149,57 @@ func (x Operation) Number() protoreflect.EnumNumber {
 // Deprecated: Use Operation.Descriptor instead.
 func (Operation) EnumDescriptor() ([]byte, []int) {
 	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{0}
+}
+
+type StreamAction int32
+
+const (
+	StreamAction_STREAM_ACTION_UNSPECIFIED StreamAction = 0
+	// Answer with stream_acknowledged.
+	StreamAction_STREAM_ACTION_ACKNOWLEDGE StreamAction = 1
+	// Close the stream, as if its connection had closed.
+	StreamAction_STREAM_ACTION_CLOSE StreamAction = 2
+)
+
+// Enum value maps for StreamAction.
+var (
+	StreamAction_name = map[int32]string{
+		0: "STREAM_ACTION_UNSPECIFIED",
+		1: "STREAM_ACTION_ACKNOWLEDGE",
+		2: "STREAM_ACTION_CLOSE",
+	}
+	StreamAction_value = map[string]int32{
+		"STREAM_ACTION_UNSPECIFIED": 0,
+		"STREAM_ACTION_ACKNOWLEDGE": 1,
+		"STREAM_ACTION_CLOSE":       2,
+	}
+)
+
+func (x StreamAction) Enum() *StreamAction {
+	p := new(StreamAction)
+	*p = x
+	return p
+}
+
+func (x StreamAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StreamAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_meridian_v1_wire_proto_enumTypes[1].Descriptor()
+}
+
+func (StreamAction) Type() protoreflect.EnumType {
+	return &file_api_meridian_v1_wire_proto_enumTypes[1]
+}
+
+func (x StreamAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StreamAction.Descriptor instead.
+func (StreamAction) EnumDescriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{1}
 }
 
 type Status int32
@@ -210,11 +271,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_meridian_v1_wire_proto_enumTypes[1].Descriptor()
+	return file_api_meridian_v1_wire_proto_enumTypes[2].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_api_meridian_v1_wire_proto_enumTypes[1]
+	return &file_api_meridian_v1_wire_proto_enumTypes[2]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -223,7 +284,7 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{1}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{2}
 }
 
 type Event int32
@@ -266,11 +327,11 @@ func (x Event) String() string {
 }
 
 func (Event) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_meridian_v1_wire_proto_enumTypes[2].Descriptor()
+	return file_api_meridian_v1_wire_proto_enumTypes[3].Descriptor()
 }
 
 func (Event) Type() protoreflect.EnumType {
-	return &file_api_meridian_v1_wire_proto_enumTypes[2]
+	return &file_api_meridian_v1_wire_proto_enumTypes[3]
 }
 
 func (x Event) Number() protoreflect.EnumNumber {
@@ -279,7 +340,7 @@ func (x Event) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event.Descriptor instead.
 func (Event) EnumDescriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{2}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
 }
 
 type ListKind int32
@@ -318,11 +379,11 @@ func (x ListKind) String() string {
 }
 
 func (ListKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_meridian_v1_wire_proto_enumTypes[3].Descriptor()
+	return file_api_meridian_v1_wire_proto_enumTypes[4].Descriptor()
 }
 
 func (ListKind) Type() protoreflect.EnumType {
-	return &file_api_meridian_v1_wire_proto_enumTypes[3]
+	return &file_api_meridian_v1_wire_proto_enumTypes[4]
 }
 
 func (x ListKind) Number() protoreflect.EnumNumber {
@@ -331,7 +392,7 @@ func (x ListKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListKind.Descriptor instead.
 func (ListKind) EnumDescriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 // RequestFrame is the payload of a frame from a client to a gateway.
@@ -424,6 +485,78 @@ func (x *ResponseFrame) GetResponses() []*Response {
 	return nil
 }
 
+// ProcessName identifies a live Linux process among those of all machines.
+type ProcessName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The content of /proc/sys/kernel/random/boot_id, without the newline.
+	BootId string `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The inode number of /proc/self/ns/pid, and the process's ID in that namespace.
+	PidNamespace uint64 `protobuf:"varint,2,opt,name=pid_namespace,json=pidNamespace,proto3" json:"pid_namespace,omitempty"`
+	Pid          uint32 `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
+	// The inode number of a pidfd for the process, if that is on pidfs (Linux 6.9). Else 0.
+	PidfdInode    uint64 `protobuf:"varint,4,opt,name=pidfd_inode,json=pidfdInode,proto3" json:"pidfd_inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessName) Reset() {
+	*x = ProcessName{}
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessName) ProtoMessage() {}
+
+func (x *ProcessName) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessName.ProtoReflect.Descriptor instead.
+func (*ProcessName) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProcessName) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *ProcessName) GetPidNamespace() uint64 {
+	if x != nil {
+		return x.PidNamespace
+	}
+	return 0
+}
+
+func (x *ProcessName) GetPid() uint32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *ProcessName) GetPidfdInode() uint64 {
+	if x != nil {
+		return x.PidfdInode
+	}
+	return 0
+}
+
 // Request is flat so that servers decode it without allocating.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -468,13 +601,16 @@ type Request struct {
 	// PING: also answer with capabilities.
 	ListCapabilities bool             `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
 	ElectionSet      *ElectionSetPoll `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	StreamId         uint64           `protobuf:"varint,50,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	StreamAction     StreamAction     `protobuf:"varint,51,opt,name=stream_action,json=streamAction,proto3,enum=meridian.v1.StreamAction" json:"stream_action,omitempty"`
+	Process          *ProcessName     `protobuf:"bytes,52,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[2]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +622,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[2]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +635,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{2}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() uint64 {
@@ -656,6 +792,27 @@ func (x *Request) GetElectionSet() *ElectionSetPoll {
 	return nil
 }
 
+func (x *Request) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Request) GetStreamAction() StreamAction {
+	if x != nil {
+		return x.StreamAction
+	}
+	return StreamAction_STREAM_ACTION_UNSPECIFIED
+}
+
+func (x *Request) GetProcess() *ProcessName {
+	if x != nil {
+		return x.Process
+	}
+	return nil
+}
+
 // Attach creates a session's attachment to a namespace if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +827,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +839,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +852,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attach) GetNonce() uint64 {
@@ -753,15 +910,23 @@ type Response struct {
 	// waiter that the namespace had when the request arrived.
 	SessionsLost bool `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	// The features that the gateway and all other servers support.
-	Capabilities  []string          `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
-	ElectionSet   *ElectionSetReply `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capabilities []string          `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	ElectionSet  *ElectionSetReply `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	// Makes this a marker: the following responses belong to stream_id. A status
+	// other than OK means that the stream was not opened.
+	StreamId uint64 `protobuf:"varint,50,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// The gateway has read the stream up to its next STREAM_ACTION_ACKNOWLEDGE.
+	StreamAcknowledged bool `protobuf:"varint,51,opt,name=stream_acknowledged,json=streamAcknowledged,proto3" json:"stream_acknowledged,omitempty"`
+	// The cost, since the previous acknowledgement, of the stream's requests that the
+	// gateway answered itself. At a high rate of these it stops reading the connection.
+	StreamLocalCost uint64 `protobuf:"varint,52,opt,name=stream_local_cost,json=streamLocalCost,proto3" json:"stream_local_cost,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +938,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +951,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Response) GetId() uint64 {
@@ -929,6 +1094,27 @@ func (x *Response) GetElectionSet() *ElectionSetReply {
 	return nil
 }
 
+func (x *Response) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Response) GetStreamAcknowledged() bool {
+	if x != nil {
+		return x.StreamAcknowledged
+	}
+	return false
+}
+
+func (x *Response) GetStreamLocalCost() uint64 {
+	if x != nil {
+		return x.StreamLocalCost
+	}
+	return 0
+}
+
 // LockState describes a lock or an election.
 type LockState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +1135,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1147,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1160,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LockState) GetName() string {
@@ -1057,7 +1243,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1255,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1268,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListQuery) GetKind() ListKind {
@@ -1136,7 +1322,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1334,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1347,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPage) GetLocks() []*LockState {
@@ -1205,7 +1391,7 @@ type WaiterState struct {
 
 func (x *WaiterState) Reset() {
 	*x = WaiterState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1403,7 @@ func (x *WaiterState) String() string {
 func (*WaiterState) ProtoMessage() {}
 
 func (x *WaiterState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1416,7 @@ func (x *WaiterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaiterState.ProtoReflect.Descriptor instead.
 func (*WaiterState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaiterState) GetName() string {
@@ -1279,7 +1465,7 @@ type SessionState struct {
 
 func (x *SessionState) Reset() {
 	*x = SessionState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1477,7 @@ func (x *SessionState) String() string {
 func (*SessionState) ProtoMessage() {}
 
 func (x *SessionState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1490,7 @@ func (x *SessionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionState.ProtoReflect.Descriptor instead.
 func (*SessionState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionState) GetSessionId() uint64 {
@@ -1371,7 +1557,13 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\x8c\x06\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"~\n" +
+	"\vProcessName\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12#\n" +
+	"\rpid_namespace\x18\x02 \x01(\x04R\fpidNamespace\x12\x10\n" +
+	"\x03pid\x18\x03 \x01(\rR\x03pid\x12\x1f\n" +
+	"\vpidfd_inode\x18\x04 \x01(\x04R\n" +
+	"pidfdInode\"\x9d\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1399,11 +1591,14 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\n" +
 	"single_use\x18\x15 \x01(\bR\tsingleUse\x12+\n" +
 	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilities\x12?\n" +
-	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSetJ\x04\b\x13\x10\x14\"K\n" +
+	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSet\x12\x1b\n" +
+	"\tstream_id\x182 \x01(\x04R\bstreamId\x12>\n" +
+	"\rstream_action\x183 \x01(\x0e2\x19.meridian.v1.StreamActionR\fstreamAction\x122\n" +
+	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocessJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xef\x05\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xe9\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1428,7 +1623,10 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
 	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\x12@\n" +
-	"\felection_set\x18( \x01(\v2\x1d.meridian.v1.ElectionSetReplyR\velectionSet\"\xeb\x01\n" +
+	"\felection_set\x18( \x01(\v2\x1d.meridian.v1.ElectionSetReplyR\velectionSet\x12\x1b\n" +
+	"\tstream_id\x182 \x01(\x04R\bstreamId\x12/\n" +
+	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
+	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\"\xeb\x01\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -1468,7 +1666,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"lock_count\x18\x05 \x01(\rR\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked*\xc2\x03\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked*\xfb\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -1488,7 +1686,13 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x11OPERATION_UNWATCH\x10\x0e\x12\x12\n" +
 	"\x0eOPERATION_PING\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_ADMIN\x10\x10\x12\x1f\n" +
-	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11*\xc3\x02\n" +
+	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11\x12\x1b\n" +
+	"\x17OPERATION_SELECT_STREAM\x10\x12\x12\x1a\n" +
+	"\x16OPERATION_BIND_SESSION\x10\x13*e\n" +
+	"\fStreamAction\x12\x1d\n" +
+	"\x19STREAM_ACTION_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19STREAM_ACTION_ACKNOWLEDGE\x10\x01\x12\x17\n" +
+	"\x13STREAM_ACTION_CLOSE\x10\x02*\xc3\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_QUEUED\x10\x01\x12\x11\n" +
@@ -1527,51 +1731,55 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 	return file_api_meridian_v1_wire_proto_rawDescData
 }
 
-var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(Operation)(0),           // 0: meridian.v1.Operation
-	(Status)(0),              // 1: meridian.v1.Status
-	(Event)(0),               // 2: meridian.v1.Event
-	(ListKind)(0),            // 3: meridian.v1.ListKind
-	(*RequestFrame)(nil),     // 4: meridian.v1.RequestFrame
-	(*ResponseFrame)(nil),    // 5: meridian.v1.ResponseFrame
-	(*Request)(nil),          // 6: meridian.v1.Request
-	(*Attach)(nil),           // 7: meridian.v1.Attach
-	(*Response)(nil),         // 8: meridian.v1.Response
-	(*LockState)(nil),        // 9: meridian.v1.LockState
-	(*ListQuery)(nil),        // 10: meridian.v1.ListQuery
-	(*ListPage)(nil),         // 11: meridian.v1.ListPage
-	(*WaiterState)(nil),      // 12: meridian.v1.WaiterState
-	(*SessionState)(nil),     // 13: meridian.v1.SessionState
-	(*AdminRequest)(nil),     // 14: meridian.v1.AdminRequest
-	(*ElectionSetPoll)(nil),  // 15: meridian.v1.ElectionSetPoll
-	(*AdminResponse)(nil),    // 16: meridian.v1.AdminResponse
-	(*ElectionSetReply)(nil), // 17: meridian.v1.ElectionSetReply
+	(StreamAction)(0),        // 1: meridian.v1.StreamAction
+	(Status)(0),              // 2: meridian.v1.Status
+	(Event)(0),               // 3: meridian.v1.Event
+	(ListKind)(0),            // 4: meridian.v1.ListKind
+	(*RequestFrame)(nil),     // 5: meridian.v1.RequestFrame
+	(*ResponseFrame)(nil),    // 6: meridian.v1.ResponseFrame
+	(*ProcessName)(nil),      // 7: meridian.v1.ProcessName
+	(*Request)(nil),          // 8: meridian.v1.Request
+	(*Attach)(nil),           // 9: meridian.v1.Attach
+	(*Response)(nil),         // 10: meridian.v1.Response
+	(*LockState)(nil),        // 11: meridian.v1.LockState
+	(*ListQuery)(nil),        // 12: meridian.v1.ListQuery
+	(*ListPage)(nil),         // 13: meridian.v1.ListPage
+	(*WaiterState)(nil),      // 14: meridian.v1.WaiterState
+	(*SessionState)(nil),     // 15: meridian.v1.SessionState
+	(*AdminRequest)(nil),     // 16: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),  // 17: meridian.v1.ElectionSetPoll
+	(*AdminResponse)(nil),    // 18: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil), // 19: meridian.v1.ElectionSetReply
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
-	6,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
-	8,  // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
+	8,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
+	10, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
 	0,  // 2: meridian.v1.Request.operation:type_name -> meridian.v1.Operation
-	7,  // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
-	10, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
-	14, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
-	15, // 6: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
-	1,  // 7: meridian.v1.Response.status:type_name -> meridian.v1.Status
-	2,  // 8: meridian.v1.Response.event:type_name -> meridian.v1.Event
-	9,  // 9: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	11, // 10: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	16, // 11: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	17, // 12: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
-	3,  // 13: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	9,  // 14: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	12, // 15: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	13, // 16: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
+	12, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
+	16, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
+	17, // 6: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
+	1,  // 7: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
+	7,  // 8: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
+	2,  // 9: meridian.v1.Response.status:type_name -> meridian.v1.Status
+	3,  // 10: meridian.v1.Response.event:type_name -> meridian.v1.Event
+	11, // 11: meridian.v1.Response.state:type_name -> meridian.v1.LockState
+	13, // 12: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	18, // 13: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	19, // 14: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	4,  // 15: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	11, // 16: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	14, // 17: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	15, // 18: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -1586,8 +1794,8 @@ func file_api_meridian_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_wire_proto_rawDesc), len(file_api_meridian_v1_wire_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   10,
+			NumEnums:      5,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

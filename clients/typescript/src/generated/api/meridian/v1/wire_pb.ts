@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/wire.proto.
  */
 export const file_api_meridian_v1_wire: GenFile = /*@__PURE__*/
-  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIqkECgdSZXF1ZXN0EgoKAmlkGAEgASgEEikKCW9wZXJhdGlvbhgCIAEoDjIWLm1lcmlkaWFuLnYxLk9wZXJhdGlvbhIRCgluYW1lc3BhY2UYAyABKAkSDAoEbmFtZRgEIAEoCRISCgpzZXNzaW9uX2lkGAUgASgGEhMKC2luY2FybmF0aW9uGAYgASgEEhIKCmFjcXVpcmVfaWQYByABKAQSDQoFdG9rZW4YCCABKAMSDAoEd2FpdBgJIAEoCBINCgV2YWx1ZRgKIAEoDBIjCgZhdHRhY2gYCyABKAsyEy5tZXJpZGlhbi52MS5BdHRhY2gSGAoQYWRkaXRpb25hbF9uYW1lcxgMIAMoCRITCgtzZXNzaW9uX2lkcxgNIAMoBhIUCgxpbmNhcm5hdGlvbnMYDiADKAQSEQoJc3VjY2Vzc29yGA8gASgJEhAKCHdhdGNoX2lkGBAgASgEEiQKBGxpc3QYESABKAsyFi5tZXJpZGlhbi52MS5MaXN0UXVlcnkSKAoFYWRtaW4YEiABKAsyGS5tZXJpZGlhbi52MS5BZG1pblJlcXVlc3QSFQoNZXhpc3Rpbmdfb25seRgUIAEoCBISCgpzaW5nbGVfdXNlGBUgASgIEhkKEWxpc3RfY2FwYWJpbGl0aWVzGB4gASgIEjIKDGVsZWN0aW9uX3NldBgoIAEoCzIcLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UG9sbEoECBMQFCI2CgZBdHRhY2gSDQoFbm9uY2UYASABKAYSDgoGdHRsX21zGAIgASgNEg0KBWxhYmVsGAMgASgJIpsECghSZXNwb25zZRIKCgJpZBgBIAEoBBIjCgZzdGF0dXMYAiABKA4yEy5tZXJpZGlhbi52MS5TdGF0dXMSDQoFdG9rZW4YAyABKAMSEwoLaW5jYXJuYXRpb24YBCABKAQSEwoLdmFsaWRpdHlfbXMYBSABKA0SIQoFZXZlbnQYBiABKA4yEi5tZXJpZGlhbi52MS5FdmVudBISCgpzZXNzaW9uX2lkGAcgASgGEhIKCmFjcXVpcmVfaWQYCCABKAQSGgoSbm90aWZpY2F0aW9uX2NvdW50GAkgASgEEhAKCHJlbmV3YWxzGAogAygEEiUKBXN0YXRlGAsgASgLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEg8KB21lc3NhZ2UYDCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYDSABKA0SIwoEcGFnZRgOIAEoCzIVLm1lcmlkaWFuLnYxLkxpc3RQYWdlEikKBWFkbWluGA8gASgLMhoubWVyaWRpYW4udjEuQWRtaW5SZXNwb25zZRIXCg9sYXN0X3JlcXVlc3RfaWQYECABKAQSEQoJcmVkdW5kYW50GBEgASgIEhUKDXNlc3Npb25zX2xvc3QYEiABKAgSFAoMY2FwYWJpbGl0aWVzGB4gAygJEjMKDGVsZWN0aW9uX3NldBgoIAEoCzIdLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UmVwbHkioAEKCUxvY2tTdGF0ZRIMCgRuYW1lGAEgASgJEgwKBGhlbGQYAiABKAgSDQoFdG9rZW4YAyABKAMSDQoFdmFsdWUYBCABKAwSEgoKc2Vzc2lvbl9pZBgFIAEoBhINCgVsYWJlbBgGIAEoCRIUCgx3YWl0ZXJfY291bnQYByABKA0SDgoGcmVnaW9uGAggASgJEhAKCHJldmlzaW9uGAkgASgDIoABCglMaXN0UXVlcnkSIwoEa2luZBgBIAEoDjIVLm1lcmlkaWFuLnYxLkxpc3RLaW5kEg4KBnByZWZpeBgCIAEoCRIRCglwYWdlX3NpemUYAyABKA0SEgoKcGFnZV90b2tlbhgEIAEoCRIXCg9jYW5kaWRhdGVfbGFiZWwYBSABKAkiogEKCExpc3RQYWdlEiUKBWxvY2tzGAEgAygLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEikKB3dhaXRlcnMYAiADKAsyGC5tZXJpZGlhbi52MS5XYWl0ZXJTdGF0ZRIrCghzZXNzaW9ucxgDIAMoCzIZLm1lcmlkaWFuLnYxLlNlc3Npb25TdGF0ZRIXCg9uZXh0X3BhZ2VfdG9rZW4YBCABKAkiUAoLV2FpdGVyU3RhdGUSDAoEbmFtZRgBIAEoCRISCgpzZXNzaW9uX2lkGAIgASgGEg0KBWxhYmVsGAMgASgJEhAKCHJldmlzaW9uGAQgASgDIqkBCgxTZXNzaW9uU3RhdGUSEgoKc2Vzc2lvbl9pZBgBIAEoBhINCgVsYWJlbBgCIAEoCRIOCgZ0dGxfbXMYAyABKA0SFQoNZXhwaXJlc19pbl9tcxgEIAEoDRISCgpsb2NrX2NvdW50GAUgASgNEhQKDHdhaXRlcl9jb3VudBgGIAEoDRIUCgxkaXNjb25uZWN0ZWQYByABKAgSDwoHcmV2b2tlZBgIIAEoCCrCAwoJT3BlcmF0aW9uEhkKFU9QRVJBVElPTl9VTlNQRUNJRklFRBAAEhUKEU9QRVJBVElPTl9BQ1FVSVJFEAESFQoRT1BFUkFUSU9OX1JFTEVBU0UQAhIUChBPUEVSQVRJT05fQ0FOQ0VMEAMSFgoST1BFUkFUSU9OX1BST0NMQUlNEAQSGgoWT1BFUkFUSU9OX09QRU5fU0VTU0lPThAFEhsKF09QRVJBVElPTl9DTE9TRV9TRVNTSU9OEAYSGwoXT1BFUkFUSU9OX0ZPUkNFX1JFTEVBU0UQBxIYChRPUEVSQVRJT05fRElTQ09OTkVDVBAIEhMKD09QRVJBVElPTl9SRU5FVxAJEhEKDU9QRVJBVElPTl9HRVQQChIcChhPUEVSQVRJT05fVkFMSURBVEVfVE9LRU4QCxISCg5PUEVSQVRJT05fTElTVBAMEhMKD09QRVJBVElPTl9XQVRDSBANEhUKEU9QRVJBVElPTl9VTldBVENIEA4SEgoOT1BFUkFUSU9OX1BJTkcQDxITCg9PUEVSQVRJT05fQURNSU4QEBIfChtPUEVSQVRJT05fUE9MTF9FTEVDVElPTl9TRVQQESrDAgoGU3RhdHVzEg0KCVNUQVRVU19PSxAAEhEKDVNUQVRVU19RVUVVRUQQARIRCg1TVEFUVVNfTE9DS0VEEAISEwoPU1RBVFVTX05PVF9IRUxEEAMSGgoWU1RBVFVTX1NFU1NJT05fRVhQSVJFRBAEEhAKDFNUQVRVU19SRVRSWRAFEhYKElNUQVRVU19VTkFWQUlMQUJMRRAGEh0KGVNUQVRVU19SRVNPVVJDRV9FWEhBVVNURUQQBxIbChdTVEFUVVNfSU5WQUxJRF9BUkdVTUVOVBAIEhQKEFNUQVRVU19OT1RfRk9VTkQQCRIZChVTVEFUVVNfQUxSRUFEWV9FWElTVFMQChIcChhTVEFUVVNfUEVSTUlTU0lPTl9ERU5JRUQQCxIeChpTVEFUVVNfRkFJTEVEX1BSRUNPTkRJVElPThAMKmEKBUV2ZW50EhUKEUVWRU5UX1VOU1BFQ0lGSUVEEAASEQoNRVZFTlRfR1JBTlRFRBABEhAKDEVWRU5UX1JFU1lOQxACEhwKGEVWRU5UX0FTU0lHTk1FTlRfQ0hBTkdFRBAIKmkKCExpc3RLaW5kEhkKFUxJU1RfS0lORF9VTlNQRUNJRklFRBAAEhMKD0xJU1RfS0lORF9MT0NLUxABEhUKEUxJU1RfS0lORF9XQUlURVJTEAISFgoSTElTVF9LSU5EX1NFU1NJT05TEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
+  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIlcKC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQimQUKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJb3BlcmF0aW9uGAIgASgOMhYubWVyaWRpYW4udjEuT3BlcmF0aW9uEhEKCW5hbWVzcGFjZRgDIAEoCRIMCgRuYW1lGAQgASgJEhIKCnNlc3Npb25faWQYBSABKAYSEwoLaW5jYXJuYXRpb24YBiABKAQSEgoKYWNxdWlyZV9pZBgHIAEoBBINCgV0b2tlbhgIIAEoAxIMCgR3YWl0GAkgASgIEg0KBXZhbHVlGAogASgMEiMKBmF0dGFjaBgLIAEoCzITLm1lcmlkaWFuLnYxLkF0dGFjaBIYChBhZGRpdGlvbmFsX25hbWVzGAwgAygJEhMKC3Nlc3Npb25faWRzGA0gAygGEhQKDGluY2FybmF0aW9ucxgOIAMoBBIRCglzdWNjZXNzb3IYDyABKAkSEAoId2F0Y2hfaWQYECABKAQSJAoEbGlzdBgRIAEoCzIWLm1lcmlkaWFuLnYxLkxpc3RRdWVyeRIoCgVhZG1pbhgSIAEoCzIZLm1lcmlkaWFuLnYxLkFkbWluUmVxdWVzdBIVCg1leGlzdGluZ19vbmx5GBQgASgIEhIKCnNpbmdsZV91c2UYFSABKAgSGQoRbGlzdF9jYXBhYmlsaXRpZXMYHiABKAgSMgoMZWxlY3Rpb25fc2V0GCggASgLMhwubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRQb2xsEhEKCXN0cmVhbV9pZBgyIAEoBBIwCg1zdHJlYW1fYWN0aW9uGDMgASgOMhkubWVyaWRpYW4udjEuU3RyZWFtQWN0aW9uEikKB3Byb2Nlc3MYNCABKAsyGC5tZXJpZGlhbi52MS5Qcm9jZXNzTmFtZUoECBMQFCI2CgZBdHRhY2gSDQoFbm9uY2UYASABKAYSDgoGdHRsX21zGAIgASgNEg0KBWxhYmVsGAMgASgJIuYECghSZXNwb25zZRIKCgJpZBgBIAEoBBIjCgZzdGF0dXMYAiABKA4yEy5tZXJpZGlhbi52MS5TdGF0dXMSDQoFdG9rZW4YAyABKAMSEwoLaW5jYXJuYXRpb24YBCABKAQSEwoLdmFsaWRpdHlfbXMYBSABKA0SIQoFZXZlbnQYBiABKA4yEi5tZXJpZGlhbi52MS5FdmVudBISCgpzZXNzaW9uX2lkGAcgASgGEhIKCmFjcXVpcmVfaWQYCCABKAQSGgoSbm90aWZpY2F0aW9uX2NvdW50GAkgASgEEhAKCHJlbmV3YWxzGAogAygEEiUKBXN0YXRlGAsgASgLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEg8KB21lc3NhZ2UYDCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYDSABKA0SIwoEcGFnZRgOIAEoCzIVLm1lcmlkaWFuLnYxLkxpc3RQYWdlEikKBWFkbWluGA8gASgLMhoubWVyaWRpYW4udjEuQWRtaW5SZXNwb25zZRIXCg9sYXN0X3JlcXVlc3RfaWQYECABKAQSEQoJcmVkdW5kYW50GBEgASgIEhUKDXNlc3Npb25zX2xvc3QYEiABKAgSFAoMY2FwYWJpbGl0aWVzGB4gAygJEjMKDGVsZWN0aW9uX3NldBgoIAEoCzIdLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UmVwbHkSEQoJc3RyZWFtX2lkGDIgASgEEhsKE3N0cmVhbV9hY2tub3dsZWRnZWQYMyABKAgSGQoRc3RyZWFtX2xvY2FsX2Nvc3QYNCABKAQioAEKCUxvY2tTdGF0ZRIMCgRuYW1lGAEgASgJEgwKBGhlbGQYAiABKAgSDQoFdG9rZW4YAyABKAMSDQoFdmFsdWUYBCABKAwSEgoKc2Vzc2lvbl9pZBgFIAEoBhINCgVsYWJlbBgGIAEoCRIUCgx3YWl0ZXJfY291bnQYByABKA0SDgoGcmVnaW9uGAggASgJEhAKCHJldmlzaW9uGAkgASgDIoABCglMaXN0UXVlcnkSIwoEa2luZBgBIAEoDjIVLm1lcmlkaWFuLnYxLkxpc3RLaW5kEg4KBnByZWZpeBgCIAEoCRIRCglwYWdlX3NpemUYAyABKA0SEgoKcGFnZV90b2tlbhgEIAEoCRIXCg9jYW5kaWRhdGVfbGFiZWwYBSABKAkiogEKCExpc3RQYWdlEiUKBWxvY2tzGAEgAygLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEikKB3dhaXRlcnMYAiADKAsyGC5tZXJpZGlhbi52MS5XYWl0ZXJTdGF0ZRIrCghzZXNzaW9ucxgDIAMoCzIZLm1lcmlkaWFuLnYxLlNlc3Npb25TdGF0ZRIXCg9uZXh0X3BhZ2VfdG9rZW4YBCABKAkiUAoLV2FpdGVyU3RhdGUSDAoEbmFtZRgBIAEoCRISCgpzZXNzaW9uX2lkGAIgASgGEg0KBWxhYmVsGAMgASgJEhAKCHJldmlzaW9uGAQgASgDIqkBCgxTZXNzaW9uU3RhdGUSEgoKc2Vzc2lvbl9pZBgBIAEoBhINCgVsYWJlbBgCIAEoCRIOCgZ0dGxfbXMYAyABKA0SFQoNZXhwaXJlc19pbl9tcxgEIAEoDRISCgpsb2NrX2NvdW50GAUgASgNEhQKDHdhaXRlcl9jb3VudBgGIAEoDRIUCgxkaXNjb25uZWN0ZWQYByABKAgSDwoHcmV2b2tlZBgIIAEoCCr7AwoJT3BlcmF0aW9uEhkKFU9QRVJBVElPTl9VTlNQRUNJRklFRBAAEhUKEU9QRVJBVElPTl9BQ1FVSVJFEAESFQoRT1BFUkFUSU9OX1JFTEVBU0UQAhIUChBPUEVSQVRJT05fQ0FOQ0VMEAMSFgoST1BFUkFUSU9OX1BST0NMQUlNEAQSGgoWT1BFUkFUSU9OX09QRU5fU0VTU0lPThAFEhsKF09QRVJBVElPTl9DTE9TRV9TRVNTSU9OEAYSGwoXT1BFUkFUSU9OX0ZPUkNFX1JFTEVBU0UQBxIYChRPUEVSQVRJT05fRElTQ09OTkVDVBAIEhMKD09QRVJBVElPTl9SRU5FVxAJEhEKDU9QRVJBVElPTl9HRVQQChIcChhPUEVSQVRJT05fVkFMSURBVEVfVE9LRU4QCxISCg5PUEVSQVRJT05fTElTVBAMEhMKD09QRVJBVElPTl9XQVRDSBANEhUKEU9QRVJBVElPTl9VTldBVENIEA4SEgoOT1BFUkFUSU9OX1BJTkcQDxITCg9PUEVSQVRJT05fQURNSU4QEBIfChtPUEVSQVRJT05fUE9MTF9FTEVDVElPTl9TRVQQERIbChdPUEVSQVRJT05fU0VMRUNUX1NUUkVBTRASEhoKFk9QRVJBVElPTl9CSU5EX1NFU1NJT04QEyplCgxTdHJlYW1BY3Rpb24SHQoZU1RSRUFNX0FDVElPTl9VTlNQRUNJRklFRBAAEh0KGVNUUkVBTV9BQ1RJT05fQUNLTk9XTEVER0UQARIXChNTVFJFQU1fQUNUSU9OX0NMT1NFEAIqwwIKBlN0YXR1cxINCglTVEFUVVNfT0sQABIRCg1TVEFUVVNfUVVFVUVEEAESEQoNU1RBVFVTX0xPQ0tFRBACEhMKD1NUQVRVU19OT1RfSEVMRBADEhoKFlNUQVRVU19TRVNTSU9OX0VYUElSRUQQBBIQCgxTVEFUVVNfUkVUUlkQBRIWChJTVEFUVVNfVU5BVkFJTEFCTEUQBhIdChlTVEFUVVNfUkVTT1VSQ0VfRVhIQVVTVEVEEAcSGwoXU1RBVFVTX0lOVkFMSURfQVJHVU1FTlQQCBIUChBTVEFUVVNfTk9UX0ZPVU5EEAkSGQoVU1RBVFVTX0FMUkVBRFlfRVhJU1RTEAoSHAoYU1RBVFVTX1BFUk1JU1NJT05fREVOSUVEEAsSHgoaU1RBVFVTX0ZBSUxFRF9QUkVDT05ESVRJT04QDCphCgVFdmVudBIVChFFVkVOVF9VTlNQRUNJRklFRBAAEhEKDUVWRU5UX0dSQU5URUQQARIQCgxFVkVOVF9SRVNZTkMQAhIcChhFVkVOVF9BU1NJR05NRU5UX0NIQU5HRUQQCCppCghMaXN0S2luZBIZChVMSVNUX0tJTkRfVU5TUEVDSUZJRUQQABITCg9MSVNUX0tJTkRfTE9DS1MQARIVChFMSVNUX0tJTkRfV0FJVEVSUxACEhYKEkxJU1RfS0lORF9TRVNTSU9OUxADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
 
 /**
  * RequestFrame is the payload of a frame from a client to a gateway.
@@ -56,6 +56,46 @@ export type ResponseFrame = Message<"meridian.v1.ResponseFrame"> & {
  */
 export const ResponseFrameSchema: GenMessage<ResponseFrame> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_wire, 1);
+
+/**
+ * ProcessName identifies a live Linux process among those of all machines.
+ *
+ * @generated from message meridian.v1.ProcessName
+ */
+export type ProcessName = Message<"meridian.v1.ProcessName"> & {
+  /**
+   * The content of /proc/sys/kernel/random/boot_id, without the newline.
+   *
+   * @generated from field: string boot_id = 1;
+   */
+  bootId: string;
+
+  /**
+   * The inode number of /proc/self/ns/pid, and the process's ID in that namespace.
+   *
+   * @generated from field: uint64 pid_namespace = 2;
+   */
+  pidNamespace: bigint;
+
+  /**
+   * @generated from field: uint32 pid = 3;
+   */
+  pid: number;
+
+  /**
+   * The inode number of a pidfd for the process, if that is on pidfs (Linux 6.9). Else 0.
+   *
+   * @generated from field: uint64 pidfd_inode = 4;
+   */
+  pidfdInode: bigint;
+};
+
+/**
+ * Describes the message meridian.v1.ProcessName.
+ * Use `create(ProcessNameSchema)` to create a new message.
+ */
+export const ProcessNameSchema: GenMessage<ProcessName> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_wire, 2);
 
 /**
  * Request is flat so that servers decode it without allocating.
@@ -200,6 +240,21 @@ export type Request = Message<"meridian.v1.Request"> & {
    * @generated from field: meridian.v1.ElectionSetPoll election_set = 40;
    */
   electionSet?: ElectionSetPoll | undefined;
+
+  /**
+   * @generated from field: uint64 stream_id = 50;
+   */
+  streamId: bigint;
+
+  /**
+   * @generated from field: meridian.v1.StreamAction stream_action = 51;
+   */
+  streamAction: StreamAction;
+
+  /**
+   * @generated from field: meridian.v1.ProcessName process = 52;
+   */
+  process?: ProcessName | undefined;
 };
 
 /**
@@ -207,7 +262,7 @@ export type Request = Message<"meridian.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 2);
+  messageDesc(file_api_meridian_v1_wire, 3);
 
 /**
  * Attach creates a session's attachment to a namespace if it does not exist.
@@ -240,7 +295,7 @@ export type Attach = Message<"meridian.v1.Attach"> & {
  * Use `create(AttachSchema)` to create a new message.
  */
 export const AttachSchema: GenMessage<Attach> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 3);
+  messageDesc(file_api_meridian_v1_wire, 4);
 
 /**
  * Response answers the request id, or carries an event if id is 0.
@@ -369,6 +424,29 @@ export type Response = Message<"meridian.v1.Response"> & {
    * @generated from field: meridian.v1.ElectionSetReply election_set = 40;
    */
   electionSet?: ElectionSetReply | undefined;
+
+  /**
+   * Makes this a marker: the following responses belong to stream_id. A status
+   * other than OK means that the stream was not opened.
+   *
+   * @generated from field: uint64 stream_id = 50;
+   */
+  streamId: bigint;
+
+  /**
+   * The gateway has read the stream up to its next STREAM_ACTION_ACKNOWLEDGE.
+   *
+   * @generated from field: bool stream_acknowledged = 51;
+   */
+  streamAcknowledged: boolean;
+
+  /**
+   * The cost, since the previous acknowledgement, of the stream's requests that the
+   * gateway answered itself. At a high rate of these it stops reading the connection.
+   *
+   * @generated from field: uint64 stream_local_cost = 52;
+   */
+  streamLocalCost: bigint;
 };
 
 /**
@@ -376,7 +454,7 @@ export type Response = Message<"meridian.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 4);
+  messageDesc(file_api_meridian_v1_wire, 5);
 
 /**
  * LockState describes a lock or an election.
@@ -439,7 +517,7 @@ export type LockState = Message<"meridian.v1.LockState"> & {
  * Use `create(LockStateSchema)` to create a new message.
  */
 export const LockStateSchema: GenMessage<LockState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 5);
+  messageDesc(file_api_meridian_v1_wire, 6);
 
 /**
  * @generated from message meridian.v1.ListQuery
@@ -483,7 +561,7 @@ export type ListQuery = Message<"meridian.v1.ListQuery"> & {
  * Use `create(ListQuerySchema)` to create a new message.
  */
 export const ListQuerySchema: GenMessage<ListQuery> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 6);
+  messageDesc(file_api_meridian_v1_wire, 7);
 
 /**
  * ListPage is unordered, and may be empty without being the last. An item that
@@ -521,7 +599,7 @@ export type ListPage = Message<"meridian.v1.ListPage"> & {
  * Use `create(ListPageSchema)` to create a new message.
  */
 export const ListPageSchema: GenMessage<ListPage> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 7);
+  messageDesc(file_api_meridian_v1_wire, 8);
 
 /**
  * @generated from message meridian.v1.WaiterState
@@ -555,7 +633,7 @@ export type WaiterState = Message<"meridian.v1.WaiterState"> & {
  * Use `create(WaiterStateSchema)` to create a new message.
  */
 export const WaiterStateSchema: GenMessage<WaiterState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 8);
+  messageDesc(file_api_meridian_v1_wire, 9);
 
 /**
  * @generated from message meridian.v1.SessionState
@@ -611,7 +689,7 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
  * Use `create(SessionStateSchema)` to create a new message.
  */
 export const SessionStateSchema: GenMessage<SessionState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 9);
+  messageDesc(file_api_meridian_v1_wire, 10);
 
 /**
  * @generated from enum meridian.v1.Operation
@@ -742,9 +820,27 @@ export enum Operation {
   /**
    * Declares a member of the election set name, and returns its assignment. It is not logged.
    *
+   * Operations of the host agent (docs/agent.md).
+   *
    * @generated from enum value: OPERATION_POLL_ELECTION_SET = 17;
    */
   POLL_ELECTION_SET = 17,
+
+  /**
+   * Assigns the connection's following requests to stream_id, which a gateway
+   * treats as a connection of its own. The first use of a stream_id opens it.
+   *
+   * @generated from enum value: OPERATION_SELECT_STREAM = 18;
+   */
+  SELECT_STREAM = 18,
+
+  /**
+   * Sent only to an agent: once process has exited, close the attachment that
+   * namespace, session_id and attach name. Without process, withdraws that.
+   *
+   * @generated from enum value: OPERATION_BIND_SESSION = 19;
+   */
+  BIND_SESSION = 19,
 }
 
 /**
@@ -752,6 +848,36 @@ export enum Operation {
  */
 export const OperationSchema: GenEnum<Operation> = /*@__PURE__*/
   enumDesc(file_api_meridian_v1_wire, 0);
+
+/**
+ * @generated from enum meridian.v1.StreamAction
+ */
+export enum StreamAction {
+  /**
+   * @generated from enum value: STREAM_ACTION_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Answer with stream_acknowledged.
+   *
+   * @generated from enum value: STREAM_ACTION_ACKNOWLEDGE = 1;
+   */
+  ACKNOWLEDGE = 1,
+
+  /**
+   * Close the stream, as if its connection had closed.
+   *
+   * @generated from enum value: STREAM_ACTION_CLOSE = 2;
+   */
+  CLOSE = 2,
+}
+
+/**
+ * Describes the enum meridian.v1.StreamAction.
+ */
+export const StreamActionSchema: GenEnum<StreamAction> = /*@__PURE__*/
+  enumDesc(file_api_meridian_v1_wire, 1);
 
 /**
  * @generated from enum meridian.v1.Status
@@ -838,7 +964,7 @@ export enum Status {
  * Describes the enum meridian.v1.Status.
  */
 export const StatusSchema: GenEnum<Status> = /*@__PURE__*/
-  enumDesc(file_api_meridian_v1_wire, 1);
+  enumDesc(file_api_meridian_v1_wire, 2);
 
 /**
  * @generated from enum meridian.v1.Event
@@ -876,7 +1002,7 @@ export enum Event {
  * Describes the enum meridian.v1.Event.
  */
 export const EventSchema: GenEnum<Event> = /*@__PURE__*/
-  enumDesc(file_api_meridian_v1_wire, 2);
+  enumDesc(file_api_meridian_v1_wire, 3);
 
 /**
  * @generated from enum meridian.v1.ListKind
@@ -907,5 +1033,5 @@ export enum ListKind {
  * Describes the enum meridian.v1.ListKind.
  */
 export const ListKindSchema: GenEnum<ListKind> = /*@__PURE__*/
-  enumDesc(file_api_meridian_v1_wire, 3);
+  enumDesc(file_api_meridian_v1_wire, 4);
 

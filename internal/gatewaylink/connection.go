@@ -1,4 +1,4 @@
-package client
+package gatewaylink
 
 import (
 	"net"
@@ -20,15 +20,16 @@ const (
 
 // connection is one connection to a gateway, with a reader and a writer goroutine.
 type connection struct {
-	region string
+	region  string
+	isLocal bool
 	// socket is what is closed: closing a TLS stream can block.
 	socket net.Conn
-	// direct is the layer beneath TLS, or nil if socket is not plain TCP.
+	// direct is the layer beneath TLS, or nil if socket is not a plain TCP or Unix socket.
 	direct *nonblocking.Conn
 	stream net.Conn
 	frames *protocol.FrameReader
 
-	// Client.mutex guards the fields below.
+	// Link.mutex guards the fields below.
 	liveness    liveness
 	outputReady sync.Cond
 	// While isWriting, the writer goroutine owns stream's output and both buffers.
@@ -37,54 +38,51 @@ type connection struct {
 }
 
 // adoptConnection makes next the client's connection. The caller holds the mutex.
-func (c *Client) adoptConnection(next *connection) {
-	c.closeConnection()
-	c.connection = next
-	c.core.SetConnected(clock.Now())
-	next.outputReady.L, next.liveness.lastSentAt = &c.mutex, c.core.Now()
-	go c.readResponses(next)
-	go c.writeRequests(next)
+func (l *Link) adoptConnection(next *connection) {
+	l.closeConnection()
+	l.connection = next
+	l.hooks.PrepareConnection(next.isLocal)
+	l.core.SetConnected(clock.Now())
+	next.outputReady.L, next.liveness.lastSentAt = l.mutex, l.core.Now()
+	go l.readResponses(next)
+	go l.writeRequests(next)
 }
 
 // dropConnection closes the connection and dials a new one, unless the client is
 // closed. The caller holds the mutex.
-func (c *Client) dropConnection(cause error) {
-	c.closeConnection()
-	c.core.SetDisconnected(cause)
-	c.startDialing()
+func (l *Link) dropConnection(cause error) {
+	l.closeConnection()
+	l.core.SetDisconnected(cause)
+	l.startDialing()
 }
 
-func (c *Client) closeConnection() {
-	if c.connection != nil {
-		c.connection.socket.Close()
-		c.connection.outputReady.Signal()
-		c.connection = nil
+func (l *Link) closeConnection() {
+	if l.connection != nil {
+		l.connection.socket.Close()
+		l.connection.outputReady.Signal()
+		l.connection = nil
 	}
 }
 
-func (c *Client) readResponses(connection *connection) {
+func (l *Link) readResponses(connection *connection) {
 	for {
 		payload, err := connection.frames.ReadFrame()
-		c.mutex.Lock()
-		if c.connection != connection {
-			c.mutex.Unlock()
+		l.mutex.Lock()
+		if l.connection != connection {
+			l.mutex.Unlock()
 			return
 		}
 		if err == nil {
-			err = c.core.Receive(clock.Now(), payload)
+			err = l.core.Receive(clock.Now(), payload)
 		}
 		if err != nil {
-			c.dropConnection(err)
-			c.endUpdate()
+			l.dropConnection(err)
+			l.endUpdate()
 			return
 		}
-		connection.liveness.recordReceive(c.core.Now(), c.core.IsAwaitingResponse())
-		if !c.isDispatching {
-			// Running the callbacks here saves a goroutine switch per batch.
-			c.isDispatching = true
-			c.dispatchCompletions()
-		}
-		c.mutex.Unlock()
+		connection.liveness.recordReceive(l.core.Now(), l.core.IsAwaitingResponse())
+		l.hooks.FinishReceive()
+		l.mutex.Unlock()
 	}
 }
 
@@ -92,43 +90,43 @@ func (c *Client) readResponses(connection *connection) {
 //
 // If no response is expected, the caller writes, which saves waking a thread.
 // Otherwise more requests are likely to follow, and the writer joins them.
-func (c *Client) startWrite(connection *connection) {
-	now := c.core.Now()
+func (l *Link) startWrite(connection *connection) {
+	now := l.core.Now()
 	if connection.direct != nil && connection.liveness.state == livenessIdle && !connection.isWriting {
-		if now.Sub(connection.liveness.lastSentAt) >= delayedAcknowledgementTimeout {
+		if !connection.isLocal && now.Sub(connection.liveness.lastSentAt) >= delayedAcknowledgementTimeout {
 			connection.direct.DelayAcknowledgements() // A release then acknowledges its grant.
 		}
-		frames := connection.encodeFrames(c.core.TakeOutput(connection.itemBuffer))
+		frames := connection.encodeFrames(l.core.TakeOutput(connection.itemBuffer))
 		if !connection.direct.TryWriteThrough(connection.stream, frames) {
-			c.core.SendPing() // The writer sends the rest ahead of it.
+			l.core.SendPing() // The writer sends the rest ahead of it.
 		}
 	}
 	connection.liveness.recordSend(now)
-	if c.core.HasOutput() {
+	if l.core.HasOutput() {
 		connection.outputReady.Signal()
 	}
 }
 
 // writeRequests sends, in each write, all that was queued during the previous one.
-func (c *Client) writeRequests(connection *connection) {
-	c.mutex.Lock()
-	defer c.endUpdate()
-	for c.connection == connection {
-		if !c.core.HasOutput() {
+func (l *Link) writeRequests(connection *connection) {
+	l.mutex.Lock()
+	defer l.endUpdate()
+	for l.connection == connection {
+		if !l.core.HasOutput() {
 			connection.outputReady.Wait()
 			continue
 		}
-		items := c.core.TakeOutput(connection.itemBuffer)
-		connection.liveness.recordSend(c.core.Now())
+		items := l.core.TakeOutput(connection.itemBuffer)
+		connection.liveness.recordSend(l.core.Now())
 		connection.isWriting = true
-		c.mutex.Unlock()
+		l.mutex.Unlock()
 
 		_, err := connection.stream.Write(connection.encodeFrames(items))
 
-		c.mutex.Lock()
+		l.mutex.Lock()
 		connection.isWriting = false
-		if err != nil && c.connection == connection {
-			c.dropConnection(err)
+		if err != nil && l.connection == connection {
+			l.dropConnection(err)
 		}
 	}
 }
@@ -136,27 +134,10 @@ func (c *Client) writeRequests(connection *connection) {
 // encodeFrames returns frames that are valid until the next call, and keeps items
 // as the core's next buffer.
 func (c *connection) encodeFrames(items []byte) []byte {
-	frames := appendFrames(c.frameBuffer[:0], items)
+	frames := protocol.AppendItemFrames(c.frameBuffer[:0], items)
 	c.itemBuffer, c.frameBuffer = items, frames
 	if cap(items) > maxRetainedBufferSize {
 		c.itemBuffer, c.frameBuffer = nil, nil
 	}
 	return frames
-}
-
-// appendFrames appends items as the fewest frames that MaxFrameSize allows. The
-// core outputs only well-formed items that are far smaller than a frame.
-func appendFrames(frames, items []byte) []byte {
-	for len(items) > protocol.MaxFrameSize {
-		size := 0
-		for {
-			_, rest, _ := protocol.CutItem(items[size:])
-			if len(items)-len(rest) > protocol.MaxFrameSize {
-				break
-			}
-			size = len(items) - len(rest)
-		}
-		frames, items = protocol.AppendFrame(frames, items[:size]), items[size:]
-	}
-	return protocol.AppendFrame(frames, items)
 }

@@ -1,8 +1,9 @@
-package client
+package gatewaylink
 
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -10,7 +11,7 @@ import (
 func TestResolverKeepsAddressesThroughOutageOfDNS(t *testing.T) {
 	isAvailable := true
 	resolver := newAddressResolver(Config{
-		Endpoints: []string{"gateways.test:7401", "127.0.0.3:7401"}, DialTimeout: testTimeout,
+		Endpoints: []string{"gateways.test:7401", "127.0.0.3:7401"}, DialTimeout: time.Minute,
 		LookupHost: func(ctx context.Context, _ string) ([]string, error) {
 			if isAvailable {
 				return []string{"127.0.0.1", "::1"}, nil

@@ -1,4 +1,4 @@
-package client
+package gatewaylink
 
 import (
 	"context"
@@ -34,7 +34,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 // redialUntilConnected follows a pass that failed with cause. If ctx ends, its
 // error is joined to that of the last complete pass.
 func (d *dialer) redialUntilConnected(ctx context.Context, cause error) (*connection, error) {
-	for backoff := redialBackoff(0); !errors.Is(cause, errCertificateRejected) && sleepUntil(ctx, backoff.getNextDialTime()); {
+	for backoff := redialBackoff(0); !errors.Is(cause, ErrCertificateRejected) && sleepUntil(ctx, backoff.getNextDialTime()); {
 		connection, err := d.dialAnyAddress(ctx)
 		if err == nil {
 			return connection, nil
@@ -48,53 +48,51 @@ func (d *dialer) redialUntilConnected(ctx context.Context, cause error) (*connec
 
 // startDialing starts the search for a new connection, unless it is running or
 // the client is closed. The caller holds the mutex.
-func (c *Client) startDialing() {
-	if !c.isDialing && c.lifetime.Err() == nil {
-		c.isDialing = true
-		go c.replaceConnection()
+func (l *Link) startDialing() {
+	if !l.isDialing && l.lifetime.Err() == nil {
+		l.isDialing = true
+		go l.replaceConnection()
 	}
 }
 
 // needsConnection requires the mutex.
-func (c *Client) needsConnection() bool {
-	return c.lifetime.Err() == nil && (c.connection == nil || c.connection.liveness.state == livenessSuspect)
+func (l *Link) needsConnection() bool {
+	return l.lifetime.Err() == nil && (l.connection == nil || l.connection.liveness.state == livenessSuspect)
 }
 
 // replaceConnection dials while the connection is missing or suspect. A suspect
 // one is replaced only if a new one answers before it does, so overload, which
 // slows all of them, moves few clients.
-func (c *Client) replaceConnection() {
-	c.mutex.Lock()
-	defer c.endUpdate()
-	for backoff := redialBackoff(0); c.needsConnection(); c.nextDialAt = backoff.getNextDialTime() {
-		switch next, err := c.dialWhileNeeded(); {
-		case err == nil && c.needsConnection():
-			c.adoptConnection(next)
+func (l *Link) replaceConnection() {
+	l.mutex.Lock()
+	defer l.endUpdate()
+	for backoff := redialBackoff(0); l.needsConnection(); l.nextDialAt = backoff.getNextDialTime() {
+		switch next, err := l.dialWhileNeeded(); {
+		case err == nil && l.needsConnection():
+			l.adoptConnection(next)
 		case err == nil:
 			next.socket.Close()
-		case c.connection == nil && !errors.Is(err, context.Canceled):
-			c.core.SetDisconnected(err)
-			if errors.Is(err, errCertificateRejected) {
-				c.core.CancelCalls()
-			}
+		case l.connection == nil && !errors.Is(err, context.Canceled):
+			l.core.SetDisconnected(err)
+			l.hooks.ReportDialFailure(err)
 		}
 	}
-	c.isDialing = false
+	l.isDialing = false
 }
 
 // dialWhileNeeded makes one pass over the addresses at nextDialAt, and cancels it
 // if the suspect connection answers. It releases the mutex meanwhile.
-func (c *Client) dialWhileNeeded() (*connection, error) {
-	ctx, cancel := context.WithCancel(c.lifetime)
+func (l *Link) dialWhileNeeded() (*connection, error) {
+	ctx, cancel := context.WithCancel(l.lifetime)
 	defer cancel()
-	if c.connection != nil {
-		c.connection.liveness.cancelDial = cancel
+	if l.connection != nil {
+		l.connection.liveness.cancelDial = cancel
 	}
-	dialAt := c.nextDialAt
-	c.mutex.Unlock()
-	defer c.mutex.Lock()
+	dialAt := l.nextDialAt
+	l.mutex.Unlock()
+	defer l.mutex.Lock()
 	if !sleepUntil(ctx, dialAt) {
 		return nil, ctx.Err()
 	}
-	return c.dialer.dialAnyAddress(ctx)
+	return l.dialer.dialAnyAddress(ctx)
 }

@@ -1,4 +1,4 @@
-package client
+package gatewaylink
 
 import (
 	"context"
@@ -22,8 +22,8 @@ const initialSilenceTimeout = 500 * time.Millisecond
 
 var (
 	errSilentAddress = errors.New("no response")
-	// errCertificateRejected needs an operator, so no call waits for it to pass.
-	errCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
+	// ErrCertificateRejected needs an operator, so no call waits for it to pass.
+	ErrCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
 )
 
 // dialer opens a client's connections, one attempt at a time. Concurrent attempts
@@ -32,10 +32,8 @@ var (
 type dialer struct {
 	config   Config
 	resolver addressResolver
-}
-
-func newDialer(config Config) *dialer {
-	return &dialer{config: config, resolver: newAddressResolver(config)}
+	// requiredCapability, unless it is empty, excludes the gateways that lack it.
+	requiredCapability string
 }
 
 // dialAnyAddress returns the first connection that answers. It tries every address
@@ -62,7 +60,7 @@ func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
 		}
 	}
 	if lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) }) {
-		errs = append(errs, errCertificateRejected)
+		errs = append(errs, ErrCertificateRejected)
 	}
 	return nil, errors.Join(append(errs, lookupErr)...)
 }
@@ -85,9 +83,9 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenc
 		return nil, err
 	}
 	wrapped := nonblocking.WrapConn(socket)
-	connection := &connection{socket: socket, stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
+	connection := &connection{socket: socket, isLocal: address.isLocal(), stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
 	connection.direct, _ = wrapped.(*nonblocking.Conn)
-	if d.config.TLS != nil {
+	if d.config.TLS != nil && !address.isLocal() {
 		tlsConfig := d.config.TLS.Clone()
 		if tlsConfig.ServerName == "" {
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(address.endpoint)
@@ -97,13 +95,13 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenc
 	connection.frames = protocol.NewFrameReader(connection.stream, protocol.MaxFrameSize)
 
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
-	err = connection.performHandshake()
+	err = connection.performHandshake(d.requiredCapability)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		socket.Close()
-		if d.config.TLS == nil && ctx.Err() == nil && !errors.Is(err, errSilentAddress) {
+		if d.config.TLS == nil && !address.isLocal() && ctx.Err() == nil && !errors.Is(err, errSilentAddress) {
 			err = fmt.Errorf("%w (this client has no TLS configuration)", err)
 		}
 		return nil, fmt.Errorf("handshake: %w", err)
@@ -118,7 +116,11 @@ func (d *dialer) openSocket(ctx context.Context, address gatewayAddress, timeout
 	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	socket, err := d.config.DialContext(ctx, "tcp", address.resolved)
+	network, target := "tcp", address.resolved
+	if path, isLocal := CutSocketPath(target); isLocal {
+		network, target = "unix", path
+	}
+	socket, err := d.config.DialContext(ctx, network, target)
 	if err != nil && !time.Now().Before(deadline) {
 		err = fmt.Errorf("%w for %s", errSilentAddress, timeout)
 	}
@@ -149,8 +151,8 @@ func (c *firstByteConn) Read(data []byte) (int, error) {
 
 // performHandshake exchanges prefaces and a PING, which proves that the gateway
 // process is running and has accepted the client.
-func (c *connection) performHandshake() error {
-	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING}
+func (c *connection) performHandshake(requiredCapability string) error {
+	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, ListCapabilities: requiredCapability != ""}
 	handshake := protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), protocol.AppendItem(nil, ping))
 	if _, err := c.stream.Write(handshake); err != nil {
 		return err
@@ -172,6 +174,9 @@ func (c *connection) performHandshake() error {
 				return err
 			}
 			if response.Id == ping.Id {
+				if ping.ListCapabilities && !slices.Contains(response.Capabilities, requiredCapability) {
+					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
+				}
 				c.region = response.Message
 				return nil
 			}

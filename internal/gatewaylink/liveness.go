@@ -1,4 +1,4 @@
-package client
+package gatewaylink
 
 import (
 	"fmt"
@@ -90,27 +90,27 @@ func (l *liveness) getNextDeadline() clock.Instant {
 	return min(pingAt, l.deadline)
 }
 
-// checkLiveness acts on the connection's expired timeouts.
-func (c *Client) checkLiveness() {
-	if c.connection == nil {
+// CheckLiveness acts on the connection's expired timeouts.
+func (l *Link) CheckLiveness() {
+	if l.connection == nil {
 		return
 	}
-	now, l := c.core.Now(), &c.connection.liveness
-	if now.Sub(l.lastSentAt) >= idlePingInterval && !c.core.HasOutput() {
-		c.core.SendPing()
+	now, health := l.core.Now(), &l.connection.liveness
+	if now.Sub(health.lastSentAt) >= idlePingInterval && !l.core.HasOutput() {
+		l.core.SendPing()
 	}
-	if now < l.deadline {
+	if now < health.deadline {
 		return
 	}
-	switch l.state {
+	switch health.state {
 	case livenessIdle:
 	case livenessAwaiting:
-		l.startProbe(now)
-		c.core.SendPing()
+		health.startProbe(now)
+		l.core.SendPing()
 	case livenessProbing:
-		l.state, l.deadline = livenessSuspect, now.Add(disconnectTimeout)
-		c.startDialing()
+		health.state, health.deadline = livenessSuspect, now.Add(disconnectTimeout)
+		l.startDialing()
 	case livenessSuspect:
-		c.dropConnection(fmt.Errorf("no response to PING for more than %s", disconnectTimeout))
+		l.dropConnection(fmt.Errorf("no response to PING for more than %s", disconnectTimeout))
 	}
 }

@@ -1,4 +1,4 @@
-package client
+package gatewaylink
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -14,8 +15,18 @@ import (
 // refreshTimeout bounds the lookup of a name whose previous addresses can be used instead.
 const refreshTimeout = 200 * time.Millisecond
 
-// gatewayAddress is one address of a configured endpoint. Both fields are host:port.
+// gatewayAddress is one address of a configured endpoint. Both fields are host:port, or unix:PATH.
 type gatewayAddress struct{ endpoint, resolved string }
+
+// CutSocketPath returns the PATH of an endpoint unix:PATH, which names a host agent.
+func CutSocketPath(endpoint string) (path string, isLocal bool) {
+	return strings.CutPrefix(endpoint, "unix:")
+}
+
+func (a gatewayAddress) isLocal() bool {
+	_, isLocal := CutSocketPath(a.endpoint)
+	return isLocal
+}
 
 func (a gatewayAddress) String() string {
 	if a.endpoint == a.resolved {
@@ -41,11 +52,15 @@ func newAddressResolver(config Config) addressResolver {
 // listAddresses returns all addresses in random order, and the errors of failed
 // lookups. lastConnected comes last, because its connection has just failed. It
 // is still listed, because a load balancer may choose another gateway this time.
+// Host agents precede all gateways, because only they release locks on exit.
 func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, error) {
 	errs := make([]error, len(r.config.Endpoints))
+	var agents []gatewayAddress
 	var lookups sync.WaitGroup
 	for index, endpoint := range r.config.Endpoints {
-		if host, port, _ := net.SplitHostPort(endpoint); r.config.LookupHost == nil || host == "" || net.ParseIP(host) != nil {
+		if address := (gatewayAddress{endpoint, endpoint}); address.isLocal() {
+			agents = append(agents, address)
+		} else if host, port, _ := net.SplitHostPort(endpoint); r.config.LookupHost == nil || host == "" || net.ParseIP(host) != nil {
 			r.addressesByEndpoint[index] = []gatewayAddress{{endpoint, endpoint}}
 		} else {
 			lookups.Go(func() { errs[index] = r.lookUpEndpoint(ctx, index, host, port) })
@@ -57,7 +72,7 @@ func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, 
 	if index := slices.Index(addresses, r.lastConnected); index >= 0 {
 		addresses = append(slices.Delete(addresses, index, index+1), r.lastConnected)
 	}
-	return addresses, errors.Join(errs...)
+	return append(agents, addresses...), errors.Join(errs...)
 }
 
 func (r *addressResolver) lookUpEndpoint(ctx context.Context, index int, host, port string) error {

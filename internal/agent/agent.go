@@ -1,0 +1,136 @@
+// Package agent is the host agent's I/O: it connects a multiplexer.Multiplexer to a Unix
+// socket, a gateway, and the kernel's reports of process exits. See docs/agent.md.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/gatewaylink"
+	"github.com/cinderholt/meridian/internal/multiplexer"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// warningInterval is the shortest time between two warnings with one message.
+	warningInterval = 10 * time.Second
+)
+
+// Agent serves the processes of one host.
+type Agent struct {
+	logger *slog.Logger
+
+	// mutex guards the fields below, and all streams.
+	mutex       sync.Mutex
+	multiplexer *multiplexer.Multiplexer
+	link        *gatewaylink.Link
+	// nextConnection is closed, and replaced, when a gateway connects.
+	nextConnection   chan struct{}
+	timer            *time.Timer
+	timerDeadline    clock.Instant
+	connectionCounts map[processKey]int
+	// unflushed has the connections whose streams have new output.
+	unflushed []*connection
+	warnedAt  map[string]time.Time
+}
+
+// New returns an agent that will use the gateways of config. It fails only if config is invalid.
+func New(config gatewaylink.Config, logger *slog.Logger) (*Agent, error) {
+	for _, endpoint := range config.Endpoints {
+		if _, isLocal := gatewaylink.CutSocketPath(endpoint); isLocal {
+			return nil, fmt.Errorf("an agent's endpoint (%q) must be a gateway's host:port", endpoint)
+		}
+	}
+	a := &Agent{
+		logger: logger, multiplexer: multiplexer.New(clock.Now()), nextConnection: make(chan struct{}),
+		timerDeadline: clock.Never, connectionCounts: map[processKey]int{}, warnedAt: map[string]time.Time{},
+	}
+	var err error
+	a.link, err = gatewaylink.New(config, &a.mutex, a.multiplexer, gatewaylink.Hooks{
+		PrepareConnection: a.announceConnection, FinishUpdate: a.flushOutput, FinishReceive: a.flushOutput,
+		ReportDialFailure: func(err error) { a.logWarning("no gateway is reachable", err.Error()) },
+	})
+	return a, err
+}
+
+// Serve accepts clients until ctx ends, and then closes listener. Stopping releases no lock.
+func (a *Agent) Serve(ctx context.Context, listener *Listener) {
+	a.beginUpdate()
+	a.timer = time.AfterFunc(math.MaxInt64, a.handleTimer)
+	a.link.ConnectInBackground(protocol.StreamsCapability)
+	a.endUpdate()
+
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
+	for ctx.Err() == nil {
+		if socket, err := listener.socket.AcceptUnix(); err == nil {
+			goroutines.Go(func() { a.serveConnection(ctx, socket) })
+		} else if !errors.Is(err, net.ErrClosed) {
+			a.beginUpdate()
+			a.logWarning("cannot accept a connection", err.Error())
+			a.endUpdate()
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	goroutines.Wait()
+	a.beginUpdate()
+	defer a.endUpdate()
+	a.link.Close(errors.New("it is stopping"))
+	a.timer.Stop()
+}
+
+func (a *Agent) beginUpdate() {
+	a.mutex.Lock()
+	a.multiplexer.Advance(clock.Now())
+}
+
+func (a *Agent) endUpdate() {
+	a.flushOutput()
+	a.mutex.Unlock()
+}
+
+// flushOutput starts the writes in both directions, and schedules the timer. It never blocks.
+func (a *Agent) flushOutput() {
+	deadline := min(a.link.Flush(), a.multiplexer.NextDeadline())
+	for _, c := range a.unflushed {
+		c.startWrite()
+	}
+	clear(a.unflushed)
+	a.unflushed = a.unflushed[:0]
+	if deadline < a.timerDeadline && !a.link.IsClosed() {
+		a.timerDeadline = deadline
+		a.timer.Reset(deadline.Sub(clock.Now()))
+	}
+}
+
+func (a *Agent) handleTimer() {
+	a.beginUpdate()
+	defer a.endUpdate()
+	a.timerDeadline = clock.Never
+	a.link.CheckLiveness()
+}
+
+func (a *Agent) announceConnection(bool) {
+	close(a.nextConnection)
+	a.nextConnection = make(chan struct{})
+	go a.logger.Info("connected to a gateway", "region", a.link.Region())
+}
+
+// logWarning requires the mutex, so another goroutine does the write, which may block.
+func (a *Agent) logWarning(message, cause string) {
+	if time.Since(a.warnedAt[message]) >= warningInterval {
+		a.warnedAt[message] = time.Now()
+		go a.logger.Warn(message, "error", cause)
+	}
+}

@@ -1,0 +1,18 @@
+// Package hostprocess identifies the processes of this machine, and detects their exit.
+package hostprocess
+
+import (
+	"os"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// Process refers to one process by a pidfd, so the reuse of its PID has no effect.
+type Process struct {
+	// Name has 0 in the fields that this process may not read.
+	Name  *meridianv1.ProcessName
+	pidfd *os.File
+}
+
+// Close releases the pidfd, and makes WaitForExit return.
+func (p *Process) Close() { _ = p.pidfd.Close() }
