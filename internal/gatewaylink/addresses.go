@@ -39,14 +39,13 @@ func (a gatewayAddress) String() string {
 // the first address that accepts a connection, which a frozen gateway's kernel does.
 type addressResolver struct {
 	config Config
-	// addressesByEndpoint has the last successful lookup of each of config.Endpoints,
-	// so that an outage of DNS does not prevent a failover.
-	addressesByEndpoint [][]gatewayAddress
-	lastConnected       gatewayAddress
+	// endpoints is in the order of config.Endpoints.
+	endpoints     []endpointResolver
+	lastConnected gatewayAddress
 }
 
 func newAddressResolver(config Config) addressResolver {
-	return addressResolver{config: config, addressesByEndpoint: make([][]gatewayAddress, len(config.Endpoints))}
+	return addressResolver{config: config, endpoints: make([]endpointResolver, len(config.Endpoints))}
 }
 
 // listAddresses returns all addresses in random order, and the errors of failed
@@ -60,14 +59,15 @@ func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, 
 	for index, endpoint := range r.config.Endpoints {
 		if address := (gatewayAddress{endpoint, endpoint}); address.isLocal() {
 			agents = append(agents, address)
-		} else if host, port, _ := net.SplitHostPort(endpoint); r.config.LookupHost == nil || host == "" || net.ParseIP(host) != nil {
-			r.addressesByEndpoint[index] = []gatewayAddress{{endpoint, endpoint}}
 		} else {
-			lookups.Go(func() { errs[index] = r.lookUpEndpoint(ctx, index, host, port) })
+			lookups.Go(func() { errs[index] = r.endpoints[index].refreshAddresses(ctx, &r.config, endpoint) })
 		}
 	}
 	lookups.Wait()
-	addresses := slices.Concat(r.addressesByEndpoint...)
+	var addresses []gatewayAddress
+	for _, endpoint := range r.endpoints {
+		addresses = append(addresses, endpoint.addresses...)
+	}
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	if index := slices.Index(addresses, r.lastConnected); index >= 0 {
 		addresses = append(slices.Delete(addresses, index, index+1), r.lastConnected)
@@ -75,24 +75,61 @@ func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, 
 	return append(agents, addresses...), errors.Join(errs...)
 }
 
-func (r *addressResolver) lookUpEndpoint(ctx context.Context, index int, host, port string) error {
-	timeout := r.config.DialTimeout
-	if r.addressesByEndpoint[index] != nil {
-		timeout = refreshTimeout
+// endpointResolver keeps the last successful lookup of one endpoint, so that an
+// outage of DNS does not prevent a failover.
+type endpointResolver struct {
+	addresses []gatewayAddress
+	// pending is nil unless a lookup's result has yet to be received. A lookup outlasts
+	// refreshTimeout, or a DNS server that is always slower could never change the addresses.
+	pending chan lookupResult
+}
+
+type lookupResult struct {
+	ips []string
+	err error
+}
+
+func (r *endpointResolver) refreshAddresses(ctx context.Context, config *Config, endpoint string) error {
+	host, port, _ := net.SplitHostPort(endpoint)
+	if config.LookupHost == nil || host == "" || net.ParseIP(host) != nil {
+		r.addresses = []gatewayAddress{{endpoint, endpoint}}
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	ips, err := r.config.LookupHost(ctx, host)
+	ips, err := r.awaitLookup(ctx, config, host)
 	if err == nil && len(ips) == 0 {
 		err = errors.New("the host has no addresses")
 	}
-	endpoint := r.config.Endpoints[index]
 	if err != nil {
 		return fmt.Errorf("%s: %w", endpoint, err)
 	}
-	r.addressesByEndpoint[index] = nil
+	r.addresses = nil
 	for _, ip := range ips {
-		r.addressesByEndpoint[index] = append(r.addressesByEndpoint[index], gatewayAddress{endpoint, net.JoinHostPort(ip, port)})
+		r.addresses = append(r.addresses, gatewayAddress{endpoint, net.JoinHostPort(ip, port)})
 	}
 	return nil
+}
+
+func (r *endpointResolver) awaitLookup(ctx context.Context, config *Config, host string) ([]string, error) {
+	if r.pending == nil {
+		r.pending = make(chan lookupResult, 1)
+		go func(results chan<- lookupResult) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), config.DialTimeout)
+			defer cancel()
+			ips, err := config.LookupHost(ctx, host)
+			results <- lookupResult{ips, err}
+		}(r.pending)
+	}
+	timeout := config.DialTimeout
+	if r.addresses != nil {
+		timeout = refreshTimeout
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	select {
+	case result := <-r.pending:
+		r.pending = nil
+		return result.ips, result.err
+	case <-waitContext.Done():
+		return nil, waitContext.Err()
+	}
 }
