@@ -94,7 +94,7 @@ func (c *Client) runUpdate(update func()) {
 func (c *Client) waitForRegion(ctx context.Context) string {
 	const pollInterval = 20 * time.Millisecond
 	for {
-		if region := c.Region(); region != "" || ctx.Err() != nil || c.lifetime.Err() != nil {
+		if region := c.Region(); region != "" || ctx.Err() != nil || c.link.Lifetime().Err() != nil {
 			return region
 		}
 		time.Sleep(pollInterval)

@@ -35,7 +35,7 @@ type Hooks struct {
 	ReportDialFailure func(err error)
 }
 
-// Link is a connection that replaces itself. Except for Connect, its methods require the mutex.
+// Link is a connection that replaces itself. Except for Connect and Lifetime, its methods require the mutex.
 type Link struct {
 	hooks Hooks
 	// dialer belongs to the goroutine that has set isDialing.
@@ -110,6 +110,9 @@ func (l *Link) Close(cause error) {
 	l.endLifetime()
 	l.dropConnection(cause)
 }
+
+// Lifetime returns a context that ends with Close.
+func (l *Link) Lifetime() context.Context { return l.lifetime }
 
 // IsClosed reports whether Close was called.
 func (l *Link) IsClosed() bool { return l.connection == nil && l.lifetime.Err() != nil }

@@ -152,7 +152,7 @@ func testAgentClientAPI(t *testing.T, c *testCluster) {
 	require.Greater(t, second.Token(), first.Token())
 	watcher.waitForLine(".*" + strconv.FormatInt(second.Token(), 10) + ".*")
 	require.Equal(t, second.Token(), a.cli.getLock(a.lockPath).Token)
-	a.cli.runCommand("force-release", a.lockPath) // Its response follows the gateway's audit log.
+	a.cli.runCommand("namespace", "create", "through-agent", "--region", usEast) // Its response follows the gateway's audit log.
 }
 
 func testAgentPauseThenKill(t *testing.T, c *testCluster) {

@@ -20,6 +20,8 @@ type grant struct {
 	holderClock *driftingClock
 	names       []string
 	ttl         time.Duration
+	// outlivesProcess keeps the grant protected after its client has exited.
+	outlivesProcess bool
 	// deadline is the last that the core reported. It stays in force after a loss
 	// or the client's death, since an application may rely on it while it stops.
 	deadline clock.Instant

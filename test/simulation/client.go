@@ -31,6 +31,8 @@ type client struct {
 	timerDeadline clock.Instant
 	gateways      []*node
 	connection    *connection
+	// agent is nil unless the client's host has one.
+	agent *hostAgent
 
 	sessions []session
 	// grants has those whose end the core has not reported.
@@ -47,12 +49,15 @@ type connection struct {
 	gateway                             *role
 	route                               *routing.Connection
 	requestArrivalAt, responseArrivalAt time.Duration
+	// local replaces route if the connection goes through a host agent.
+	local *localSocket
 }
 
 func (s *simulation) newClient(name string, gateways []*node) *client {
 	c := &client{simulation: s, name: name, clock: s.newClock(false, false), gateways: gateways, timerDeadline: clock.Never}
 	c.thread = thread{scheduler: &s.scheduler, stepCost: s.stepCost, flush: c.flushCore}
 	c.core = clientcore.New(c.clock.read(), s.random.deriveRandom())
+	c.agent = s.getAgent(gateways)
 	c.runStep(c.reconnect)
 	s.pollUntil(connectionCheckInterval, func() bool {
 		if current := c.connection; current == nil || current.gateway.isStopped || current.gateway.node.isPaused() && s.random.drawBool(0.3) {
@@ -118,13 +123,19 @@ func (c *client) sendRequests(frame []byte) {
 	if s.options.TracesMessages {
 		s.traceFrame(c.name, current.gateway.String(), &meridianv1.RequestFrame{}, frame)
 	}
-	c.sendToGateway(func() { current.gateway.submitFrame(current.route, frame) })
+	if current.local != nil {
+		current.local.sendRequests(frame)
+		return
+	}
+	current.sendToGateway(func() { current.gateway.submitFrame(current.route, frame) })
 }
 
-func (c *client) sendToGateway(input func()) {
-	s, current := c.simulation, c.connection
-	current.requestArrivalAt = max(current.requestArrivalAt, s.now+s.drawLANDelay())
-	current.gateway.postAfter(current.requestArrivalAt-s.now, input)
+func (c *connection) sendToGateway(input func()) { c.sendToThread(&c.gateway.thread, input) }
+
+func (c *connection) sendToThread(receiver *thread, input func()) {
+	s := c.gateway.simulation
+	c.requestArrivalAt = max(c.requestArrivalAt, s.now+s.drawLANDelay())
+	receiver.postAfter(c.requestArrivalAt-s.now, input)
 }
 
 func (c *client) deliverResponses(source *connection, frame []byte) {
@@ -143,10 +154,18 @@ func (c *client) deliverResponses(source *connection, frame []byte) {
 	})
 }
 
+func (c *connection) close() {
+	if c.local != nil {
+		c.sendToThread(&c.local.process.thread, c.local.stream.Close)
+	} else {
+		c.sendToGateway(func() { c.gateway.router.Disconnect(c.route) })
+	}
+}
+
 // disconnect closes the connection. Requests in flight still arrive.
 func (c *client) disconnect() {
 	if closed := c.connection; closed != nil {
-		c.sendToGateway(func() { closed.gateway.router.Disconnect(closed.route) })
+		closed.close()
 		c.connection = nil
 		c.core.SetDisconnected(errConnectionLost)
 	}
@@ -154,6 +173,10 @@ func (c *client) disconnect() {
 
 func (c *client) reconnect() {
 	c.disconnect()
+	c.core.SetProcess(nil)
+	if c.agent != nil && c.agent.acceptClient(c) {
+		return
+	}
 	gateway := drawItem(c.simulation.random, c.gateways...).roles[roleGateway]
 	if gateway == nil {
 		return

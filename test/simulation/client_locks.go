@@ -27,6 +27,7 @@ type session struct {
 func (c *client) openSession(ttl time.Duration) session {
 	opened, err := c.core.NewSession(ttl, c.name)
 	c.simulation.requireNoError(err)
+	opened.OutlivesProcess = c.agent != nil && c.simulation.random.drawBool(c.agent.bypassProbability)
 	return session{opened, ttl}
 }
 
@@ -40,7 +41,9 @@ func (c *client) acquire(acquisition *clientcore.Acquisition, onGrant func(*gran
 		if err != nil {
 			s.tracef("%s did not acquire %s/%v: %v", c.name, acquisition.Namespace, names, err)
 		} else if acquisition.Deadline() != 0 { // One frame can both start and end a grant.
-			onGrant(c.trackGrant(acquisition, names, owner.ttl))
+			granted := c.trackGrant(acquisition, names, owner.ttl)
+			granted.outlivesProcess = owner.OutlivesProcess
+			onGrant(granted)
 		}
 	}))
 }

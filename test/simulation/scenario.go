@@ -27,7 +27,7 @@ var RandomOverload = Scenario{"random-overload", (*simulation).runRandomOverload
 var RandomElections = Scenario{"random-elections", (*simulation).runRandomElections}
 
 // Randomized lists the scenarios that draw their faults from the seed.
-var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomOutages, RandomOverload, RandomElections}
+var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomOutages, RandomOverload, RandomElections, RandomAgents}
 
 // Directed lists the scenarios for sequences of faults that Random rarely draws.
 var Directed = []Scenario{
@@ -55,6 +55,7 @@ var Directed = []Scenario{
 	{"returning-machine", (*simulation).runReturningMachine},
 
 	{"deposed-leader", (*simulation).runDeposedLeader},
+	{"exit-behind-agent", (*simulation).runExitBehindAgent},
 	{"dead-holder", (*simulation).runDeadHolder},
 	{"dead-holder-under-elections", (*simulation).runDeadHolderUnderElections},
 	{"repeated-elections", (*simulation).runRepeatedElections},

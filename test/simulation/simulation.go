@@ -82,7 +82,9 @@ type simulation struct {
 	// directory is the newest that any voter has applied.
 	directory *meridianv1.Directory
 
-	clients          []*client
+	clients []*client
+	// agentsByGateway is nil unless clients use host agents.
+	agentsByGateway  map[*node]*hostAgent
 	singleUseCallers []*singleUseCaller
 	operator         *client
 	namespaces       map[string]*namespaceHistory
