@@ -102,6 +102,7 @@ func (c *connection) performHandshake() (identity string, err error) {
 			return "", err
 		}
 		c.stream = stream
+		c.socket.handshake.releaseSlot() // The prefaces must not wait behind other handshakes.
 	}
 	if err := protocol.WritePreface(c.stream, protocol.ClientMagic); err != nil {
 		return "", err

@@ -21,7 +21,7 @@ import (
 // started a new history in this term. The command is idempotent.
 func (r *Replica) replaceUnprovenHistory() (isProven bool) {
 	// The boot ID is random, so no other term of any log has this ID.
-	switch id := r.leases.bootID + uint64(r.member.Term()); {
+	switch id := r.leases.bootID + r.member.Term(); {
 	case r.member.IsHistoryProven() || r.leadership.version < lockstate.LatestVersion:
 	case r.state.HistoryID() == id:
 		r.environment.Logger().Warn("no majority can prove that its disks are current; the group serves again, without its locks, once every earlier grant has expired")

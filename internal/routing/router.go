@@ -7,6 +7,8 @@
 package routing
 
 import (
+	"sync/atomic"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/clock"
@@ -15,7 +17,6 @@ import (
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"sync/atomic"
 )
 
 // Router is a gateway's actor.Actor. Except for NewConnection, its methods must
