@@ -1,5 +1,5 @@
-// Command orderbook starts Meridian, a ledger and four matchers. It kills one matcher,
-// redeploys the others, and prints how long the books had no leader.
+// Command orderbook starts Meridian, a host agent, a ledger and four matchers. It kills one
+// matcher, redeploys the others, and prints how long the books had no leader.
 package main
 
 import (
@@ -70,16 +70,24 @@ func runDemo(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	// The matchers wait for the socket, and the agent releases the locks of one that exits.
+	socketPath := filepath.Join(outputDirectory, "agent.sock")
+	agent := exec.CommandContext(ctx, meridianBinary, "agent", "--socket", socketPath)
+	agent.Env = settings.FormatEnvironment()
+	if err := agent.Start(); err != nil {
+		return err
+	}
+	defer killProcess(agent)
 	d := &demo{
 		output: output, ledger: &ledger{lastWrites: map[string]write{}}, matchers: map[string]*exec.Cmd{},
-		matcherBinary: filepath.Join(outputDirectory, "matcher"), environment: settings.FormatEnvironment(),
+		matcherBinary: filepath.Join(outputDirectory, "matcher"), environment: []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath},
 	}
 	server := httptest.NewServer(d.ledger)
 	defer server.Close()
 	d.ledgerURL = server.URL
 	defer func() {
-		for name := range d.matchers {
-			_ = d.stopMatcher(name, syscall.SIGKILL) // The error reports the signal.
+		for _, matcher := range d.matchers {
+			killProcess(matcher)
 		}
 	}()
 	return d.crashAndRedeploy(ctx)
@@ -89,15 +97,16 @@ func (d *demo) crashAndRedeploy(ctx context.Context) error {
 	if _, err := d.startMatchers(ctx, "a", "b", "c", "d"); err != nil {
 		return err
 	}
-	time.Sleep(time.Second)                 // The crash should not coincide with the first handovers.
-	_ = d.stopMatcher("d", syscall.SIGKILL) // The error reports the signal.
+	time.Sleep(time.Second) // The crash should not coincide with the first handovers.
+	killProcess(d.matchers["d"])
+	delete(d.matchers, "d")
 	gaps, err := d.startMatchers(ctx)
 	if err != nil {
 		return err
 	}
 	d.printGaps("kill -9 of matcher d", gaps)
 	for _, name := range []string{"a", "b", "c"} {
-		if err := d.stopMatcher(name, syscall.SIGTERM); err != nil {
+		if err := d.stopMatcher(name); err != nil {
 			return fmt.Errorf("stop matcher %s: %w", name, err)
 		}
 		if gaps, err = d.startMatchers(ctx, name+"2"); err != nil {
@@ -124,11 +133,14 @@ func (d *demo) startMatchers(ctx context.Context, names ...string) (gaps []time.
 	return d.ledger.waitUntilEven(ctx, slices.Collect(maps.Keys(d.matchers)))
 }
 
-func (d *demo) stopMatcher(name string, signal os.Signal) error {
+func (d *demo) stopMatcher(name string) error {
 	command := d.matchers[name]
 	delete(d.matchers, name)
-	return errors.Join(command.Process.Signal(signal), command.Wait())
+	return errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())
 }
+
+// killProcess ignores the errors, which only report that the process has ended.
+func killProcess(command *exec.Cmd) { _ = errors.Join(command.Process.Kill(), command.Wait()) }
 
 func (d *demo) printGaps(event string, gaps []time.Duration) {
 	slices.Sort(gaps)
