@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strings"
@@ -123,7 +124,7 @@ func (t *rules) attachSession(c *command) sessionSlot {
 }
 
 func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
-	names, acquireID := c.listNames(), c.getAcquireID()
+	names, acquireID, singleUseID := c.listNames(), c.getAcquireID(), c.getSingleUseID()
 	if t.hasEndedSessions() {
 		t.reclaimNames(names)
 	}
@@ -152,12 +153,12 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
-	case c.request.ExistingOnly, c.request.SingleUse && t.isUsedID(sessionIndex, acquireID):
+	case c.request.ExistingOnly, singleUseID != 0 && t.isUsedID(sessionIndex, singleUseID):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
-		if c.request.SingleUse && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
-			t.recordUsedID(sessionIndex, acquireID) // LOCKED is final, so a delayed copy must not get the lock.
+		if singleUseID != 0 && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
+			t.recordUsedID(sessionIndex, singleUseID) // LOCKED is final, so a delayed copy must not get the lock.
 		}
 	case int(owner.lockCount+owner.waiterCount)+len(names) > protocol.MaxLocksPerSession,
 		!isFree && int(owner.waiterCount)+len(names) > protocol.MaxWaitersPerSession:
@@ -170,8 +171,8 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 
 // startAcquisition grants c.names if they are free, and queues for them if not.
 func (t *rules) startAcquisition(c *command, sessionIndex sessionSlot, isFree bool) {
-	if c.request.SingleUse {
-		t.recordUsedID(sessionIndex, c.getAcquireID())
+	if singleUseID := c.getSingleUseID(); singleUseID != 0 {
+		t.recordUsedID(sessionIndex, singleUseID)
 	}
 	revision, allNames := t.advanceRevision(), ""
 	if isFree {
@@ -255,17 +256,37 @@ func (t *rules) replaceValue(c *command, sessionIndex sessionSlot) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	if !t.checkCapacity(c) {
+	if t.answerSuperseded(c, t.locks.get(index)) || !t.checkCapacity(c) {
 		return
+	}
+	if c.request.Fingerprint != 0 {
+		t.recordUsedID(sessionIndex, c.request.Fingerprint)
 	}
 	t.advanceRevision()
 	record := t.editLock(index)
+	record.valueSequence = max(record.valueSequence, c.request.ValueSequence)
 	t.addSize(sessionIndex, len(c.request.Value)-countBytes(t.cells.pages, record.value))
 	freeBytes(&t.cells, record.value)
 	record.value = storeBytes(&t.cells, c.request.Value)
 	t.markUrgent(index)
 	t.prioritizeElection(index)
 	t.onLockChange(index)
+}
+
+// answerSuperseded handles a PROCLAIM that may be a delayed copy. It succeeds if held
+// has its value, so that a caller can repeat a call whose response was lost.
+func (t *rules) answerSuperseded(c *command, held *lock) (isSuperseded bool) {
+	request := c.request
+	isOutdated := request.ValueSequence != 0 && request.ValueSequence <= held.valueSequence
+	isRepeated := request.Fingerprint != 0 && t.isUsedID(held.holder, request.Fingerprint)
+	if !isOutdated && !isRepeated {
+		return false
+	}
+	if !bytes.Equal(appendBytes(nil, t.cells.pages, held.value), request.Value) {
+		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"the call may be a delayed copy: its sequence (%d) must exceed the grant's last, %d", request.ValueSequence, held.valueSequence)
+	}
+	return true
 }
 
 // markDisconnected counts as a notification, so that a client that is still

@@ -98,6 +98,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < singleUseVersion && record.Session != nil {
 			record.Session.UsedAcquireIds = nil
 		}
+		if version < valueSequenceVersion && record.Lock != nil {
+			record.Lock.ValueSequence = 0
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -148,6 +151,7 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 	index := t.createLock(name)
 	if holder != 0 {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
+		t.editLock(index).valueSequence = encoded.ValueSequence
 	}
 	if encoded.Urgent {
 		t.markUrgent(index)

@@ -180,9 +180,7 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
 			decoded := &s.window[count]
 			*decoded = decodedRequest{}
-			if s.version < singleUseVersion {
-				decodeVersion1Request(&decoded.request, item)
-			} else if decoded.request.UnmarshalVTUnsafe(item) != nil {
+			if !decodeRequest(&decoded.request, item, s.version) {
 				break
 			}
 			if table == nil || table.namespace.Name != decoded.request.Namespace {

@@ -35,14 +35,16 @@ type session struct {
 // Invariant between commands: if holder is 0, the first waiter is part of a
 // multi-lock acquisition that waits for another of its locks.
 type lock struct {
-	name        lockName
-	token       protocol.Token
-	acquireID   uint64
-	holder      sessionSlot
-	holderLinks links[lock]
-	value       cellSlot
-	waiters     waiterSlot
-	waiterCount uint32
+	name      lockName
+	token     protocol.Token
+	acquireID uint64
+	// valueSequence is the current grant's highest Request.ValueSequence.
+	valueSequence uint64
+	holder        sessionSlot
+	holderLinks   links[lock]
+	value         cellSlot
+	waiters       waiterSlot
+	waiterCount   uint32
 	// version changes with the value and the waiters, so that two captures of
 	// an equal record describe the same state.
 	version uint32
@@ -201,7 +203,7 @@ func (t *store) clearHolder(index lockSlot) {
 	holder.lockCount--
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
-	record.holder, record.acquireID, record.token, record.value, record.isUrgent = 0, 0, 0, 0, false
+	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false
 	t.onLockChange(index)
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/planetscale/vtprotobuf/protohelpers"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/lockstate/statepb"
@@ -19,6 +20,8 @@ const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
 	LatestVersion    = 3
 	singleUseVersion = 2
+	// valueSequenceVersion adds Request.fingerprint and both fields named value_sequence.
+	valueSequenceVersion = 3
 )
 
 // Version returns the format version of the state's snapshots and next entry.
@@ -45,16 +48,28 @@ func (s *State) applyEntryVersion(entry *statepb.Entry) error {
 	return s.setVersion(entry.Version)
 }
 
-// decodeVersion1Request skips single_use. A gateway that lacks that field forwards
-// it with any wire type, and has decoded every other field.
-func decodeVersion1Request(request *meridianv1.Request, item []byte) {
+// lastRequestFields has the highest field number of Request that each earlier version's release knows.
+var lastRequestFields = [LatestVersion]protowire.Number{1: 20, 2: 21}
+
+// decodeRequest reports whether the release of version would execute item. Its gateways
+// forward a later field with any wire type, and its replicas ignore that field.
+func decodeRequest(request *meridianv1.Request, item []byte, version uint32) (isValid bool) {
+	if version == LatestVersion {
+		return request.UnmarshalVTUnsafe(item) == nil
+	}
 	for len(item) > 0 {
 		size, err := protohelpers.Skip(item)
 		if err != nil || size > len(item) {
-			break
+			return false
 		}
-		_ = request.UnmarshalVTUnsafe(item[:size])
+		if number, _, _ := protowire.ConsumeTag(item); request.UnmarshalVTUnsafe(item[:size]) != nil && number <= lastRequestFields[version] {
+			return false
+		}
 		item = item[size:]
 	}
-	request.SingleUse = false
+	request.SingleUse = request.SingleUse && version >= singleUseVersion
+	if version < valueSequenceVersion {
+		request.Fingerprint, request.ValueSequence = 0, 0
+	}
+	return true
 }

@@ -34,6 +34,7 @@ const StreamsCapability = "streams"
 var capabilities = []capability{
 	{name: "strict-requests"},
 	{name: StreamsCapability},
+	{name: "delayed-copies", minClusterVersion: 2},
 	{name: "final-try", minClusterVersion: 2},
 	{name: "election-sets", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.ElectionSet != nil }},
 }

@@ -138,11 +138,14 @@ func validateOperands(request *meridianv1.Request) error {
 		if err := validateText("successor", request.Successor, MaxLabelLength); err != nil {
 			return err
 		}
-		return validateToken(request.Token, 1)
+		return validateToken(request.Token)
 	case meridianv1.Operation_OPERATION_PROCLAIM, meridianv1.Operation_OPERATION_VALIDATE_TOKEN:
-		return validateToken(request.Token, 1)
+		return validateToken(request.Token)
 	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
-		return validateToken(request.Token, 0)
+		if request.Token == 0 {
+			return fmt.Errorf("%s must set the holder's token, because a copy of the request could otherwise revoke the next holder", request.Operation)
+		}
+		return validateToken(request.Token)
 	case meridianv1.Operation_OPERATION_CANCEL:
 		if request.AcquireId == 0 {
 			return fmt.Errorf("%s must set acquire_id", request.Operation)
@@ -172,9 +175,9 @@ func validateOperands(request *meridianv1.Request) error {
 	return nil
 }
 
-func validateToken(token, minimum int64) error {
-	if token < minimum {
-		return fmt.Errorf("token (%d) must be at least %d", token, minimum)
+func validateToken(token int64) error {
+	if token < 1 {
+		return fmt.Errorf("token (%d) must be at least 1", token)
 	}
 	return nil
 }

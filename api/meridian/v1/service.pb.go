@@ -392,9 +392,9 @@ type AcquireRequest struct {
 	// acquisition was aborted, canceled or released, a call with its ID fails with
 	// CANCELED.
 	//
-	// 0 is deprecated, because each copy of the request is then a new acquisition.
-	// The gateway chooses an ID, and cancels the acquisition if the call fails, times
-	// out or is abandoned.
+	// With 0, a copy is indistinguishable from a new call, so a session may make the call
+	// only once for the same locks and value. Any further one fails with ALREADY_EXISTS.
+	// The gateway cancels such an acquisition if the call fails, times out or is abandoned.
 	AcquireId     uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -753,11 +753,16 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type ProclaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	Lock          string                 `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
-	Token         int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
-	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Lock    string                 `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
+	Token   int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	Value   []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// Orders the calls of one grant. Always set it, from a counter. A call whose sequence
+	// does not exceed all earlier ones has no effect, and fails with FAILED_PRECONDITION
+	// if the lock has another value. With 0, the same applies to a value that an earlier
+	// call with 0 has set.
+	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +823,13 @@ func (x *ProclaimRequest) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *ProclaimRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type ProclaimResponse struct {
@@ -1078,7 +1090,7 @@ func (x *ListRequest) GetPageToken() string {
 type ForceReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	// 0 selects the current holder.
+	// The holder's, from Get. It is required, so that a copy cannot revoke the next holder.
 	Token         int64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1225,12 +1237,13 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\x10additional_locks\x18\x03 \x03(\tR\x0fadditionalLocks\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x1c\n" +
 	"\tsuccessor\x18\x05 \x01(\tR\tsuccessor\"\x11\n" +
-	"\x0fReleaseResponse\"k\n" +
+	"\x0fReleaseResponse\"\x87\x01\n" +
 	"\x0fProclaimRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04lock\x18\x02 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x03R\x05token\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"\x12\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\x12\n" +
 	"\x10ProclaimResponse\" \n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +

@@ -108,6 +108,8 @@ func (m *Request) CloneVT() *Request {
 	r.Admin = m.Admin.CloneVT()
 	r.ExistingOnly = m.ExistingOnly
 	r.SingleUse = m.SingleUse
+	r.Fingerprint = m.Fingerprint
+	r.ValueSequence = m.ValueSequence
 	r.ListCapabilities = m.ListCapabilities
 	r.ElectionSet = m.ElectionSet.CloneVT()
 	r.StreamId = m.StreamId
@@ -518,6 +520,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SingleUse != that.SingleUse {
+		return false
+	}
+	if this.Fingerprint != that.Fingerprint {
+		return false
+	}
+	if this.ValueSequence != that.ValueSequence {
 		return false
 	}
 	if this.ListCapabilities != that.ListCapabilities {
@@ -1103,6 +1111,21 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ValueSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Fingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.SingleUse {
 		i--
@@ -2061,6 +2084,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.SingleUse {
 		n += 3
+	}
+	if m.Fingerprint != 0 {
+		n += 10
+	}
+	if m.ValueSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueSequence))
 	}
 	if m.ListCapabilities {
 		n += 3
@@ -3275,6 +3304,35 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SingleUse = bool(v != 0)
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequence", wireType)
+			}
+			m.ValueSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListCapabilities", wireType)
@@ -6101,6 +6159,35 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SingleUse = bool(v != 0)
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequence", wireType)
+			}
+			m.ValueSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListCapabilities", wireType)

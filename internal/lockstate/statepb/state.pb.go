@@ -994,11 +994,13 @@ type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 for a free lock that a multi-lock acquisition waits for.
-	SessionId     uint64 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	AcquireId     uint64 `protobuf:"varint,3,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
-	Token         int64  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
-	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	Urgent        bool   `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	SessionId uint64 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	AcquireId uint64 `protobuf:"varint,3,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
+	Token     int64  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	Value     []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Urgent    bool   `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The grant's highest Request.value_sequence. From version 3.
+	ValueSequence uint64 `protobuf:"varint,20,opt,name=value_sequence,json=valueSequence,proto3" json:"value_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1075,13 @@ func (x *Lock) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Lock) GetValueSequence() uint64 {
+	if x != nil {
+		return x.ValueSequence
+	}
+	return 0
 }
 
 type Waiter struct {
@@ -1304,7 +1313,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	" \x01(\bR\x05ended\x12\x18\n" +
 	"\arevoked\x18\v \x01(\bR\arevoked\x12\"\n" +
 	"\fdisconnected\x18\f \x01(\bR\fdisconnected\x12(\n" +
-	"\x10used_acquire_ids\x18\r \x01(\fR\x0eusedAcquireIds\"\x9c\x01\n" +
+	"\x10used_acquire_ids\x18\r \x01(\fR\x0eusedAcquireIds\"\xc3\x01\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1313,7 +1322,8 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"acquire_id\x18\x03 \x01(\x04R\tacquireId\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
-	"\x06urgent\x18\x06 \x01(\bR\x06urgent\"\xa9\x01\n" +
+	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12%\n" +
+	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\"\xa9\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

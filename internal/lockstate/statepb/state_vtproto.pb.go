@@ -395,6 +395,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.AcquireId = m.AcquireId
 	r.Token = m.Token
 	r.Urgent = m.Urgent
+	r.ValueSequence = m.ValueSequence
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1131,6 +1132,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if this.ValueSequence != that.ValueSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2223,6 +2227,13 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ValueSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -2857,6 +2868,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.Urgent {
 		n += 2
+	}
+	if m.ValueSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5186,6 +5200,25 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequence", wireType)
+			}
+			m.ValueSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7861,6 +7894,25 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequence", wireType)
+			}
+			m.ValueSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
