@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"testing"
@@ -83,4 +84,33 @@ func TestHandshakeFailsWithAnotherKey(t *testing.T) {
 	sessions, err := openSessions(t, time.Second, [2]*Secret{secret, {ID: secret.ID, Key: NewSecret().Key}}, [2]int{-1, -1})
 	require.Error(t, err)
 	require.Equal(t, [2]net.Conn{}, sessions)
+}
+
+func TestSessionIgnoresUnencryptedRecords(t *testing.T) {
+	t.Parallel()
+	secret := NewSecret()
+	sessions, err := openSessions(t, 20*time.Second, [2]*Secret{secret, secret}, [2]int{-1, -1})
+	require.NoError(t, err)
+	socket, err := net.Dial("udp", sessions[1].LocalAddr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	// A record has a type, a version, an epoch, a sequence number and a length. The content is a fatal alert.
+	for recordType := byte(20); recordType <= 25; recordType++ {
+		for epoch := range byte(3) {
+			record := []byte{recordType, 0xfe, 0xfd, 0, epoch, 0, 0, 0, 1, 0, recordType, 0, 2, 2, 40}
+			for _, size := range []int{1, len(record)} {
+				_, err := socket.Write(append(binary.BigEndian.AppendUint64(nil, secret.ID), record[:size]...))
+				require.NoError(t, err)
+			}
+		}
+	}
+	_, err = sessions[0].Write([]byte("payload"))
+	require.NoError(t, err)
+	defer time.AfterFunc(20*time.Second, func() { sessions[1].Close() }).Stop()
+	buffer := make([]byte, MaxSize)
+	size, err := sessions[1].Read(buffer)
+	for err != nil && !IsClosed(err) {
+		size, err = sessions[1].Read(buffer)
+	}
+	require.Equal(t, "payload", string(buffer[:size]), err)
 }
