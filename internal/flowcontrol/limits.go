@@ -115,3 +115,11 @@ func GetLocalCost(size, requestCount int) int { return size + requestCount*deliv
 func GetNotificationCost(state *meridianv1.LockState) int {
 	return deliveryCost + 2*(len(state.GetName())+len(state.GetValue()))/responseBytesPerCost
 }
+
+// PrefixReadCost is that of a gateway's poll of a prefix at the leader, besides the request's bytes.
+const PrefixReadCost = pageCost
+
+// GetPrefixUpdateCost returns the cost of sending update to one follower.
+func GetPrefixUpdateCost(update *meridianv1.PrefixUpdate) int {
+	return deliveryCost + 2*update.SizeVT()/responseBytesPerCost
+}

@@ -23,6 +23,7 @@ type watchers struct {
 	// subscriptions is indexed by lock name.
 	subscriptions   map[string][]subscription
 	lastIncarnation uint64
+	prefixFeeds     []*prefixFeed
 }
 
 type feedKey struct {
@@ -47,10 +48,14 @@ type subscription struct {
 	requestID uint64
 }
 
-func (t *Table) ensureFeed(key feedKey, now clock.Instant) *feed {
+func (t *Table) ensureWatchers() {
 	if t.watchers == nil {
 		t.watchers = &watchers{feeds: map[feedKey]*feed{}, subscriptions: map[string][]subscription{}}
 	}
+}
+
+func (t *Table) ensureFeed(key feedKey, now clock.Instant) *feed {
+	t.ensureWatchers()
 	if t.watchers.feeds[key] == nil {
 		t.watchers.lastIncarnation = max(t.watchers.lastIncarnation+1, uint64(now))
 		t.watchers.feeds[key] = &feed{gateway: key.gateway, incarnation: t.watchers.lastIncarnation}
@@ -104,7 +109,8 @@ func (t *Table) ExpireWatchers(now clock.Instant) {
 	}
 	previousCount := len(t.watchers.feeds)
 	maps.DeleteFunc(t.watchers.feeds, func(_ feedKey, source *feed) bool { return now >= source.expiresAt })
-	if len(t.watchers.feeds) == 0 {
+	t.watchers.prefixFeeds = slices.DeleteFunc(t.watchers.prefixFeeds, func(source *prefixFeed) bool { return now >= source.expiresAt })
+	if len(t.watchers.feeds)+len(t.watchers.prefixFeeds) == 0 {
 		t.watchers = nil
 	} else if len(t.watchers.feeds) < previousCount {
 		for name := range t.watchers.subscriptions {

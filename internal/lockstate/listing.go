@@ -33,14 +33,7 @@ func (t *Table) listRecords(c *call) {
 	var next uint32
 	switch query.GetKind() {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
-		page.Locks, next = scanPage(t.locks.pages, uint32(start), query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
-			name := t.getLockName(index)
-			if !bytes.HasPrefix(name, prefix) {
-				return nil, false
-			}
-			state := t.describeSlot(index, string(name), c.Region)
-			return state, state.Held
-		})
+		page.Locks, next = t.scanHeldLocks(uint32(start), query, c.Region)
 	case meridianv1.ListKind_LIST_KIND_WAITERS:
 		page.Waiters, next = scanPage(t.waiters.pages, uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
 			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
@@ -67,6 +60,18 @@ func (t *Table) listRecords(c *call) {
 		page.NextPageToken = scope + strconv.Itoa(int(next))
 	}
 	c.response.Page = page
+}
+
+func (t *Table) scanHeldLocks(start uint32, query *meridianv1.ListQuery, region string) (states []*meridianv1.LockState, next uint32) {
+	prefix := []byte(query.GetPrefix())
+	return scanPage(t.locks.pages, start, query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
+		name := t.getLockName(index)
+		if !bytes.HasPrefix(name, prefix) {
+			return nil, false
+		}
+		state := t.describeSlot(index, string(name), region)
+		return state, state.Held
+	})
 }
 
 func (t *Table) describeWaiter(record *waiter, name string) *meridianv1.WaiterState {

@@ -10,7 +10,7 @@ func (t *Table) recordChange(lockIndex lockSlot) {
 	if t.watchers == nil {
 		return
 	}
-	if name := t.getLockName(lockIndex); t.watchers.subscriptions[string(name)] != nil {
+	if name := t.getLockName(lockIndex); t.watchers.subscriptions[string(name)] != nil || t.watchers.matchesPrefix(name) {
 		t.changedNames = append(t.changedNames, string(name))
 	}
 }
@@ -33,8 +33,12 @@ func (t *Table) sendNotifications(context *Context) {
 			}
 		}
 	}
-	for _, name := range slices.Compact(t.changedNames) {
+	t.changedNames = slices.Compact(t.changedNames)
+	for _, name := range t.changedNames {
 		t.publishChange(context, name)
+	}
+	if len(t.changedNames) > 0 {
+		t.publishPrefixChanges(context)
 	}
 	t.grantEvents, t.changedNames = t.grantEvents[:0], t.changedNames[:0]
 }

@@ -14,6 +14,8 @@ func (t *Table) answerRead(c *call) {
 		c.response.State = t.describeLock(request.Name, c.Region)
 	case meridianv1.Operation_OPERATION_WATCH:
 		t.answerWatch(c)
+	case meridianv1.Operation_OPERATION_POLL_PREFIX:
+		t.answerPrefixPoll(c)
 	case meridianv1.Operation_OPERATION_UNWATCH:
 		t.removeSubscription(c)
 	case meridianv1.Operation_OPERATION_VALIDATE_TOKEN:

@@ -20,7 +20,7 @@ func (t *rules) endSession(index sessionSlot) {
 	t.advanceRevision()
 	t.sessions.edit(index).hasEnded = true
 	t.urgentSessions = append(t.urgentSessions, index)
-	t.onSessionEnd()
+	t.onSessionEnd(index)
 }
 
 // prioritizeElection makes a held lock that has a value the first to be reclaimed.

@@ -24,7 +24,7 @@ type rules struct {
 	unsettledLocks []lockSlot
 	grantEvents    []grantEvent
 
-	onSessionEnd func()
+	onSessionEnd func(sessionSlot)
 }
 
 func (t *rules) advanceRevision() protocol.Token {

@@ -33,7 +33,10 @@ type Table struct {
 func newTable() *Table {
 	t := &Table{}
 	t.initialize(t.recordChange)
-	t.onSessionEnd = func() { t.worklist.addReclaimable(t) }
+	t.onSessionEnd = func(index sessionSlot) {
+		t.worklist.addReclaimable(t)
+		t.recordEndedHolder(index)
+	}
 	return t
 }
 

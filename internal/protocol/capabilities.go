@@ -36,6 +36,7 @@ var capabilities = []capability{
 	{name: StreamsCapability},
 	{name: "delayed-copies", minClusterVersion: 2},
 	{name: "final-try", minClusterVersion: 2},
+	{name: "prefix-watches", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.PrefixPoll != nil }},
 	{name: "election-sets", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.ElectionSet != nil }},
 }
 

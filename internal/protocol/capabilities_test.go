@@ -41,8 +41,13 @@ func TestCapabilityStartsAtItsClusterVersion(t *testing.T) {
 }
 
 func TestEveryOperationHasARow(t *testing.T) {
-	require.Len(t, operations, len(meridianv1.Operation_name))
+	for number, name := range meridianv1.Operation_name {
+		hasNoProperties := name == "OPERATION_UNSPECIFIED" || name == "OPERATION_PING" || name == "OPERATION_SELECT_STREAM"
+		require.Equal(t, hasNoProperties, DescribeOperation(meridianv1.Operation(number)) == OperationInfo{}, name)
+	}
 	for operation, info := range operations {
+		_, isNamed := meridianv1.Operation_name[int32(operation)]
+		require.Equal(t, isNamed && operation > 0, isKnownOperation(meridianv1.Operation(operation)), operation)
 		require.True(t, info.fields == 0 || info.Right > RightNone, "%s needs no right", meridianv1.Operation(operation))
 	}
 }

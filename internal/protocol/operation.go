@@ -67,6 +67,7 @@ var operations = [...]OperationInfo{
 	meridianv1.Operation_OPERATION_GET:            {Path: PathRead, Right: RightRead, fields: lockFields},
 	meridianv1.Operation_OPERATION_VALIDATE_TOKEN: {Path: PathRead, Right: RightRead, fields: lockFields},
 	meridianv1.Operation_OPERATION_LIST:           {Path: PathRead, Right: RightRead, fields: fieldNamespace | fieldList},
+	meridianv1.Operation_OPERATION_POLL_PREFIX:    {Right: RightRead, fields: fieldNamespace | fieldPrefixPoll},
 	meridianv1.Operation_OPERATION_WATCH:          {Right: RightRead, fields: lockFields},
 	meridianv1.Operation_OPERATION_UNWATCH:        {hasPriority: true},
 	meridianv1.Operation_OPERATION_PING:           {},
@@ -84,6 +85,11 @@ func DescribeOperation(operation meridianv1.Operation) OperationInfo {
 		return OperationInfo{}
 	}
 	return operations[operation]
+}
+
+// isKnownOperation is false for a number that the table skips. Only an empty row needs the map lookup.
+func isKnownOperation(operation meridianv1.Operation) bool {
+	return DescribeOperation(operation) != OperationInfo{} || operation > 0 && meridianv1.Operation_name[int32(operation)] != ""
 }
 
 // IsSessionCommand reports whether operation is logged and acts for a session.

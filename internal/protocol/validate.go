@@ -32,12 +32,14 @@ const (
 	fieldList
 	fieldAdmin
 	fieldElectionSet
+	fieldPrefixPoll
 
 	lockFields = fieldNamespace | fieldName
 )
 
 var fieldNames = [...]string{
 	"namespace", "name", "value", "attach", "process", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
+	"prefix_poll",
 }
 
 // ValidateRequest checks everything about a client's request that does not
@@ -47,7 +49,7 @@ func ValidateRequest(request *meridianv1.Request) error {
 	if request.Id == 0 {
 		return errors.New("id must be positive")
 	}
-	if operation <= 0 || int(operation) >= len(operations) {
+	if !isKnownOperation(operation) {
 		return fmt.Errorf("operation (%d) is unknown: %w", operation, errNeedsNewerServer)
 	}
 	used := operations[operation].fields
@@ -86,6 +88,7 @@ func getPresentFields(request *meridianv1.Request) fieldSet {
 		selectField(fieldSuccessor, request.Successor != "") |
 		selectField(fieldList, request.List != nil) |
 		selectField(fieldAdmin, request.Admin != nil) |
+		selectField(fieldPrefixPoll, request.PrefixPoll != nil) |
 		selectField(fieldElectionSet, request.ElectionSet != nil)
 }
 
@@ -166,6 +169,8 @@ func validateOperands(request *meridianv1.Request) error {
 		return validateRenewal(len(request.SessionIds), len(request.Incarnations))
 	case meridianv1.Operation_OPERATION_LIST:
 		return validateListQuery(request.List)
+	case meridianv1.Operation_OPERATION_POLL_PREFIX:
+		return validatePrefixPoll(request.PrefixPoll)
 	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		return validateElectionSetPoll(request.Name, request.ElectionSet)
 	case meridianv1.Operation_OPERATION_ADMIN:

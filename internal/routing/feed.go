@@ -56,6 +56,7 @@ func (t *watchTable) ensureFeed(namespace string) *feed {
 
 // refreshSubscriptions restarts the feeds of namespaces whose leader or owner may have changed.
 func (t *watchTable) refreshSubscriptions(isAffected func(namespace string) bool) {
+	t.router.prefixes.refreshMirrors(isAffected)
 	for _, feed := range t.feeds {
 		if isAffected(feed.namespace) {
 			t.restartFeed(feed)

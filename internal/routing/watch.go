@@ -38,31 +38,63 @@ type watch struct {
 
 // watchAccount limits one identity's watches, and the states that they are sent.
 type watchAccount struct {
+	notificationMeter
 	watchCount int
+	deferred   []*watch
+}
+
+// notificationMeter applies flowcontrol.NotificationAllowance.
+type notificationMeter struct {
 	// cost is that of the states sent since the tick at tickedAt.
 	cost     int
 	tickedAt clock.Instant
-	deferred []*watch
 }
 
-func (a *watchAccount) hasAllowance(tickedAt clock.Instant) bool {
+func (a *notificationMeter) hasAllowance(tickedAt clock.Instant) bool {
 	if a.tickedAt != tickedAt {
 		a.cost, a.tickedAt = 0, tickedAt
 	}
 	return a.cost < flowcontrol.NotificationAllowance
 }
 
+// sendQueued calls trySend for the elements of queue while meter has allowance. It returns the
+// remaining ones, with those for which trySend failed at the end.
+func sendQueued[T any](meter *notificationMeter, now clock.Instant, queue []*T, trySend func(*T) bool) []*T {
+	for count := len(queue); count > 0 && meter.hasAllowance(now); count-- {
+		next := queue[0]
+		if queue[0], queue = nil, queue[1:]; !trySend(next) {
+			queue = append(queue, next)
+		}
+	}
+	return queue
+}
+
 // ReauthorizeWatches ends the watches for which ConnectionOptions.CanRead is false.
 func (r *Router) ReauthorizeWatches() {
+	r.prefixes.reauthorizePolls()
 	for _, connection := range listByKey(r.connections) {
 		for _, watch := range listByKey(connection.watches) {
-			namespace := watch.subscription.key.namespace
-			if canRead := connection.options.CanRead; canRead != nil && !canRead(namespace) {
-				r.watches.endWatch(watch, newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED,
-					"the read right on namespace %q was revoked", namespace))
+			if failure := connection.checkReadRight(watch.subscription.key.namespace); failure != nil {
+				r.watches.endWatch(watch, failure)
 			}
 		}
 	}
+}
+
+// checkReadRight returns a failure if the connection may no longer read namespace.
+func (c *Connection) checkReadRight(namespace string) *meridianv1.Response {
+	if canRead := c.options.CanRead; canRead != nil && !canRead(namespace) {
+		return newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED, "the read right on namespace %q was revoked", namespace)
+	}
+	return nil
+}
+
+// checkWatchLimit returns a failure if an identity with watchCount watches may not add one.
+func (c *Connection) checkWatchLimit(watchCount int) *meridianv1.Response {
+	if getLimit := c.options.GetWatchLimit; getLimit != nil && watchCount >= getLimit() {
+		return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the identity has reached max_watches (%d) on this gateway", getLimit())
+	}
+	return nil
 }
 
 func (t *watchTable) addWatch(connection *Connection, request *meridianv1.Request) {
@@ -73,9 +105,8 @@ func (t *watchTable) addWatch(connection *Connection, request *meridianv1.Reques
 	if account == nil {
 		account = &watchAccount{}
 	}
-	if getLimit := connection.options.GetWatchLimit; getLimit != nil && account.watchCount >= getLimit() {
-		connection.sendResponse(request.Id, newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
-			"the identity has reached max_watches (%d) on this gateway", getLimit()))
+	if failure := connection.checkWatchLimit(account.watchCount); failure != nil {
+		connection.sendResponse(request.Id, failure)
 		return
 	}
 	subscription := t.ensureSubscription(lockKey{namespace: request.Namespace, name: request.Name})
@@ -124,13 +155,9 @@ func (t *watchTable) sendState(watch *watch) {
 
 func (t *watchTable) sendDeferredStates() {
 	t.deferringAccounts = slices.DeleteFunc(t.deferringAccounts, func(account *watchAccount) bool {
-		for count := len(account.deferred); count > 0 && account.hasAllowance(t.router.now); count-- {
-			next := account.deferred[0]
-			account.deferred[0], account.deferred = nil, account.deferred[1:]
-			if next.subscription != nil && !next.trySendState() {
-				account.deferred = append(account.deferred, next)
-			}
-		}
+		account.deferred = sendQueued(&account.notificationMeter, t.router.now, account.deferred, func(next *watch) bool {
+			return next.subscription == nil || next.trySendState()
+		})
 		return len(account.deferred) == 0
 	})
 }

@@ -113,6 +113,7 @@ func (t *watchTable) handleResponses(items []byte) {
 func (t *watchTable) handleResponse(response *meridianv1.Response) {
 	pending, isUnanswered := t.requests[response.Id]
 	if !isUnanswered {
+		t.router.prefixes.handleResponse(response)
 		return
 	}
 	delete(t.requests, response.Id)

@@ -20,7 +20,7 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 var layers = [][]string{
 	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/datagram", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
 	{"internal/backup", "internal/hostprocess", "internal/nonblocking", "internal/peerpb", "internal/pki", "internal/protocol", "internal/supervisor"},
-	{"internal/clientcore", "internal/config", "internal/multiplexer", "internal/storage"},
+	{"internal/clientcore", "internal/config", "internal/multiplexer", "internal/prefixlog", "internal/storage"},
 	{"internal/gatewaylink", "internal/redundancy", "internal/relay"},
 	{"client", "internal/access", "internal/actor", "internal/agent", "internal/transport"},
 	{"internal/directory", "internal/flowcontrol", "internal/quorum", "internal/replication"},
@@ -41,7 +41,7 @@ var layers = [][]string{
 var (
 	deterministicTrees = []string{
 		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/electionset", "internal/flowcontrol", "internal/global", "internal/lockstate",
-		"internal/multiplexer", "internal/quorum", "internal/redundancy", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
+		"internal/multiplexer", "internal/prefixlog", "internal/quorum", "internal/redundancy", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
 	}
 	operatingSystemPackages = []string{
 		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix", modulePrefix + "internal/atomicfile",

@@ -42,6 +42,8 @@ type client struct {
 	unfinishedCallCount int
 	// lastError is that of the last call that failed.
 	lastError error
+	// prefixWatch is nil unless the scenario has prefix watches.
+	prefixWatch *prefixWatch
 }
 
 // connection is an ordered, reliable stream between a client and a gateway.

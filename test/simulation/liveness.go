@@ -56,7 +56,7 @@ func (s *simulation) checkRecovery() {
 	s.waitUntil(s.checkCallsFinished)
 	s.waitUntil(s.checkLocksFree)
 	s.probeNamespaces()
-	s.waitUntil(s.checkWatchesCurrent)
+	s.waitUntil(func() error { return errors.Join(s.checkWatchesCurrent(), s.checkPrefixWatchesCurrent()) })
 	s.checkSessionExpiry()
 	s.waitUntil(s.checkMembersVote)
 	s.waitUntil(s.checkMembersConverged)

@@ -90,6 +90,8 @@ type simulation struct {
 	namespaces       map[string]*namespaceHistory
 	// operations is the subset that the workload of this run uses.
 	operations []func(*client)
+	// hasPrefixWatches makes each client of the workload follow a prefix.
+	hasPrefixWatches bool
 	// faultsEndAt is when the last random fault and the workload end.
 	faultsEndAt     time.Duration
 	livenessTimeout time.Duration

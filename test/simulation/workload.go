@@ -48,6 +48,9 @@ func (s *simulation) startWorkload() {
 		}
 	}
 	c.runStep(runOperation)
+	if s.hasPrefixWatches {
+		c.runStep(c.startPrefixWatch)
+	}
 }
 
 func (s *simulation) drawRegion() string { return formatRegion(s.random.IntN(len(s.groupSizes))) }

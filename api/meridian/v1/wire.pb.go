@@ -65,6 +65,9 @@ const (
 	// Answers OK, with the gateway's region in message.
 	Operation_OPERATION_PING  Operation = 15
 	Operation_OPERATION_ADMIN Operation = 16
+	// Answers with the prefix_update that follows prefix_poll.cursor, as soon as there
+	// is one. After 5 s it answers OK without one.
+	Operation_OPERATION_POLL_PREFIX Operation = 22
 	// Declares a member of the election set name, and returns its assignment. It is not logged.
 	Operation_OPERATION_POLL_ELECTION_SET Operation = 17 // Operations of the host agent (docs/agent.md).
 	// Assigns the connection's following requests to stream_id, which a gateway
@@ -95,6 +98,7 @@ var (
 		14: "OPERATION_UNWATCH",
 		15: "OPERATION_PING",
 		16: "OPERATION_ADMIN",
+		22: "OPERATION_POLL_PREFIX",
 		17: "OPERATION_POLL_ELECTION_SET",
 		18: "OPERATION_SELECT_STREAM",
 		19: "OPERATION_BIND_SESSION",
@@ -117,6 +121,7 @@ var (
 		"OPERATION_UNWATCH":           14,
 		"OPERATION_PING":              15,
 		"OPERATION_ADMIN":             16,
+		"OPERATION_POLL_PREFIX":       22,
 		"OPERATION_POLL_ELECTION_SET": 17,
 		"OPERATION_SELECT_STREAM":     18,
 		"OPERATION_BIND_SESSION":      19,
@@ -584,10 +589,11 @@ type Request struct {
 	// RELEASE of one lock: the first waiter whose session has this label is
 	// granted the lock ahead of the queue. If there is none, the lock stays held
 	// and the answer is FAILED_PRECONDITION.
-	Successor string        `protobuf:"bytes,15,opt,name=successor,proto3" json:"successor,omitempty"`
-	WatchId   uint64        `protobuf:"varint,16,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
-	List      *ListQuery    `protobuf:"bytes,17,opt,name=list,proto3" json:"list,omitempty"`
-	Admin     *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
+	Successor  string        `protobuf:"bytes,15,opt,name=successor,proto3" json:"successor,omitempty"`
+	WatchId    uint64        `protobuf:"varint,16,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
+	List       *ListQuery    `protobuf:"bytes,17,opt,name=list,proto3" json:"list,omitempty"`
+	Admin      *AdminRequest `protobuf:"bytes,18,opt,name=admin,proto3" json:"admin,omitempty"`
+	PrefixPoll *PrefixPoll   `protobuf:"bytes,70,opt,name=prefix_poll,json=prefixPoll,proto3" json:"prefix_poll,omitempty"`
 	// ACQUIRE: only report the outcome of acquire_id, and answer NOT_HELD if it is
 	// neither queued nor granted. For a session that several senders share.
 	ExistingOnly bool `protobuf:"varint,20,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
@@ -771,6 +777,13 @@ func (x *Request) GetAdmin() *AdminRequest {
 	return nil
 }
 
+func (x *Request) GetPrefixPoll() *PrefixPoll {
+	if x != nil {
+		return x.PrefixPoll
+	}
+	return nil
+}
+
 func (x *Request) GetExistingOnly() bool {
 	if x != nil {
 		return x.ExistingOnly
@@ -922,6 +935,7 @@ type Response struct {
 	RetryAfterMs uint32         `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Page         *ListPage      `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
 	Admin        *AdminResponse `protobuf:"bytes,15,opt,name=admin,proto3" json:"admin,omitempty"`
+	PrefixUpdate *PrefixUpdate  `protobuf:"bytes,70,opt,name=prefix_update,json=prefixUpdate,proto3" json:"prefix_update,omitempty"`
 	// RETRY for an id out of order: the id that the next transmission must exceed.
 	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
 	// A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
@@ -1076,6 +1090,13 @@ func (x *Response) GetPage() *ListPage {
 func (x *Response) GetAdmin() *AdminResponse {
 	if x != nil {
 		return x.Admin
+	}
+	return nil
+}
+
+func (x *Response) GetPrefixUpdate() *PrefixUpdate {
+	if x != nil {
+		return x.PrefixUpdate
 	}
 	return nil
 }
@@ -1247,6 +1268,143 @@ func (x *LockState) GetRevision() int64 {
 	return 0
 }
 
+type PrefixPoll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Matches lock names. It may be empty.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Empty, or that of the last update that the client has applied.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixPoll) Reset() {
+	*x = PrefixPoll{}
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixPoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixPoll) ProtoMessage() {}
+
+func (x *PrefixPoll) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixPoll.ProtoReflect.Descriptor instead.
+func (*PrefixPoll) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PrefixPoll) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *PrefixPoll) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// PrefixUpdate is one step of a client's table of the held locks under a prefix.
+type PrefixUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Clear the table before applying locks.
+	Restart bool `protobuf:"varint,1,opt,name=restart,proto3" json:"restart,omitempty"`
+	// Store each lock that is held, and delete each other one. waiter_count, region and
+	// revision are not set.
+	Locks []*LockState `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
+	// After this update, the table equals the namespace's state at revision.
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Never decreases, even with restart.
+	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Opaque. A gateway that cannot resume from it answers with restart.
+	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixUpdate) Reset() {
+	*x = PrefixUpdate{}
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixUpdate) ProtoMessage() {}
+
+func (x *PrefixUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixUpdate.ProtoReflect.Descriptor instead.
+func (*PrefixUpdate) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PrefixUpdate) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
+}
+
+func (x *PrefixUpdate) GetLocks() []*LockState {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *PrefixUpdate) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *PrefixUpdate) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PrefixUpdate) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type ListQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  ListKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=meridian.v1.ListKind" json:"kind,omitempty"`
@@ -1264,7 +1422,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1434,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1447,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListQuery) GetKind() ListKind {
@@ -1343,7 +1501,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1513,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1526,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPage) GetLocks() []*LockState {
@@ -1412,7 +1570,7 @@ type WaiterState struct {
 
 func (x *WaiterState) Reset() {
 	*x = WaiterState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1582,7 @@ func (x *WaiterState) String() string {
 func (*WaiterState) ProtoMessage() {}
 
 func (x *WaiterState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1595,7 @@ func (x *WaiterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaiterState.ProtoReflect.Descriptor instead.
 func (*WaiterState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaiterState) GetName() string {
@@ -1486,7 +1644,7 @@ type SessionState struct {
 
 func (x *SessionState) Reset() {
 	*x = SessionState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1656,7 @@ func (x *SessionState) String() string {
 func (*SessionState) ProtoMessage() {}
 
 func (x *SessionState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1669,7 @@ func (x *SessionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionState.ProtoReflect.Descriptor instead.
 func (*SessionState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionState) GetSessionId() uint64 {
@@ -1584,7 +1742,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rpid_namespace\x18\x02 \x01(\x04R\fpidNamespace\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\rR\x03pid\x12\x1f\n" +
 	"\vpidfd_inode\x18\x04 \x01(\x04R\n" +
-	"pidfdInode\"\xe6\a\n" +
+	"pidfdInode\"\xa0\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1607,7 +1765,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x0f \x01(\tR\tsuccessor\x12\x19\n" +
 	"\bwatch_id\x18\x10 \x01(\x04R\awatchId\x12*\n" +
 	"\x04list\x18\x11 \x01(\v2\x16.meridian.v1.ListQueryR\x04list\x12/\n" +
-	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05admin\x12#\n" +
+	"\x05admin\x18\x12 \x01(\v2\x19.meridian.v1.AdminRequestR\x05admin\x128\n" +
+	"\vprefix_poll\x18F \x01(\v2\x17.meridian.v1.PrefixPollR\n" +
+	"prefixPoll\x12#\n" +
 	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnly\x12\x1d\n" +
 	"\n" +
 	"single_use\x18\x15 \x01(\bR\tsingleUse\x12 \n" +
@@ -1621,7 +1781,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xe9\x06\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xa9\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1641,7 +1801,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\amessage\x18\f \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12)\n" +
 	"\x04page\x18\x0e \x01(\v2\x15.meridian.v1.ListPageR\x04page\x120\n" +
-	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12&\n" +
+	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12>\n" +
+	"\rprefix_update\x18F \x01(\v2\x19.meridian.v1.PrefixUpdateR\fprefixUpdate\x12&\n" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
@@ -1660,7 +1821,17 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12!\n" +
 	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\"\xb3\x01\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\"<\n" +
+	"\n" +
+	"PrefixPoll\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa6\x01\n" +
+	"\fPrefixUpdate\x12\x18\n" +
+	"\arestart\x18\x01 \x01(\bR\arestart\x12,\n" +
+	"\x05locks\x18\x02 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xb3\x01\n" +
 	"\tListQuery\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1b\n" +
@@ -1689,7 +1860,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"lock_count\x18\x05 \x01(\rR\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked*\xfb\x03\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked*\x96\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -1708,7 +1879,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0fOPERATION_WATCH\x10\r\x12\x15\n" +
 	"\x11OPERATION_UNWATCH\x10\x0e\x12\x12\n" +
 	"\x0eOPERATION_PING\x10\x0f\x12\x13\n" +
-	"\x0fOPERATION_ADMIN\x10\x10\x12\x1f\n" +
+	"\x0fOPERATION_ADMIN\x10\x10\x12\x19\n" +
+	"\x15OPERATION_POLL_PREFIX\x10\x16\x12\x1f\n" +
 	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11\x12\x1b\n" +
 	"\x17OPERATION_SELECT_STREAM\x10\x12\x12\x1a\n" +
 	"\x16OPERATION_BIND_SESSION\x10\x13*e\n" +
@@ -1755,7 +1927,7 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(Operation)(0),           // 0: meridian.v1.Operation
 	(StreamAction)(0),        // 1: meridian.v1.StreamAction
@@ -1769,40 +1941,45 @@ var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(*Attach)(nil),           // 9: meridian.v1.Attach
 	(*Response)(nil),         // 10: meridian.v1.Response
 	(*LockState)(nil),        // 11: meridian.v1.LockState
-	(*ListQuery)(nil),        // 12: meridian.v1.ListQuery
-	(*ListPage)(nil),         // 13: meridian.v1.ListPage
-	(*WaiterState)(nil),      // 14: meridian.v1.WaiterState
-	(*SessionState)(nil),     // 15: meridian.v1.SessionState
-	(*AdminRequest)(nil),     // 16: meridian.v1.AdminRequest
-	(*ElectionSetPoll)(nil),  // 17: meridian.v1.ElectionSetPoll
-	(*AdminResponse)(nil),    // 18: meridian.v1.AdminResponse
-	(*ElectionSetReply)(nil), // 19: meridian.v1.ElectionSetReply
+	(*PrefixPoll)(nil),       // 12: meridian.v1.PrefixPoll
+	(*PrefixUpdate)(nil),     // 13: meridian.v1.PrefixUpdate
+	(*ListQuery)(nil),        // 14: meridian.v1.ListQuery
+	(*ListPage)(nil),         // 15: meridian.v1.ListPage
+	(*WaiterState)(nil),      // 16: meridian.v1.WaiterState
+	(*SessionState)(nil),     // 17: meridian.v1.SessionState
+	(*AdminRequest)(nil),     // 18: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),  // 19: meridian.v1.ElectionSetPoll
+	(*AdminResponse)(nil),    // 20: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil), // 21: meridian.v1.ElectionSetReply
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	8,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
 	10, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
 	0,  // 2: meridian.v1.Request.operation:type_name -> meridian.v1.Operation
 	9,  // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
-	12, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
-	16, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
-	17, // 6: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
-	1,  // 7: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
-	7,  // 8: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
-	2,  // 9: meridian.v1.Response.status:type_name -> meridian.v1.Status
-	3,  // 10: meridian.v1.Response.event:type_name -> meridian.v1.Event
-	11, // 11: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	13, // 12: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	18, // 13: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	19, // 14: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
-	4,  // 15: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	11, // 16: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	14, // 17: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	15, // 18: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
+	18, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
+	12, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
+	19, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
+	1,  // 8: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
+	7,  // 9: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
+	2,  // 10: meridian.v1.Response.status:type_name -> meridian.v1.Status
+	3,  // 11: meridian.v1.Response.event:type_name -> meridian.v1.Event
+	11, // 12: meridian.v1.Response.state:type_name -> meridian.v1.LockState
+	15, // 13: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	20, // 14: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	13, // 15: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
+	21, // 16: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	11, // 17: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
+	4,  // 18: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	11, // 19: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	16, // 20: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	17, // 21: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -1818,7 +1995,7 @@ func file_api_meridian_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_wire_proto_rawDesc), len(file_api_meridian_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

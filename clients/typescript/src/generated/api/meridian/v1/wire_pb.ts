@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/wire.proto.
  */
 export const file_api_meridian_v1_wire: GenFile = /*@__PURE__*/
-  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIlcKC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQixgUKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJb3BlcmF0aW9uGAIgASgOMhYubWVyaWRpYW4udjEuT3BlcmF0aW9uEhEKCW5hbWVzcGFjZRgDIAEoCRIMCgRuYW1lGAQgASgJEhIKCnNlc3Npb25faWQYBSABKAYSEwoLaW5jYXJuYXRpb24YBiABKAQSEgoKYWNxdWlyZV9pZBgHIAEoBBINCgV0b2tlbhgIIAEoAxIMCgR3YWl0GAkgASgIEg0KBXZhbHVlGAogASgMEiMKBmF0dGFjaBgLIAEoCzITLm1lcmlkaWFuLnYxLkF0dGFjaBIYChBhZGRpdGlvbmFsX25hbWVzGAwgAygJEhMKC3Nlc3Npb25faWRzGA0gAygGEhQKDGluY2FybmF0aW9ucxgOIAMoBBIRCglzdWNjZXNzb3IYDyABKAkSEAoId2F0Y2hfaWQYECABKAQSJAoEbGlzdBgRIAEoCzIWLm1lcmlkaWFuLnYxLkxpc3RRdWVyeRIoCgVhZG1pbhgSIAEoCzIZLm1lcmlkaWFuLnYxLkFkbWluUmVxdWVzdBIVCg1leGlzdGluZ19vbmx5GBQgASgIEhIKCnNpbmdsZV91c2UYFSABKAgSEwoLZmluZ2VycHJpbnQYFiABKAYSFgoOdmFsdWVfc2VxdWVuY2UYFyABKAQSGQoRbGlzdF9jYXBhYmlsaXRpZXMYHiABKAgSMgoMZWxlY3Rpb25fc2V0GCggASgLMhwubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRQb2xsEhEKCXN0cmVhbV9pZBgyIAEoBBIwCg1zdHJlYW1fYWN0aW9uGDMgASgOMhkubWVyaWRpYW4udjEuU3RyZWFtQWN0aW9uEikKB3Byb2Nlc3MYNCABKAsyGC5tZXJpZGlhbi52MS5Qcm9jZXNzTmFtZUoECBMQFCI2CgZBdHRhY2gSDQoFbm9uY2UYASABKAYSDgoGdHRsX21zGAIgASgNEg0KBWxhYmVsGAMgASgJIuYECghSZXNwb25zZRIKCgJpZBgBIAEoBBIjCgZzdGF0dXMYAiABKA4yEy5tZXJpZGlhbi52MS5TdGF0dXMSDQoFdG9rZW4YAyABKAMSEwoLaW5jYXJuYXRpb24YBCABKAQSEwoLdmFsaWRpdHlfbXMYBSABKA0SIQoFZXZlbnQYBiABKA4yEi5tZXJpZGlhbi52MS5FdmVudBISCgpzZXNzaW9uX2lkGAcgASgGEhIKCmFjcXVpcmVfaWQYCCABKAQSGgoSbm90aWZpY2F0aW9uX2NvdW50GAkgASgEEhAKCHJlbmV3YWxzGAogAygEEiUKBXN0YXRlGAsgASgLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEg8KB21lc3NhZ2UYDCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYDSABKA0SIwoEcGFnZRgOIAEoCzIVLm1lcmlkaWFuLnYxLkxpc3RQYWdlEikKBWFkbWluGA8gASgLMhoubWVyaWRpYW4udjEuQWRtaW5SZXNwb25zZRIXCg9sYXN0X3JlcXVlc3RfaWQYECABKAQSEQoJcmVkdW5kYW50GBEgASgIEhUKDXNlc3Npb25zX2xvc3QYEiABKAgSFAoMY2FwYWJpbGl0aWVzGB4gAygJEjMKDGVsZWN0aW9uX3NldBgoIAEoCzIdLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UmVwbHkSEQoJc3RyZWFtX2lkGDIgASgEEhsKE3N0cmVhbV9hY2tub3dsZWRnZWQYMyABKAgSGQoRc3RyZWFtX2xvY2FsX2Nvc3QYNCABKAQioAEKCUxvY2tTdGF0ZRIMCgRuYW1lGAEgASgJEgwKBGhlbGQYAiABKAgSDQoFdG9rZW4YAyABKAMSDQoFdmFsdWUYBCABKAwSEgoKc2Vzc2lvbl9pZBgFIAEoBhINCgVsYWJlbBgGIAEoCRIUCgx3YWl0ZXJfY291bnQYByABKA0SDgoGcmVnaW9uGAggASgJEhAKCHJldmlzaW9uGAkgASgDIoABCglMaXN0UXVlcnkSIwoEa2luZBgBIAEoDjIVLm1lcmlkaWFuLnYxLkxpc3RLaW5kEg4KBnByZWZpeBgCIAEoCRIRCglwYWdlX3NpemUYAyABKA0SEgoKcGFnZV90b2tlbhgEIAEoCRIXCg9jYW5kaWRhdGVfbGFiZWwYBSABKAkiogEKCExpc3RQYWdlEiUKBWxvY2tzGAEgAygLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEikKB3dhaXRlcnMYAiADKAsyGC5tZXJpZGlhbi52MS5XYWl0ZXJTdGF0ZRIrCghzZXNzaW9ucxgDIAMoCzIZLm1lcmlkaWFuLnYxLlNlc3Npb25TdGF0ZRIXCg9uZXh0X3BhZ2VfdG9rZW4YBCABKAkiUAoLV2FpdGVyU3RhdGUSDAoEbmFtZRgBIAEoCRISCgpzZXNzaW9uX2lkGAIgASgGEg0KBWxhYmVsGAMgASgJEhAKCHJldmlzaW9uGAQgASgDIqkBCgxTZXNzaW9uU3RhdGUSEgoKc2Vzc2lvbl9pZBgBIAEoBhINCgVsYWJlbBgCIAEoCRIOCgZ0dGxfbXMYAyABKA0SFQoNZXhwaXJlc19pbl9tcxgEIAEoDRISCgpsb2NrX2NvdW50GAUgASgNEhQKDHdhaXRlcl9jb3VudBgGIAEoDRIUCgxkaXNjb25uZWN0ZWQYByABKAgSDwoHcmV2b2tlZBgIIAEoCCr7AwoJT3BlcmF0aW9uEhkKFU9QRVJBVElPTl9VTlNQRUNJRklFRBAAEhUKEU9QRVJBVElPTl9BQ1FVSVJFEAESFQoRT1BFUkFUSU9OX1JFTEVBU0UQAhIUChBPUEVSQVRJT05fQ0FOQ0VMEAMSFgoST1BFUkFUSU9OX1BST0NMQUlNEAQSGgoWT1BFUkFUSU9OX09QRU5fU0VTU0lPThAFEhsKF09QRVJBVElPTl9DTE9TRV9TRVNTSU9OEAYSGwoXT1BFUkFUSU9OX0ZPUkNFX1JFTEVBU0UQBxIYChRPUEVSQVRJT05fRElTQ09OTkVDVBAIEhMKD09QRVJBVElPTl9SRU5FVxAJEhEKDU9QRVJBVElPTl9HRVQQChIcChhPUEVSQVRJT05fVkFMSURBVEVfVE9LRU4QCxISCg5PUEVSQVRJT05fTElTVBAMEhMKD09QRVJBVElPTl9XQVRDSBANEhUKEU9QRVJBVElPTl9VTldBVENIEA4SEgoOT1BFUkFUSU9OX1BJTkcQDxITCg9PUEVSQVRJT05fQURNSU4QEBIfChtPUEVSQVRJT05fUE9MTF9FTEVDVElPTl9TRVQQERIbChdPUEVSQVRJT05fU0VMRUNUX1NUUkVBTRASEhoKFk9QRVJBVElPTl9CSU5EX1NFU1NJT04QEyplCgxTdHJlYW1BY3Rpb24SHQoZU1RSRUFNX0FDVElPTl9VTlNQRUNJRklFRBAAEh0KGVNUUkVBTV9BQ1RJT05fQUNLTk9XTEVER0UQARIXChNTVFJFQU1fQUNUSU9OX0NMT1NFEAIqwwIKBlN0YXR1cxINCglTVEFUVVNfT0sQABIRCg1TVEFUVVNfUVVFVUVEEAESEQoNU1RBVFVTX0xPQ0tFRBACEhMKD1NUQVRVU19OT1RfSEVMRBADEhoKFlNUQVRVU19TRVNTSU9OX0VYUElSRUQQBBIQCgxTVEFUVVNfUkVUUlkQBRIWChJTVEFUVVNfVU5BVkFJTEFCTEUQBhIdChlTVEFUVVNfUkVTT1VSQ0VfRVhIQVVTVEVEEAcSGwoXU1RBVFVTX0lOVkFMSURfQVJHVU1FTlQQCBIUChBTVEFUVVNfTk9UX0ZPVU5EEAkSGQoVU1RBVFVTX0FMUkVBRFlfRVhJU1RTEAoSHAoYU1RBVFVTX1BFUk1JU1NJT05fREVOSUVEEAsSHgoaU1RBVFVTX0ZBSUxFRF9QUkVDT05ESVRJT04QDCphCgVFdmVudBIVChFFVkVOVF9VTlNQRUNJRklFRBAAEhEKDUVWRU5UX0dSQU5URUQQARIQCgxFVkVOVF9SRVNZTkMQAhIcChhFVkVOVF9BU1NJR05NRU5UX0NIQU5HRUQQCCppCghMaXN0S2luZBIZChVMSVNUX0tJTkRfVU5TUEVDSUZJRUQQABITCg9MSVNUX0tJTkRfTE9DS1MQARIVChFMSVNUX0tJTkRfV0FJVEVSUxACEhYKEkxJU1RfS0lORF9TRVNTSU9OUxADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
+  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIlcKC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQi9AUKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJb3BlcmF0aW9uGAIgASgOMhYubWVyaWRpYW4udjEuT3BlcmF0aW9uEhEKCW5hbWVzcGFjZRgDIAEoCRIMCgRuYW1lGAQgASgJEhIKCnNlc3Npb25faWQYBSABKAYSEwoLaW5jYXJuYXRpb24YBiABKAQSEgoKYWNxdWlyZV9pZBgHIAEoBBINCgV0b2tlbhgIIAEoAxIMCgR3YWl0GAkgASgIEg0KBXZhbHVlGAogASgMEiMKBmF0dGFjaBgLIAEoCzITLm1lcmlkaWFuLnYxLkF0dGFjaBIYChBhZGRpdGlvbmFsX25hbWVzGAwgAygJEhMKC3Nlc3Npb25faWRzGA0gAygGEhQKDGluY2FybmF0aW9ucxgOIAMoBBIRCglzdWNjZXNzb3IYDyABKAkSEAoId2F0Y2hfaWQYECABKAQSJAoEbGlzdBgRIAEoCzIWLm1lcmlkaWFuLnYxLkxpc3RRdWVyeRIoCgVhZG1pbhgSIAEoCzIZLm1lcmlkaWFuLnYxLkFkbWluUmVxdWVzdBIsCgtwcmVmaXhfcG9sbBhGIAEoCzIXLm1lcmlkaWFuLnYxLlByZWZpeFBvbGwSFQoNZXhpc3Rpbmdfb25seRgUIAEoCBISCgpzaW5nbGVfdXNlGBUgASgIEhMKC2ZpbmdlcnByaW50GBYgASgGEhYKDnZhbHVlX3NlcXVlbmNlGBcgASgEEhkKEWxpc3RfY2FwYWJpbGl0aWVzGB4gASgIEjIKDGVsZWN0aW9uX3NldBgoIAEoCzIcLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UG9sbBIRCglzdHJlYW1faWQYMiABKAQSMAoNc3RyZWFtX2FjdGlvbhgzIAEoDjIZLm1lcmlkaWFuLnYxLlN0cmVhbUFjdGlvbhIpCgdwcm9jZXNzGDQgASgLMhgubWVyaWRpYW4udjEuUHJvY2Vzc05hbWVKBAgTEBQiNgoGQXR0YWNoEg0KBW5vbmNlGAEgASgGEg4KBnR0bF9tcxgCIAEoDRINCgVsYWJlbBgDIAEoCSKYBQoIUmVzcG9uc2USCgoCaWQYASABKAQSIwoGc3RhdHVzGAIgASgOMhMubWVyaWRpYW4udjEuU3RhdHVzEg0KBXRva2VuGAMgASgDEhMKC2luY2FybmF0aW9uGAQgASgEEhMKC3ZhbGlkaXR5X21zGAUgASgNEiEKBWV2ZW50GAYgASgOMhIubWVyaWRpYW4udjEuRXZlbnQSEgoKc2Vzc2lvbl9pZBgHIAEoBhISCgphY3F1aXJlX2lkGAggASgEEhoKEm5vdGlmaWNhdGlvbl9jb3VudBgJIAEoBBIQCghyZW5ld2FscxgKIAMoBBIlCgVzdGF0ZRgLIAEoCzIWLm1lcmlkaWFuLnYxLkxvY2tTdGF0ZRIPCgdtZXNzYWdlGAwgASgJEhYKDnJldHJ5X2FmdGVyX21zGA0gASgNEiMKBHBhZ2UYDiABKAsyFS5tZXJpZGlhbi52MS5MaXN0UGFnZRIpCgVhZG1pbhgPIAEoCzIaLm1lcmlkaWFuLnYxLkFkbWluUmVzcG9uc2USMAoNcHJlZml4X3VwZGF0ZRhGIAEoCzIZLm1lcmlkaWFuLnYxLlByZWZpeFVwZGF0ZRIXCg9sYXN0X3JlcXVlc3RfaWQYECABKAQSEQoJcmVkdW5kYW50GBEgASgIEhUKDXNlc3Npb25zX2xvc3QYEiABKAgSFAoMY2FwYWJpbGl0aWVzGB4gAygJEjMKDGVsZWN0aW9uX3NldBgoIAEoCzIdLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UmVwbHkSEQoJc3RyZWFtX2lkGDIgASgEEhsKE3N0cmVhbV9hY2tub3dsZWRnZWQYMyABKAgSGQoRc3RyZWFtX2xvY2FsX2Nvc3QYNCABKAQioAEKCUxvY2tTdGF0ZRIMCgRuYW1lGAEgASgJEgwKBGhlbGQYAiABKAgSDQoFdG9rZW4YAyABKAMSDQoFdmFsdWUYBCABKAwSEgoKc2Vzc2lvbl9pZBgFIAEoBhINCgVsYWJlbBgGIAEoCRIUCgx3YWl0ZXJfY291bnQYByABKA0SDgoGcmVnaW9uGAggASgJEhAKCHJldmlzaW9uGAkgASgDIiwKClByZWZpeFBvbGwSDgoGcHJlZml4GAEgASgJEg4KBmN1cnNvchgCIAEoCSJ6CgxQcmVmaXhVcGRhdGUSDwoHcmVzdGFydBgBIAEoCBIlCgVsb2NrcxgCIAMoCzIWLm1lcmlkaWFuLnYxLkxvY2tTdGF0ZRIQCghjb21wbGV0ZRgDIAEoCBIQCghyZXZpc2lvbhgEIAEoAxIOCgZjdXJzb3IYBSABKAkigAEKCUxpc3RRdWVyeRIjCgRraW5kGAEgASgOMhUubWVyaWRpYW4udjEuTGlzdEtpbmQSDgoGcHJlZml4GAIgASgJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJEhcKD2NhbmRpZGF0ZV9sYWJlbBgFIAEoCSKiAQoITGlzdFBhZ2USJQoFbG9ja3MYASADKAsyFi5tZXJpZGlhbi52MS5Mb2NrU3RhdGUSKQoHd2FpdGVycxgCIAMoCzIYLm1lcmlkaWFuLnYxLldhaXRlclN0YXRlEisKCHNlc3Npb25zGAMgAygLMhkubWVyaWRpYW4udjEuU2Vzc2lvblN0YXRlEhcKD25leHRfcGFnZV90b2tlbhgEIAEoCSJQCgtXYWl0ZXJTdGF0ZRIMCgRuYW1lGAEgASgJEhIKCnNlc3Npb25faWQYAiABKAYSDQoFbGFiZWwYAyABKAkSEAoIcmV2aXNpb24YBCABKAMiqQEKDFNlc3Npb25TdGF0ZRISCgpzZXNzaW9uX2lkGAEgASgGEg0KBWxhYmVsGAIgASgJEg4KBnR0bF9tcxgDIAEoDRIVCg1leHBpcmVzX2luX21zGAQgASgNEhIKCmxvY2tfY291bnQYBSABKA0SFAoMd2FpdGVyX2NvdW50GAYgASgNEhQKDGRpc2Nvbm5lY3RlZBgHIAEoCBIPCgdyZXZva2VkGAggASgIKpYECglPcGVyYXRpb24SGQoVT1BFUkFUSU9OX1VOU1BFQ0lGSUVEEAASFQoRT1BFUkFUSU9OX0FDUVVJUkUQARIVChFPUEVSQVRJT05fUkVMRUFTRRACEhQKEE9QRVJBVElPTl9DQU5DRUwQAxIWChJPUEVSQVRJT05fUFJPQ0xBSU0QBBIaChZPUEVSQVRJT05fT1BFTl9TRVNTSU9OEAUSGwoXT1BFUkFUSU9OX0NMT1NFX1NFU1NJT04QBhIbChdPUEVSQVRJT05fRk9SQ0VfUkVMRUFTRRAHEhgKFE9QRVJBVElPTl9ESVNDT05ORUNUEAgSEwoPT1BFUkFUSU9OX1JFTkVXEAkSEQoNT1BFUkFUSU9OX0dFVBAKEhwKGE9QRVJBVElPTl9WQUxJREFURV9UT0tFThALEhIKDk9QRVJBVElPTl9MSVNUEAwSEwoPT1BFUkFUSU9OX1dBVENIEA0SFQoRT1BFUkFUSU9OX1VOV0FUQ0gQDhISCg5PUEVSQVRJT05fUElORxAPEhMKD09QRVJBVElPTl9BRE1JThAQEhkKFU9QRVJBVElPTl9QT0xMX1BSRUZJWBAWEh8KG09QRVJBVElPTl9QT0xMX0VMRUNUSU9OX1NFVBAREhsKF09QRVJBVElPTl9TRUxFQ1RfU1RSRUFNEBISGgoWT1BFUkFUSU9OX0JJTkRfU0VTU0lPThATKmUKDFN0cmVhbUFjdGlvbhIdChlTVFJFQU1fQUNUSU9OX1VOU1BFQ0lGSUVEEAASHQoZU1RSRUFNX0FDVElPTl9BQ0tOT1dMRURHRRABEhcKE1NUUkVBTV9BQ1RJT05fQ0xPU0UQAirDAgoGU3RhdHVzEg0KCVNUQVRVU19PSxAAEhEKDVNUQVRVU19RVUVVRUQQARIRCg1TVEFUVVNfTE9DS0VEEAISEwoPU1RBVFVTX05PVF9IRUxEEAMSGgoWU1RBVFVTX1NFU1NJT05fRVhQSVJFRBAEEhAKDFNUQVRVU19SRVRSWRAFEhYKElNUQVRVU19VTkFWQUlMQUJMRRAGEh0KGVNUQVRVU19SRVNPVVJDRV9FWEhBVVNURUQQBxIbChdTVEFUVVNfSU5WQUxJRF9BUkdVTUVOVBAIEhQKEFNUQVRVU19OT1RfRk9VTkQQCRIZChVTVEFUVVNfQUxSRUFEWV9FWElTVFMQChIcChhTVEFUVVNfUEVSTUlTU0lPTl9ERU5JRUQQCxIeChpTVEFUVVNfRkFJTEVEX1BSRUNPTkRJVElPThAMKmEKBUV2ZW50EhUKEUVWRU5UX1VOU1BFQ0lGSUVEEAASEQoNRVZFTlRfR1JBTlRFRBABEhAKDEVWRU5UX1JFU1lOQxACEhwKGEVWRU5UX0FTU0lHTk1FTlRfQ0hBTkdFRBAIKmkKCExpc3RLaW5kEhkKFUxJU1RfS0lORF9VTlNQRUNJRklFRBAAEhMKD0xJU1RfS0lORF9MT0NLUxABEhUKEUxJU1RfS0lORF9XQUlURVJTEAISFgoSTElTVF9LSU5EX1NFU1NJT05TEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
 
 /**
  * RequestFrame is the payload of a frame from a client to a gateway.
@@ -209,6 +209,11 @@ export type Request = Message<"meridian.v1.Request"> & {
    * @generated from field: meridian.v1.AdminRequest admin = 18;
    */
   admin?: AdminRequest | undefined;
+
+  /**
+   * @generated from field: meridian.v1.PrefixPoll prefix_poll = 70;
+   */
+  prefixPoll?: PrefixPoll | undefined;
 
   /**
    * ACQUIRE: only report the outcome of acquire_id, and answer NOT_HELD if it is
@@ -409,6 +414,11 @@ export type Response = Message<"meridian.v1.Response"> & {
   admin?: AdminResponse | undefined;
 
   /**
+   * @generated from field: meridian.v1.PrefixUpdate prefix_update = 70;
+   */
+  prefixUpdate?: PrefixUpdate | undefined;
+
+  /**
    * RETRY for an id out of order: the id that the next transmission must exceed.
    *
    * @generated from field: uint64 last_request_id = 16;
@@ -538,6 +548,82 @@ export const LockStateSchema: GenMessage<LockState> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_wire, 6);
 
 /**
+ * @generated from message meridian.v1.PrefixPoll
+ */
+export type PrefixPoll = Message<"meridian.v1.PrefixPoll"> & {
+  /**
+   * Matches lock names. It may be empty.
+   *
+   * @generated from field: string prefix = 1;
+   */
+  prefix: string;
+
+  /**
+   * Empty, or that of the last update that the client has applied.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message meridian.v1.PrefixPoll.
+ * Use `create(PrefixPollSchema)` to create a new message.
+ */
+export const PrefixPollSchema: GenMessage<PrefixPoll> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_wire, 7);
+
+/**
+ * PrefixUpdate is one step of a client's table of the held locks under a prefix.
+ *
+ * @generated from message meridian.v1.PrefixUpdate
+ */
+export type PrefixUpdate = Message<"meridian.v1.PrefixUpdate"> & {
+  /**
+   * Clear the table before applying locks.
+   *
+   * @generated from field: bool restart = 1;
+   */
+  restart: boolean;
+
+  /**
+   * Store each lock that is held, and delete each other one. waiter_count, region and
+   * revision are not set.
+   *
+   * @generated from field: repeated meridian.v1.LockState locks = 2;
+   */
+  locks: LockState[];
+
+  /**
+   * After this update, the table equals the namespace's state at revision.
+   *
+   * @generated from field: bool complete = 3;
+   */
+  complete: boolean;
+
+  /**
+   * Never decreases, even with restart.
+   *
+   * @generated from field: int64 revision = 4;
+   */
+  revision: bigint;
+
+  /**
+   * Opaque. A gateway that cannot resume from it answers with restart.
+   *
+   * @generated from field: string cursor = 5;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message meridian.v1.PrefixUpdate.
+ * Use `create(PrefixUpdateSchema)` to create a new message.
+ */
+export const PrefixUpdateSchema: GenMessage<PrefixUpdate> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_wire, 8);
+
+/**
  * @generated from message meridian.v1.ListQuery
  */
 export type ListQuery = Message<"meridian.v1.ListQuery"> & {
@@ -579,7 +665,7 @@ export type ListQuery = Message<"meridian.v1.ListQuery"> & {
  * Use `create(ListQuerySchema)` to create a new message.
  */
 export const ListQuerySchema: GenMessage<ListQuery> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 7);
+  messageDesc(file_api_meridian_v1_wire, 9);
 
 /**
  * ListPage is unordered, and may be empty without being the last. An item that
@@ -617,7 +703,7 @@ export type ListPage = Message<"meridian.v1.ListPage"> & {
  * Use `create(ListPageSchema)` to create a new message.
  */
 export const ListPageSchema: GenMessage<ListPage> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 8);
+  messageDesc(file_api_meridian_v1_wire, 10);
 
 /**
  * @generated from message meridian.v1.WaiterState
@@ -651,7 +737,7 @@ export type WaiterState = Message<"meridian.v1.WaiterState"> & {
  * Use `create(WaiterStateSchema)` to create a new message.
  */
 export const WaiterStateSchema: GenMessage<WaiterState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 9);
+  messageDesc(file_api_meridian_v1_wire, 11);
 
 /**
  * @generated from message meridian.v1.SessionState
@@ -707,7 +793,7 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
  * Use `create(SessionStateSchema)` to create a new message.
  */
 export const SessionStateSchema: GenMessage<SessionState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 10);
+  messageDesc(file_api_meridian_v1_wire, 12);
 
 /**
  * @generated from enum meridian.v1.Operation
@@ -833,6 +919,14 @@ export enum Operation {
    * @generated from enum value: OPERATION_ADMIN = 16;
    */
   ADMIN = 16,
+
+  /**
+   * Answers with the prefix_update that follows prefix_poll.cursor, as soon as there
+   * is one. After 5 s it answers OK without one.
+   *
+   * @generated from enum value: OPERATION_POLL_PREFIX = 22;
+   */
+  POLL_PREFIX = 22,
 
   /**
    * Declares a member of the election set name, and returns its assignment. It is not logged.

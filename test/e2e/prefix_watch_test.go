@@ -1,0 +1,146 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+var prefixFollowerCount = flag.Int("prefix-followers", 2, "the number of followers in TestPrefixWatch")
+
+const (
+	watchedPrefix        = "sa-east/books/"
+	watchedElectionCount = 12_000
+)
+
+// prefixFollower stores only tokens, so that a thousand of them fit in one process.
+type prefixFollower struct {
+	mutex        sync.Mutex
+	tokens       [watchedElectionCount]int64
+	isComplete   bool
+	restartCount int
+	revision     int64
+}
+
+func (c *testCluster) startPrefixFollower(connection *client.Client) *prefixFollower {
+	f := &prefixFollower{}
+	ctx, cancel := context.WithCancel(c.ctx)
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		for update, err := range connection.WatchPrefix(ctx, watchedPrefix, client.WithWaitForAvailability()) {
+			if ctx.Err() == nil && assert.NoError(c.t, err) {
+				f.applyUpdate(c.t, update)
+			}
+		}
+	})
+	c.t.Cleanup(watch.Wait)
+	c.t.Cleanup(cancel)
+	return f
+}
+
+func (f *prefixFollower) applyUpdate(t *testing.T, update *client.PrefixUpdate) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	assert.GreaterOrEqual(t, update.Revision, f.revision)
+	if f.revision, f.isComplete = update.Revision, update.Complete; update.Restart {
+		clear(f.tokens[:])
+		f.restartCount++
+	}
+	for _, state := range update.Locks {
+		index, err := strconv.Atoi(strings.TrimPrefix(state.Name, "books/"))
+		if err != nil || state.Held && state.Token < f.tokens[index] {
+			t.Errorf("state {%v} is outside the prefix, or precedes token %d", state, f.tokens[index])
+		}
+		f.tokens[index] = state.Token
+	}
+}
+
+// waitForPrefixTables waits until every follower shows exactly grants, where nil is a vacancy.
+func waitForPrefixTables(t *testing.T, step string, followers []*prefixFollower, grants []*client.Grant) {
+	t.Helper()
+	var expectedTokens [watchedElectionCount]int64
+	for index, grant := range grants {
+		if grant != nil {
+			expectedTokens[index] = grant.Token()
+		}
+	}
+	start := time.Now()
+	waitUntil(t, func(t *assert.CollectT) {
+		followers = slices.DeleteFunc(slices.Clone(followers), func(f *prefixFollower) bool {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			return f.isComplete && f.tokens == expectedTokens
+		})
+		staleCount := len(followers)
+		require.Zero(t, staleCount, "followers have a wrong table after: %s", step)
+	})
+	t.Logf("%s: every table is current after %s", step, time.Since(start).Round(time.Millisecond))
+}
+
+func TestPrefixWatch(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: threeRegions})
+	session, grants := c.newSession(usEast), make([]*client.Grant, watchedElectionCount)
+	campaign := func(index int) (err error) {
+		grants[index], err = session.Acquire(c.ctx, fmt.Sprint(watchedPrefix, index), client.WithValue([]byte("10.0.0.1:9000")), client.WithWaitForAvailability())
+		return err
+	}
+	// replaceLeaders leaves one election vacant, and gives the next one a new term.
+	replaceLeaders := func(index int) {
+		require.NoError(t, grants[index].Release(c.ctx))
+		require.NoError(t, grants[index+1].Release(c.ctx))
+		require.NoError(t, campaign(index+1))
+		grants[index] = nil
+	}
+	runConcurrently(t, len(grants), campaign)
+	c.acquireLock(usEast, "sa-east/outside")
+
+	connections := make([]*client.Client, *prefixFollowerCount)
+	for index := range connections {
+		connections[index] = c.newClient(euCentral)
+	}
+	var followers []*prefixFollower
+	for _, connection := range connections {
+		followers = append(followers, c.startPrefixFollower(connection))
+	}
+	requireRestarts := func(check require.ComparisonAssertionFunc) {
+		for _, f := range followers {
+			f.mutex.Lock()
+			restartCount := f.restartCount
+			f.mutex.Unlock()
+			check(t, restartCount, 1)
+		}
+	}
+	waitForPrefixTables(t, "first state", followers, grants)
+	replaceLeaders(0)
+	waitForPrefixTables(t, "change", followers, grants)
+
+	require.NoError(t, c.Kill(c.findLeader(saEast)))
+	replaceLeaders(2)
+	waitForPrefixTables(t, "leader kill", followers, grants)
+
+	c.newCLI(usEast).runCommand("namespace", "move", saEast, "--to", usEast)
+	replaceLeaders(4)
+	waitForPrefixTables(t, "move", followers, grants)
+	requireRestarts(require.Equal)
+
+	require.NoError(t, c.Kill("eu-central-1", "eu-central-2", "eu-central-3"))
+	replaceLeaders(6)
+	require.NoError(t, c.StartNodes(c.ctx, euCentral))
+	waitForPrefixTables(t, "gateway loss", followers, grants)
+	requireRestarts(require.Greater)
+
+	require.NoError(t, session.Close(c.ctx))
+	waitForPrefixTables(t, "session close", followers, nil)
+}
