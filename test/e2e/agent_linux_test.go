@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/test/conformance/typescripttest"
 )
 
 const (
@@ -117,6 +119,7 @@ func requireNoRelease(t *testing.T, successor <-chan acquireResult) {
 func TestAgent(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: config.Timing{DelegationDuration: agentTTL}})
 	c.runStep("GatewayLoss", testAgentGatewayLoss)
+	c.runStep("FrozenGateway", testAgentFrozenGateway)
 	c.runStep("FloodAndSlowReader", testAgentIsolatesClients)
 	for name, test := range map[string]func(*testing.T, *testCluster){
 		"ClientAPI":           testAgentClientAPI,
@@ -128,6 +131,7 @@ func TestAgent(t *testing.T) {
 		"SupervisedCommand":   testAgentSupervisedCommand,
 		"PIDNamespace":        testAgentPIDNamespace,
 		"Proxy":               testAgentProxy,
+		"TypeScriptClient":    testAgentTypeScriptClient,
 		"Socket":              testAgentSocket,
 	} {
 		c.runParallelTest(name, test)
@@ -357,4 +361,53 @@ func testAgentGatewayLoss(t *testing.T, c *testCluster) {
 	c.recoverNodes(usEast)
 	requireRelease(t, successor, token)
 	require.Equal(t, survivorToken, a.cli.getLock(a.lockPath+"/other").Token)
+}
+
+// Each node is paused in turn, so one of them is the agent's gateway.
+func testAgentFrozenGateway(t *testing.T, c *testCluster) {
+	a := c.startAgent()
+	holder, token := a.startHolder(a.cli, agentTTL)
+	for _, node := range c.ListNodes() {
+		if node.Group == usEast {
+			require.NoError(t, c.Pause(node.Name))
+			state, err := a.connectClient().Get(c.ctx, a.lockPath, client.WithWaitForAvailability())
+			require.NoError(t, err)
+			require.Equal(t, token, state.Token)
+			require.NoError(t, c.Resume(node.Name))
+		}
+	}
+	require.Greater(t, strings.Count(a.stderr.String(), "connected to a gateway"), 1)
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	successor := a.startSuccessor()
+	killProcess(holder)
+	requireRelease(t, successor, token)
+}
+
+const typeScriptHolder = `
+const [module, path, ttlMs] = process.argv.slice(1);
+const client = await (await import(module)).Client.connect();
+await client.createSession({ ttlMs: +ttlMs, releaseOnExit: false }).acquire(path + "/unbound", { waitForAvailability: true });
+await client.createSession({ ttlMs: +ttlMs }).acquire(path, { waitForAvailability: true });`
+
+// Node.js has no pidfd, so it names its process by PID namespace and PID.
+func testAgentTypeScriptClient(t *testing.T, c *testCluster) {
+	module, err := filepath.Abs(filepath.Join(typescripttest.BuildDriver(t), "../../src/index.js"))
+	require.NoError(t, err)
+	for _, restartsAgent := range []bool{false, true} {
+		a := c.startAgent()
+		holder := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", typeScriptHolder, module, a.lockPath, strconv.FormatInt(agentTTL.Milliseconds(), 10))
+		holder.Env, holder.Stderr = a.cli.environment, t.Output()
+		require.NoError(t, holder.Start())
+		t.Cleanup(func() { _ = holder.Wait() })
+		waitUntil(t, func(t *assert.CollectT) { require.True(t, a.cli.getLock(a.lockPath).Held) })
+		successor := a.startSuccessor()
+		if restartsAgent {
+			killProcess(a.process)
+			a.startProcess()
+			a.waitForClient(successor)
+		}
+		require.NoError(t, holder.Process.Kill())
+		requireRelease(t, successor, 0)
+		require.True(t, a.cli.getLock(a.lockPath+"/unbound").Held)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cinderholt/meridian/bench/internal/agents"
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/floor"
@@ -28,6 +29,7 @@ type loadFlags struct {
 	report                    reportFlags
 	readsStartTime, isFloor   bool
 	cohorts                   cohort.Options
+	agents                    agents.Fleet
 }
 
 func newLoadCommand() *cobra.Command {
@@ -52,6 +54,8 @@ func newLoadCommand() *cobra.Command {
 	flags.DurationVar(&f.setupTimeout, "setup-timeout", 5*time.Minute, "limit on opening the connections, sessions and standing locks")
 	flags.StringVar(&f.outputPath, "output", "", "write the result to `FILE`, for the report command")
 	flags.BoolVar(&f.isFloor, "floor", false, "the endpoints are gateways of the null pipeline; omits elections and shared keys")
+	flags.StringVar(&f.agents.Binary, "agent-binary", "", "connect through host agents, which are started from this meridian executable")
+	flags.IntVar(&f.agents.InstancesPerAgent, "instances-per-agent", 40, "connections that share one agent")
 	f.report.addFlags(flags)
 	f.getWorkload = addWorkloadFlags(flags)
 	addCohortFlags(flags, &f.cohorts)
@@ -89,6 +93,13 @@ func (f *loadFlags) configureDriver() (err error) {
 	}
 	f.cohorts.Namespace, f.cohorts.Config = f.options.LocalRegions[0], configs[f.options.LocalRegions[0]]
 	f.options.Driver = driver.Meridian{Regions: configs}
+	if f.agents.Binary != "" {
+		if err := load.CheckRange("--instances-per-agent", f.agents.InstancesPerAgent, 1, 1000); err != nil {
+			return err
+		}
+		f.agents.Gateways, f.agents.Flags = endpoints, []string{"--ca-file", f.caFile, "--cert-file", f.certFile, "--key-file", f.keyFile}
+		f.options.Driver = &f.agents
+	}
 	if f.isFloor {
 		f.options.Driver = &floor.Driver{Endpoints: endpoints}
 	}
@@ -99,6 +110,7 @@ func (f *loadFlags) runWorker(command *cobra.Command) error {
 	if err := f.configureDriver(); err != nil {
 		return err
 	}
+	defer f.agents.Stop()
 	if f.regions == nil {
 		f.regions = f.options.LocalRegions
 	}
@@ -141,11 +153,15 @@ func (f *loadFlags) runWorker(command *cobra.Command) error {
 	}
 	command.PrintErrf("setup took %.1f s; the measurement starts in %.1f s\n", time.Since(setupStart).Seconds(), time.Until(startTime).Seconds())
 	cohorts.Start(ctx, startTime)
+	addAgentUsage := measureAgents(ctx, &f.agents, startTime, workload.Traffic.Duration)
 	measured, err := worker.Run(ctx, workload.Traffic, startTime)
 	if err != nil {
 		return err
 	}
 	cohorts.Finish(measured)
+	if err := addAgentUsage(measured); err != nil {
+		return err
+	}
 	if f.outputPath != "" {
 		err = measured.WriteFile(f.outputPath)
 	}

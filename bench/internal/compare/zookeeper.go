@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -63,4 +64,22 @@ func configureZooKeeper(options clusterOptions, servers []peerServer, index int)
 	return slices.Concat([]string{"java"}, heapFlags, []string{
 		"-Djava.net.preferIPv4Stack=true", "-cp", options.ZooKeeperClassPath, "org.apache.zookeeper.server.quorum.QuorumPeerMain", settingsPath,
 	}), nil, err
+}
+
+// StartZooKeeper runs an ensemble of Debian's package, with its data in directory, until stop is called.
+func StartZooKeeper(ctx context.Context, directory string, replicaCount int) (endpoints []string, stop func(), err error) {
+	cpus, err := listAllowedCPUs()
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, clusterStartTimeout)
+	defer cancel()
+	running, err := zooKeeperSystem.startCluster(ctx, clusterOptions{
+		Options:   &Options{ReplicaCount: replicaCount, ZooKeeperClassPath: DefaultZooKeeperClassPath},
+		directory: directory, serverCPUs: slices.Repeat([][]int{cpus}, replicaCount), minimizeMemory: true,
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("start ZooKeeper (`apt-get install zookeeper`): %w", err)
+	}
+	return running.endpoints, running.stop, nil
 }

@@ -20,6 +20,8 @@ type Meridian struct {
 	// connections evenly, which the client's random choice does not, and
 	// disables failover.
 	PinEndpoints bool
+	// WaitsForGateway makes Connect retry until its context ends.
+	WaitsForGateway bool
 }
 
 // Connect implements Driver.
@@ -28,7 +30,11 @@ func (d Meridian) Connect(ctx context.Context, region string, index int) (Connec
 	if d.PinEndpoints {
 		config.Endpoints = []string{config.Endpoints[index%len(config.Endpoints)]}
 	}
-	connection, err := client.Connect(ctx, config)
+	var options []client.CallOption
+	if d.WaitsForGateway {
+		options = append(options, client.WithWaitForAvailability())
+	}
+	connection, err := client.Connect(ctx, config, options...)
 	if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
+const peakDuration = 30 * time.Second
+
 func runPeak(ctx context.Context, t *trial) error {
-	_, usage, err := t.runMeasuredLoad(ctx, 30*time.Second, nil, nil)
+	_, usage, err := t.runMeasuredLoad(ctx, peakDuration, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ func ListScenarios() []Scenario {
 	return []Scenario{
 		{Name: "peak", Description: "T1: the whole peak load", loadsAllRegions: true, run: runPeak},
 		{Name: "hot-peak", Description: "T1: the hot region's share of the peak load", run: runPeak},
+		{Name: "hot-peak-agents", Description: "T1: the same through host agents, with 40 instances each", run: runPeakThroughAgents},
 		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
 		{Name: "renewals-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runRenewalsInManyNamespaces},
 		{Name: "mixed", Description: "T16: a tenth of the peak in 1,000 namespaces, with long names, reads, watches and waits", loadsAllRegions: true, run: runMixed},
@@ -84,6 +85,8 @@ func ListScenarios() []Scenario {
 			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runMove,
 		},
 		{Name: "handoff", Description: "leaders resign to the next or a named candidate; a client closes cleanly", run: runHandoff},
+		{Name: "holder-crash", Description: "T14: SIGKILL of holders behind a host agent, under a tenth of the peak", run: runHolderCrash},
+		{Name: "holder-crash-zookeeper", Description: "T14: the same kills on an idle ZooKeeper; needs Debian's zookeeper", run: runZooKeeperCrash},
 		{Name: "election-set", Description: "T15: 100 instances share 12,000 elections, and are redeployed one at a time", run: runElectionSet},
 		{Name: "saturation", Description: "a closed loop at capacity causes no election", run: runSaturation},
 		{Name: "overload", Description: "several times capacity, with retries, pollers and stalled watchers", run: runOverload},

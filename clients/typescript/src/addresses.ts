@@ -1,18 +1,14 @@
 import { lookup } from "node:dns/promises";
 import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Config, parseEndpoint } from "./config.js";
+import { type Config, parseEndpoint, type SocketAddress } from "./config.js";
 
 const LOOKUP_TIMEOUT_MS = 5000;
 /** Bounds the lookup of a name whose previous addresses can be used instead. */
 const REFRESH_TIMEOUT_MS = 200;
 
-/** One IP address of a configured endpoint. */
-export interface GatewayAddress {
-  description: string;
-  host: string;
-  port: number;
-}
+/** One address of a configured endpoint. */
+export type GatewayAddress = SocketAddress & { description: string };
 
 /** Expands endpoints to addresses. Node alone would stop at a frozen gateway, whose kernel accepts connections. */
 export class AddressResolver {
@@ -27,6 +23,7 @@ export class AddressResolver {
   /**
    * Returns all addresses in random order, and the causes of failed lookups. lastConnected comes last, because its
    * connection has just failed. It is still listed, because a load balancer may choose another gateway this time.
+   * Host agents precede all gateways, because only they release locks on exit.
    */
   async listAddresses(): Promise<{ addresses: GatewayAddress[]; lookupFailures: string[] }> {
     const { endpoints } = this.config;
@@ -41,13 +38,18 @@ export class AddressResolver {
     const addresses = endpoints
       .flatMap((endpoint) => this.#addressesByEndpoint.get(endpoint) ?? [])
       .map((address) => ({ address, key: address.description === this.lastConnected?.description ? 1 : Math.random() }))
-      .sort((a, b) => a.key - b.key)
+      .sort((a, b) => Number("path" in b.address) - Number("path" in a.address) || a.key - b.key)
       .map(({ address }) => address);
     return { addresses, lookupFailures };
   }
 
   async #lookUpEndpoint(endpoint: string): Promise<void> {
-    const { host, port } = parseEndpoint(endpoint);
+    const parsed = parseEndpoint(endpoint);
+    if ("path" in parsed) {
+      this.#addressesByEndpoint.set(endpoint, [{ ...parsed, description: endpoint }]);
+      return;
+    }
+    const { host, port } = parsed;
     const timeoutMs = this.#addressesByEndpoint.has(endpoint) ? REFRESH_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
     const ips = isIP(host) ? [host] : await this.#awaitLookup(endpoint, host, timeoutMs);
     if (ips.length === 0) throw new Error(`no address was found within ${timeoutMs} ms`);

@@ -3,7 +3,7 @@ import { Call, type CallHandlers } from "./call.js";
 import type { Channel } from "./channel.js";
 import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { MeridianError } from "./errors.js";
-import { type RequestFields, type Response, Status } from "./wire.js";
+import { Operation, type RequestFields, type Response, Status } from "./wire.js";
 
 /** An attachment ends this long before its deadline, to absorb the clock's resolution and timer latency. */
 const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
@@ -34,6 +34,7 @@ export interface AttachmentOptions {
   namespace: string;
   ttlMs: number;
   label: string;
+  releaseOnExit?: boolean;
   onRenewalDue(): void;
   onEnd(): void;
 }
@@ -134,10 +135,19 @@ export class Attachment {
     this.#scheduleMaintenance();
   }
 
+  /** Tells a host agent to close the attachment once this process has exited, or no longer to if it has ended. */
+  sendBinding(): void {
+    const { namespace, ttlMs, releaseOnExit } = this.options;
+    if (!releaseOnExit || !this.channel.processName || this.#endsAt === Infinity) return;
+    const binding = this.endCause ? {} : { process: this.channel.processName, attach: { nonce: this.#nonce, ttlMs } };
+    this.channel.sendRequest({ operation: Operation.BIND_SESSION, namespace, sessionId: this.id, ...binding });
+  }
+
   /** Ends the attachment without telling the server: the application may rely on the deadline while it stops. */
   end(cause: MeridianError): void {
     if (this.endCause) return;
     this.endCause = cause;
+    this.sendBinding();
     clearTimeout(this.#timer);
     this.options.onEnd();
     for (const dependent of this.dependents) dependent.handleAttachmentEnd(cause);
@@ -151,7 +161,10 @@ export class Attachment {
     const { namespace, ttlMs, label } = this.options;
     const now = readClock();
     Attachment.#lastCommandOfProcessAt = now;
-    if (this.#endsAt === Infinity) this.#endsAt = now + ttlMs - EXPIRY_MARGIN_MS;
+    if (this.#endsAt === Infinity) {
+      this.#endsAt = now + ttlMs - EXPIRY_MARGIN_MS;
+      this.sendBinding();
+    }
     const attach = this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label } : undefined;
     return Object.assign(request, { namespace, sessionId: this.id, incarnation: this.incarnation, attach });
   }

@@ -6,6 +6,7 @@ import type { Config } from "./config.js";
 import { type Connection, PING_ID } from "./connection.js";
 import { CertificateRejectedError, Dialer } from "./dial.js";
 import { MeridianError } from "./errors.js";
+import { readProcessName } from "./process.js";
 import type { RequestFields, Response } from "./wire.js";
 
 const MIN_REDIAL_DELAY_MS = 20;
@@ -19,6 +20,8 @@ type ResponseHandler = (response: Response, sentAt: number) => void;
 export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   /** The unfinished calls, which are sent again on each new connection. */
   readonly calls = new Set<{ transmit(): void; handleDisconnect(): void; cancel(error: MeridianError): void }>();
+  /** Names this process while the connection is to a host agent. */
+  processName: RequestFields["process"];
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
   readonly #dialer: Dialer;
@@ -93,6 +96,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     this.#dropConnection();
     this.#connection = connection;
     this.#hasConnected = true;
+    this.processName = connection.isLocal ? readProcessName() : undefined;
     connection.on("response", (response) => {
       const transmission = this.#transmissions.get(response.id);
       transmission?.handler(response, transmission.sentAt);

@@ -10,7 +10,10 @@ export interface TlsFiles {
 
 /** How to reach a cluster. */
 export interface Config {
-  /** Gateways as host:port, normally those of the local region. A host name stands for all of its addresses. */
+  /**
+   * Gateways as host:port, normally those of the local region. A host name stands for all of its addresses. unix:PATH
+   * names the socket of a host agent, which needs no TLS and is preferred to any gateway.
+   */
   endpoints: readonly string[];
   /** Omitting it selects plaintext. */
   tls?: TlsFiles;
@@ -43,11 +46,17 @@ export function readConfigFromEnvironment(): Config {
   return { endpoints };
 }
 
-/** Splits host:port, where an IPv6 host is in brackets. */
-export function parseEndpoint(endpoint: string): { host: string; port: number } {
+/** A gateway's TCP address, or the path of a host agent's socket. */
+export type SocketAddress = { host: string; port: number } | { path: string };
+
+/** Parses unix:PATH or host:port, where an IPv6 host is in brackets. */
+export function parseEndpoint(endpoint: string): SocketAddress {
+  const [, path] = /^unix:(.+)$/.exec(endpoint) ?? [];
+  if (path) return { path };
   const [, bracketedHost, plainHost, port] = /^(?:\[(.+)\]|([^:]+)):(\d+)$/.exec(endpoint) ?? [];
   const host = bracketedHost ?? plainHost;
-  if (!host) throw new MeridianError("INVALID_ARGUMENT", `endpoint ${JSON.stringify(endpoint)} must be host:port`);
+  if (!host)
+    throw new MeridianError("INVALID_ARGUMENT", `endpoint ${JSON.stringify(endpoint)} must be host:port or unix:PATH`);
   checkRange(`the port of endpoint ${endpoint}`, Number(port), 1, 65535);
   return { host, port: Number(port) };
 }

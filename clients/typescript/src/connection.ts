@@ -40,7 +40,11 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   #remainingBusyTicks = 0;
   #isEstablished = false;
 
-  constructor(private readonly socket: Socket) {
+  /** isLocal is true for a host agent. */
+  constructor(
+    private readonly socket: Socket,
+    readonly isLocal: boolean,
+  ) {
     super();
     let cause = new Error("the connection was closed");
     const ticker = setInterval(() => this.#checkLiveness(), TICK_MS);

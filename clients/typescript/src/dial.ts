@@ -53,7 +53,10 @@ export class Dialer {
         if (error instanceof SilentAddressError) attempts.push({ address, timeoutMs: 2 * timeoutMs });
       }
     }
-    const hint = this.config.tls ? "" : " (this client has no TLS configuration)";
+    const hint =
+      this.config.tls || addresses.every((address) => "path" in address)
+        ? ""
+        : " (this client has no TLS configuration)";
     const causes = [...failures.values(), ...lookupFailures].join("; ");
     if (lookupFailures.length > 0 || rejectedCount < addresses.length) throw new Error(causes + hint);
     throw new CertificateRejectedError(`TLS authentication failed at every address: ${causes}`);
@@ -65,13 +68,14 @@ export class Dialer {
  * DIAL_TIMEOUT_MS to reach this client's handshake.
  */
 function dialAddress(
-  { host, port }: GatewayAddress,
+  address: GatewayAddress,
   wrapSocket: SocketWrapper,
   silenceTimeoutMs: number,
   signal: AbortSignal,
 ): Promise<Connection> {
-  const socket = net.connect({ host, port, noDelay: true });
-  const connection = new Connection(wrapSocket(socket, host));
+  const isLocal = "path" in address;
+  const socket = isLocal ? net.connect({ path: address.path }) : net.connect({ ...address, noDelay: true });
+  const connection = new Connection(isLocal ? socket : wrapSocket(socket, address.host), isLocal);
   return new Promise((resolve, reject) => {
     function finishAttempt(error?: Error): void {
       clearTimeout(silenceTimer);

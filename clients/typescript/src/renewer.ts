@@ -19,7 +19,10 @@ export class Renewer {
   constructor(private readonly channel: Channel) {
     channel.on("event", (event) => this.#handleEvent(event));
     channel.on("connect", () => {
-      for (const attachment of this.attachments.values()) attachment.scheduleRenewal(0);
+      for (const attachment of this.attachments.values()) {
+        attachment.sendBinding();
+        attachment.scheduleRenewal(0);
+      }
     });
   }
 

@@ -20,6 +20,11 @@ export interface SessionOptions {
   ttlMs?: number;
   /** Names the session for operators, and as the successor of a release. */
   label?: string;
+  /**
+   * Lets a host agent free the locks as soon as this process has exited: true by default. Set it to false if work under
+   * a lock can outlive the process, as that of a child process can.
+   */
+  releaseOnExit?: boolean;
 }
 
 /** Acquires locks and renews them. It outlives the loss of its grants. Locks are not reentrant. */
@@ -32,10 +37,10 @@ export class Session {
   /** Use Client.createSession. activeSessions holds the session while it has attachments. */
   constructor(
     private readonly client: { channel: Channel; renewer: Renewer; activeSessions: Set<Session>; closed: AbortSignal },
-    { ttlMs = DEFAULT_TTL_MS, label = "" }: SessionOptions,
+    { ttlMs = DEFAULT_TTL_MS, label = "", releaseOnExit = true }: SessionOptions,
   ) {
     checkRange("ttlMs", ttlMs, MIN_TTL_MS, MAX_TTL_MS);
-    this.#options = { ttlMs, label: checkLabel(label) };
+    this.#options = { ttlMs, label: checkLabel(label), releaseOnExit };
   }
 
   /** Waits in the FIFO queue of "namespace/name". An array takes up to 32 locks of one namespace, all or none. */

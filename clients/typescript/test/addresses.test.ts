@@ -14,5 +14,5 @@ await test("a lookup that exceeds the refresh timeout updates the next list", as
   ip = "127.0.0.2";
   await resolver.listAddresses();
   await lookup;
-  assert.equal((await resolver.listAddresses()).addresses[0]?.host, ip);
+  assert.equal((await resolver.listAddresses()).addresses[0]?.description, `gateways.test:7401 (${ip})`);
 });
