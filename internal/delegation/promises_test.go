@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,6 +96,9 @@ func TestTakeoverWaitsForARaisedClockDrift(t *testing.T) {
 	f.stoppedGroups = []string{"a"}
 	f.runFor(2 * promiseDuration)
 	require.Equal(t, "a", f.findNamespace("a").Group)
+	require.True(t, slices.ContainsFunc(f.voters["w1"].BuildReport(f.now).Promises, func(promise *peerpb.PromiseReport) bool {
+		return promise.Group == "a" && !promise.Lapsed
+	}), "the witness's promise has lapsed")
 	f.runFor(promiseDuration)
 	require.NotEqual(t, "a", f.findNamespace("a").Group)
 }
