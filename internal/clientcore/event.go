@@ -5,8 +5,12 @@ import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 func (c *Core) handleEvent(event *meridianv1.Response) {
 	switch event.Event {
 	case meridianv1.Event_EVENT_GRANTED:
-		c.handleGrantEvent(event)
+		c.handleWaiterEvent(event)
 	case meridianv1.Event_EVENT_RESYNC:
+		if event.AcquireId != 0 {
+			c.handleWaiterEvent(event)
+			return
+		}
 		for _, a := range c.attachments {
 			if a.commands.length > 0 {
 				c.scheduleRenewal(a, c.now)
@@ -25,7 +29,8 @@ func (c *Core) handleEvent(event *meridianv1.Response) {
 	}
 }
 
-func (c *Core) handleGrantEvent(event *meridianv1.Response) {
+// handleWaiterEvent takes a grant, or answers a probe.
+func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 	a := c.attachmentsByID[event.SessionId]
 	if a == nil {
 		return
@@ -43,8 +48,10 @@ func (c *Core) handleGrantEvent(event *meridianv1.Response) {
 	case event.Incarnation > a.incarnation:
 		c.endAttachment(a, errIncarnationChanged)
 	default:
-		if isWaiting {
+		if isWaiting && event.Event == meridianv1.Event_EVENT_GRANTED {
 			acquisition.acceptGrant(event.Token)
+		} else if isWaiting {
+			c.transmit(&acquisition.call)
 		}
 		c.recordNotifications(a, event.NotificationCount, 1)
 	}

@@ -18,7 +18,7 @@ type acquisition struct {
 	key       acquisitionKey
 	namespace string
 	interrupt context.CancelCauseFunc
-	// changed holds an element after an EVENT_GRANTED or a Cancel.
+	// changed holds an element after a grant, a probe or a Cancel.
 	changed chan struct{}
 }
 

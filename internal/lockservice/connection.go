@@ -45,7 +45,7 @@ func (c *connection) receiveResponses(ctx context.Context, acquisitions *acquisi
 			return
 		}
 		for _, response := range responses {
-			if response.Event == meridianv1.Event_EVENT_GRANTED {
+			if response.Event != meridianv1.Event_EVENT_UNSPECIFIED {
 				acquisitions.notifyChange(acquisitionKey{response.SessionId, response.AcquireId})
 			} else {
 				c.deliverResponse(response)

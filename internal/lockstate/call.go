@@ -59,6 +59,12 @@ func (t *Table) applySessionCommand(c *call) {
 	isRenewed := t.renewPresence(index, c)
 	// isRenewed is local knowledge, so it replaces only the response.
 	t.executeCommand(&c.command, index)
+	if t.sessions.get(index).waiterCount > 0 {
+		t.scheduleCheck(index, t.roundDownToScan(c.Now.Add(staleTimeout+scanInterval)))
+	}
+	if c.response.Status == meridianv1.Status_STATUS_QUEUED {
+		t.retestClient(index, c)
+	}
 	if !isRenewed {
 		c.refuseExpired()
 	}

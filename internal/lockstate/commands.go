@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -56,6 +57,9 @@ func (t *rules) admitCommand(c *command, connection protocol.ConnectionID) (inde
 	}
 	isNew, owner.lastRequestID = owner.lastRequestID == 0, request.Id
 	owner.connection, owner.isDisconnected = connection, false
+	if owner.isStale {
+		t.finalizeTentativeGrants(index)
+	}
 	if request.Incarnation == 0 {
 		c.response.Incarnation = owner.incarnation
 	}
@@ -155,6 +159,8 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
 	case c.request.ExistingOnly, singleUseID != 0 && t.isUsedID(sessionIndex, singleUseID):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
+	case !isFree && !c.request.Wait && slices.ContainsFunc(c.lockSlots, t.isTentative):
+		c.refuseTentative()
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
 		if singleUseID != 0 && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
@@ -295,13 +301,14 @@ func (t *rules) markDisconnected(index sessionSlot) {
 	record := t.sessions.edit(index)
 	record.isDisconnected = true
 	record.notificationCount++
+	t.withdrawTentativeGrants(index)
 }
 
 // revokeHolder stops the renewals of a lock's holder. The holder may not hear of
 // it, so the lock stays held until the session expires.
 func (t *rules) revokeHolder(c *command) (isHeld bool) {
 	index := t.findHeldLock(c.request.Name, c.getToken())
-	if index == 0 {
+	if index == 0 || t.isTentative(index) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return false
 	}

@@ -101,6 +101,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < valueSequenceVersion && record.Lock != nil {
 			record.Lock.ValueSequence = 0
 		}
+		if version < tentativeGrantVersion && record.Session != nil {
+			record.Session.Stale, record.Session.FirstTentativeToken = false, 0
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -139,6 +142,7 @@ func (t *Table) loadSession(encoded *statepb.Session) error {
 	record.connection = protocol.ConnectionID(encoded.Connection)
 	record.lastRequestID, record.notificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.hasEnded, record.isRevoked, record.isDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
+	record.isStale, record.firstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)
 	return nil
 }

@@ -39,6 +39,7 @@ func TestMassExpiryHandsOnContendedLocksFirstAndSkipsEndedWaiters(t *testing.T) 
 	f.advanceClock(testTTL)
 	f.acquire(4, "contended")
 	f.apply(f.advanceClock(3 * time.Second)...)
+	f.answerProbe(4)
 
 	f.reclaim(10)
 	require.Len(t, f.events, 1)
@@ -86,6 +87,7 @@ func TestExpiryHandsOnElectionsFirst(t *testing.T) {
 	f.apply(f.advanceClock(3 * time.Second)...)
 
 	f.reclaim(1)
+	f.answerProbe(3)
 	require.EqualValues(t, 3, f.getLock("election").SessionId)
 }
 

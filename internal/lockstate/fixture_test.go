@@ -157,6 +157,10 @@ func (f *fixture) acquire(sessionID uint64, names ...string) *meridianv1.Respons
 	return f.write(buildAcquire(sessionID, true, names...))
 }
 
+func (f *fixture) answerProbe(sessionID uint64) {
+	f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, SessionId: sessionID})
+}
+
 func (f *fixture) getLock(name string) *meridianv1.LockState {
 	return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Name: name}).State
 }

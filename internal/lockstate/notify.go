@@ -23,17 +23,18 @@ func (t *Table) sendNotifications(context *Context) {
 	}
 	if context.Output != nil && context.getLeaseMilliseconds(t) > 0 {
 		for _, event := range t.grantEvents {
-			owner := t.sessions.get(event.session)
+			if event.isTentative {
+				t.probeWaiter(event.waiterKey, event.notificationCount, context)
+				t.probeNextWaiters(event.lock, context)
+				continue
+			}
 			context.event = meridianv1.Response{
-				Event: meridianv1.Event_EVENT_GRANTED, SessionId: owner.id, Incarnation: owner.incarnation,
-				AcquireId: event.acquireID, Token: int64(event.token), NotificationCount: event.notificationCount,
+				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: event.acquireID, Token: int64(event.token), NotificationCount: event.notificationCount,
 			}
-			if route := t.presences[event.session].route; route.Gateway != 0 {
-				context.Output.SendResponse(route, &context.event)
-			}
+			t.sendEvent(event.session, context)
 		}
 	}
-	t.changedNames = slices.Compact(t.changedNames)
+	t.changedNames = slices.DeleteFunc(slices.Compact(t.changedNames), func(name string) bool { return t.isTentative(t.findLock(name)) })
 	for _, name := range t.changedNames {
 		t.publishChange(context, name)
 	}
@@ -41,4 +42,13 @@ func (t *Table) sendNotifications(context *Context) {
 		t.publishPrefixChanges(context)
 	}
 	t.grantEvents, t.changedNames = t.grantEvents[:0], t.changedNames[:0]
+}
+
+// sendEvent addresses context.event to a session, and sends it if this replica leads and has a route.
+func (t *Table) sendEvent(index sessionSlot, context *Context) {
+	if route := t.presences[index].route; context.Output != nil && route.Gateway != 0 {
+		record := t.sessions.get(index)
+		context.event.SessionId, context.event.Incarnation = record.id, record.incarnation
+		context.Output.SendResponse(route, &context.event)
+	}
 }

@@ -35,6 +35,11 @@ type presence struct {
 	hasProbedWaiters bool
 	// probeDeadline is 0 unless the session has an unanswered probe.
 	probeDeadline clock.Instant
+	// earliestStaleTime is clock.Never while the client may be too slow for probes.
+	earliestStaleTime clock.Instant
+	// retestDeadline is clock.Never from a missed probe until the client queues again.
+	retestDeadline  clock.Instant
+	retestAcquireID uint64
 }
 
 func (p *presence) recordRenewal(now clock.Instant) {
@@ -137,7 +142,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	}
 	t.setScanTime(clock.Never)
 	earliestCheckTime := clock.Never
-	var expiredLeaders, expired, silent, overdue []sessionSlot
+	var expiredLeaders, expired, silent, overdue, stale []sessionSlot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
 			earliestCheckTime = min(earliestCheckTime, checkTime)
@@ -151,11 +156,14 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 		case context.Now < t.getExpiryTime(index, context.Drift) && record.lockCount+record.waiterCount == 0:
 			t.scheduleIdleCheck(index, context)
 		case context.Now < t.getExpiryTime(index, context.Drift):
-			if t.checkUnexpiredSession(index, context) && record.waiterCount > 0 && !record.isDisconnected {
+			if t.checkUnexpiredSession(index, context) && (record.waiterCount > 0 || record.firstTentativeToken != 0) && !record.isDisconnected {
 				silent = append(silent, index)
 			}
 			if version >= markVersion && t.checkRenewalOverdue(index, context.Now) {
 				overdue = append(overdue, index)
+			}
+			if version >= tentativeGrantVersion && t.checkBecameStale(index, context.Now) {
+				stale = append(stale, index)
 			}
 		case t.leadsElection(index):
 			known.isExpiring, expiredLeaders = true, append(expiredLeaders, index)
@@ -168,6 +176,9 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	expired = slices.Concat(expiredLeaders, expired)
 	if len(overdue) > 0 {
 		commands = append(commands, t.buildSilenceReport(overdue, context))
+	}
+	if len(stale) > 0 {
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(stale)}})
 	}
 	if len(silent) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(silent)}})
@@ -186,6 +197,9 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	} else if known := &t.presences[index]; !known.hasProbedWaiters {
 		known.hasProbedWaiters = true
 		t.probeWaiters(index, context)
+	}
+	if t.sessions.get(index).firstTentativeToken != 0 {
+		t.startProbeTimeout(index, context.Now) // A renewal or a new term has stopped it.
 	}
 	silenceTime := t.getSilenceTime(index)
 	if context.Now < silenceTime {

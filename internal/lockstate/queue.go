@@ -5,6 +5,7 @@ package lockstate
 // first in all of its queues and waits only for holders: there is no cycle.
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -18,9 +19,10 @@ const nameSeparator = "\x00"
 
 // grantEvent is a grant from a queue that its session has yet to be told about.
 type grantEvent struct {
-	session                      sessionSlot
-	acquireID, notificationCount uint64
-	token                        protocol.Token
+	waiterKey
+	notificationCount uint64
+	token             protocol.Token
+	isTentative       bool
 }
 
 func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] {
@@ -107,7 +109,10 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 	}
 	owner := t.sessions.edit(key.session)
 	owner.notificationCount++
-	t.grantEvents = append(t.grantEvents, grantEvent{key.session, key.acquireID, owner.notificationCount, token})
+	if owner.isStale {
+		owner.firstTentativeToken = cmp.Or(owner.firstTentativeToken, token)
+	}
+	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale})
 }
 
 // promoteSuccessor moves the first eligible single-lock waiter whose session has

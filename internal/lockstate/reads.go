@@ -11,7 +11,11 @@ func (t *Table) answerRead(c *call) {
 	case meridianv1.Operation_OPERATION_RENEW:
 		t.renewSessions(c)
 	case meridianv1.Operation_OPERATION_GET:
-		c.response.State = t.describeLock(request.Name, c.Region)
+		if index := t.findLock(request.Name); t.isTentative(index) {
+			c.refuseTentative()
+		} else {
+			c.response.State = t.describeSlot(index, request.Name, c.Region)
+		}
 	case meridianv1.Operation_OPERATION_WATCH:
 		t.answerWatch(c)
 	case meridianv1.Operation_OPERATION_POLL_PREFIX:
@@ -31,7 +35,7 @@ func (t *Table) answerRead(c *call) {
 
 func (t *Table) validateToken(c *call) {
 	index := t.findHeldLock(c.request.Name, c.getToken())
-	if index == 0 || c.getToken() == 0 {
+	if index == 0 || c.getToken() == 0 || t.isTentative(index) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
@@ -50,7 +54,7 @@ func (t *Table) describeSlot(index lockSlot, name, region string) *meridianv1.Lo
 	}
 	record := t.locks.get(index)
 	state.WaiterCount = record.waiterCount
-	if record.holder == 0 || t.sessions.get(record.holder).hasEnded {
+	if record.holder == 0 || t.sessions.get(record.holder).hasEnded || t.isTentative(index) {
 		return state
 	}
 	holder := t.sessions.get(record.holder)

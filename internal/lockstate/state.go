@@ -129,6 +129,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectSilentSession(index, context) }, func(*Table, sessionSlot) {})
 	case *statepb.Command_ReportSilence:
 		s.applySilenceReport(kind.ReportSilence, context.Now)
+	case *statepb.Command_SetStale:
+		s.applyToSessions(kind.SetStale, func(table *Table, index sessionSlot) { table.sessions.edit(index).isStale = true }, func(*Table, sessionSlot) {})
 	case *statepb.Command_Reclaim:
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_Freeze:

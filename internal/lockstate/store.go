@@ -2,6 +2,7 @@ package lockstate
 
 import (
 	"hash/maphash"
+	"iter"
 
 	"github.com/cinderholt/meridian/internal/invariant"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -19,15 +20,17 @@ type session struct {
 	connection        protocol.ConnectionID
 	lastRequestID     uint64
 	notificationCount uint64
-	ttlMilliseconds   uint32
-	label             cellSlot
-	usedAcquireIDs    cellSlot
+	// firstTentativeToken is 0 unless the session has tentative grants (tentative.go).
+	firstTentativeToken protocol.Token
+	ttlMilliseconds     uint32
+	label               cellSlot
+	usedAcquireIDs      cellSlot
 	// urgentLocks are released before otherLocks once the session has ended.
 	urgentLocks, otherLocks lockSlot
 	waiters                 waiterSlot
 	lockCount, waiterCount  uint32
 	// An ended session holds nothing, though its records may not be reclaimed yet.
-	hasEnded, isRevoked, isDisconnected bool
+	hasEnded, isRevoked, isDisconnected, isStale bool
 }
 
 // lock exists while it has a holder or waiters.
@@ -180,6 +183,10 @@ func (s *session) getLockList(isUrgent bool) *lockSlot {
 		return &s.urgentLocks
 	}
 	return &s.otherLocks
+}
+
+func (t *store) iterateHeldLocks(first lockSlot) iter.Seq[lockSlot] {
+	return iterateList(first, func(index lockSlot) lockSlot { return t.locks.get(index).holderLinks.next })
 }
 
 // setHolder records a new or restored grant of key.lock, which takes ownership of value.

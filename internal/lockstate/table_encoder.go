@@ -86,6 +86,7 @@ func (e *TableEncoder) writeSession(writer *recordWriter, index int) {
 		Incarnation: record.incarnation, LastRequestId: record.lastRequestID, NotificationCount: record.notificationCount,
 		TtlMs: record.ttlMilliseconds, Label: appendBytes(e.session.Label[:0], cells, record.label),
 		Ended: record.hasEnded, Revoked: record.isRevoked, Disconnected: record.isDisconnected,
+		Stale: record.isStale, FirstTentativeToken: int64(record.firstTentativeToken),
 		UsedAcquireIds: appendBytes(e.session.UsedAcquireIds[:0], cells, record.usedAcquireIDs),
 	}
 	e.record = statepb.Record{Session: &e.session}

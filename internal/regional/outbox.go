@@ -58,7 +58,7 @@ func (o *outbox) getReply(gateway lockstate.GatewayID) *pendingReply {
 }
 
 func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Response) {
-	if response.Event == meridianv1.Event_EVENT_GRANTED {
+	if response.NotificationCount != 0 { // A final or a tentative grant.
 		o.grantNotificationCount++
 	}
 	reply := o.getReply(route.Gateway)

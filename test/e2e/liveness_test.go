@@ -1,18 +1,23 @@
 package e2e
 
 import (
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
 func TestUnresponsiveClientsBlockNoLock(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})
+	c.runStep("frozen and dead candidates are passed over", testUnresponsiveCandidates)
 	c.runStep("leader changes do not prolong a frozen holder", testFrozenHolderUnderLeaderChanges)
 }
 
@@ -36,4 +41,42 @@ func testFrozenHolderUnderLeaderChanges(t *testing.T, c *testCluster) {
 	t.Logf("the lock was regranted %s after TTL + drift", regrantDelay)
 	require.Less(t, regrantDelay, maxRegrantDelay)
 	require.NoError(t, liveGrant.Context().Err())
+}
+
+func testUnresponsiveCandidates(t *testing.T, c *testCluster) {
+	const path = "us-east/candidates"
+	leader := c.acquireLock(usEast, path)
+	frozen := c.newCLI(usEast).startCommand("lock", path, "--", "true")
+	c.waitForWaiterCount(path, 1)
+	c.abandonHTTPAcquisition(path)
+	successor := c.startAcquire(c.newSession(usEast), path)
+	c.waitForWaiterCount(path, 3)
+	frozen.sendSignal(syscall.SIGSTOP)
+	time.Sleep(time.Second)
+
+	releasedAt := time.Now()
+	require.NoError(t, leader.Release(c.ctx))
+	grant := receiveValue(t, successor).requireGrant(t)
+	t.Logf("the handover took %s", time.Since(releasedAt))
+	// The simulator checks the exact bound. Without probes, the handover takes more than a TTL.
+	require.Less(t, time.Since(releasedAt), client.DefaultTTL/5)
+
+	frozen.sendSignal(syscall.SIGCONT)
+	c.waitForWaiterCount(path, 1)
+	require.NoError(t, grant.Release(c.ctx))
+	frozen.requireExit(0)
+}
+
+// abandonHTTPAcquisition leaves a waiter for path, in us-east, whose caller makes no further call.
+func (c *testCluster) abandonHTTPAcquisition(path string) {
+	settings := c.getSettings(usEast)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(c.t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+	defer httpClient.CloseIdleConnections()
+	service := meridianv1connect.NewLockServiceClient(httpClient, settings.HTTPURL)
+	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast})
+	require.NoError(c.t, err)
+	_, err = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: path, AcquireId: 1, WaitMs: 1})
+	require.Equal(c.t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
 }

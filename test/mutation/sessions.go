@@ -9,3 +9,13 @@ func init() {
 		{"mark-inherited-validity", "lockstate/marks.go", "known.isExpiring || known.isInherited", "known.isExpiring"},
 	}...)
 }
+
+// Without these, a grant that a client relies on could be withdrawn.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"TENTATIVE_SILENT", "lockstate/notify.go", "if event.isTentative {", "if false {"},
+		{"COMMAND_FINALIZES", "lockstate/commands.go", "t.finalizeTentativeGrants(index)", "owner.isStale = false"},
+		{"WITHDRAW_TENTATIVE", "lockstate/tentative.go", " && record.token >= holder.firstTentativeToken", ""},
+		{"TENTATIVE_HIDDEN", "lockstate/reads.go", ".hasEnded || t.isTentative(index)", ".hasEnded"},
+	}...)
+}

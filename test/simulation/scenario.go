@@ -58,6 +58,7 @@ var Directed = []Scenario{
 	{"exit-behind-agent", (*simulation).runExitBehindAgent},
 	{"dead-holder", (*simulation).runDeadHolder},
 	{"dead-holder-under-elections", (*simulation).runDeadHolderUnderElections},
+	{"frozen-waiters", (*simulation).runFrozenWaiters},
 	{"repeated-elections", (*simulation).runRepeatedElections},
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},
 

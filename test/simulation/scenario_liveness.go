@@ -36,3 +36,25 @@ func (s *simulation) runDeadHolderUnderElections() {
 	}
 	s.finishScript()
 }
+
+// runFrozenWaiters releases a lock whose first waiters have stopped with open connections.
+func (s *simulation) runFrozenWaiters() {
+	const maxHandoverDelay = 500 * time.Millisecond
+	s.configureScript(3, 1)
+	s.startScript()
+	held, isRegranted := s.holdLock("a", scriptDuration), false
+	for range 1 + s.random.IntN(3) {
+		s.requestLock("a", scriptDuration, func(*grant) {})
+		waiter := s.clients[len(s.clients)-1]
+		s.runFor(2 * exchangeTime)
+		waiter.isStopped = true
+	}
+	s.requestLock("b", scriptDuration, func(*grant) { isRegranted = true })
+	s.runFor(s.timing.MaxClockDrift.Stretch(maxHandoverDelay))
+	held.client.runStep(func() { held.release("") })
+	s.runFor(s.timing.MaxClockDrift.Stretch(maxHandoverDelay))
+	if !isRegranted {
+		s.failCheck(checkLiveness, "frozen waiters delayed the successor of %s by more than %s", held, maxHandoverDelay)
+	}
+	s.finishScript()
+}

@@ -116,14 +116,16 @@ export class Attachment {
     this.refusedCleanups.clear();
   }
 
-  handleGrantEvent(event: Response): void {
+  /** Takes a grant, or answers a probe, which has no token. */
+  handleWaiterEvent(event: Response): void {
     if (this.checkDeadline() === 0 || this.#hasEarlierIncarnation(event)) return;
     const waiter = this.waiters.get(event.acquireId);
     if (this.incarnation === 0n) {
       // An event carries no validity, and the attachment has none yet. A response has both.
       waiter?.transmit();
     } else if (this.#checkIncarnation(event)) {
-      waiter?.acceptGrant(event.token);
+      if (event.token === 0n) waiter?.transmit();
+      else waiter?.acceptGrant(event.token);
       this.#recordNotifications(event.notificationCount, 1n);
     }
   }

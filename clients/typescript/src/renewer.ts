@@ -60,8 +60,8 @@ export class Renewer {
   }
 
   #handleEvent(event: Response): void {
-    if (event.event === Event.GRANTED) {
-      this.attachments.get(event.sessionId)?.handleGrantEvent(event);
+    if (event.event === Event.GRANTED || (event.event === Event.RESYNC && event.acquireId !== 0n)) {
+      this.attachments.get(event.sessionId)?.handleWaiterEvent(event);
     } else if (event.event === Event.RESYNC) {
       for (const attachment of this.attachments.values()) {
         if (attachment.waiters.size > 0) attachment.scheduleRenewal(0);

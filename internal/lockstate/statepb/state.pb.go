@@ -156,6 +156,7 @@ type Command struct {
 	//	*Command_Surrender
 	//	*Command_Unfreeze
 	//	*Command_ReportSilence
+	//	*Command_SetStale
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +316,15 @@ func (x *Command) GetReportSilence() *SilenceReport {
 	return nil
 }
 
+func (x *Command) GetSetStale() *SessionList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetStale); ok {
+			return x.SetStale
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -380,6 +390,11 @@ type Command_ReportSilence struct {
 	ReportSilence *SilenceReport `protobuf:"bytes,60,opt,name=report_silence,json=reportSilence,proto3,oneof"`
 }
 
+type Command_SetStale struct {
+	// Makes grants to these waiting sessions tentative until their next command. From version 3.
+	SetStale *SessionList `protobuf:"bytes,61,opt,name=set_stale,json=setStale,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Adopt) isCommand_Kind() {}
@@ -405,6 +420,8 @@ func (*Command_Surrender) isCommand_Kind() {}
 func (*Command_Unfreeze) isCommand_Kind() {}
 
 func (*Command_ReportSilence) isCommand_Kind() {}
+
+func (*Command_SetStale) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -865,8 +882,12 @@ type Session struct {
 	// The IDs recorded for Request.single_use: the first and last ID of each range
 	// as little-endian uint64s, least recent range first. From version 2.
 	UsedAcquireIds []byte `protobuf:"bytes,13,opt,name=used_acquire_ids,json=usedAcquireIds,proto3" json:"used_acquire_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 3.
+	Stale bool `protobuf:"varint,60,opt,name=stale,proto3" json:"stale,omitempty"`
+	// If not 0, the session's grants with this token or a higher one are tentative. From version 3.
+	FirstTentativeToken int64 `protobuf:"varint,61,opt,name=first_tentative_token,json=firstTentativeToken,proto3" json:"first_tentative_token,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -988,6 +1009,20 @@ func (x *Session) GetUsedAcquireIds() []byte {
 		return x.UsedAcquireIds
 	}
 	return nil
+}
+
+func (x *Session) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *Session) GetFirstTentativeToken() int64 {
+	if x != nil {
+		return x.FirstTentativeToken
+	}
+	return 0
 }
 
 type Lock struct {
@@ -1238,7 +1273,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xcf\x05\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x8f\x06\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
@@ -1257,7 +1292,8 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	" \x01(\x06H\x00R\fstartHistory\x12<\n" +
 	"\tsurrender\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\tsurrender\x12:\n" +
 	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12J\n" +
-	"\x0ereport_silence\x18< \x01(\v2!.meridian.lockstate.SilenceReportH\x00R\rreportSilenceB\x06\n" +
+	"\x0ereport_silence\x18< \x01(\v2!.meridian.lockstate.SilenceReportH\x00R\rreportSilence\x12>\n" +
+	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStaleB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
@@ -1296,7 +1332,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
 	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
 	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
-	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\x8f\x03\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xd9\x03\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1313,7 +1349,9 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	" \x01(\bR\x05ended\x12\x18\n" +
 	"\arevoked\x18\v \x01(\bR\arevoked\x12\"\n" +
 	"\fdisconnected\x18\f \x01(\bR\fdisconnected\x12(\n" +
-	"\x10used_acquire_ids\x18\r \x01(\fR\x0eusedAcquireIds\"\xc3\x01\n" +
+	"\x10used_acquire_ids\x18\r \x01(\fR\x0eusedAcquireIds\x12\x14\n" +
+	"\x05stale\x18< \x01(\bR\x05stale\x122\n" +
+	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\"\xc3\x01\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1387,20 +1425,21 @@ var file_internal_lockstate_statepb_state_proto_depIdxs = []int32{
 	5,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
 	5,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
 	4,  // 10: meridian.lockstate.Command.report_silence:type_name -> meridian.lockstate.SilenceReport
-	3,  // 11: meridian.lockstate.SilenceReport.sessions:type_name -> meridian.lockstate.SessionList
-	7,  // 12: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	8,  // 13: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	9,  // 14: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	10, // 15: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	11, // 16: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	12, // 17: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	14, // 18: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	16, // 19: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	3,  // 12: meridian.lockstate.SilenceReport.sessions:type_name -> meridian.lockstate.SessionList
+	7,  // 13: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	8,  // 14: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	9,  // 15: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	10, // 16: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	11, // 17: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	12, // 18: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	14, // 19: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	16, // 20: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_lockstate_statepb_state_proto_init() }
@@ -1422,6 +1461,7 @@ func file_internal_lockstate_statepb_state_proto_init() {
 		(*Command_Surrender)(nil),
 		(*Command_Unfreeze)(nil),
 		(*Command_ReportSilence)(nil),
+		(*Command_SetStale)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,70 @@
+package lockstate
+
+// A grant to a frozen or dead waiter would block its lock for a TTL. So the leader logs
+// that a waiting session is stale once it has been silent for a moment, and a grant to a
+// stale session is tentative: the session holds the lock, but its client is not given the
+// token. It is asked to send the acquisition again. Any command of the session makes its
+// grants final. If the session is disconnected first, they are withdrawn.
+//
+// A withdrawal needs no expiry wait, because no client relies on a tentative grant:
+//
+//   - No event has its token. Guard TENTATIVE_SILENT.
+//   - A command makes the grants final before it is answered. Guard COMMAND_FINALIZES.
+//   - Tokens rise, and a stale session gets no final grant, so the tentative grants are exactly
+//     those from firstTentativeToken on. Guard WITHDRAW_TENTATIVE.
+//   - Nobody else sees it either, so it takes effect only when it becomes final. A watch
+//     skips it, and a get or a try is answered with RETRY. Guard TENTATIVE_HIDDEN.
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+const tentativeGrantVersion = 3
+
+// isTentative accepts the slot 0.
+func (t *rules) isTentative(index lockSlot) bool {
+	if index == 0 || t.locks.get(index).holder == 0 {
+		return false
+	}
+	record := t.locks.get(index)
+	holder := t.sessions.get(record.holder)
+	return holder.firstTentativeToken != 0 && record.token >= holder.firstTentativeToken && !holder.hasEnded
+}
+
+// takeTentativeGrants returns a session's tentative grants, which are final unless the caller releases them.
+func (t *rules) takeTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlot) {
+	holder := t.sessions.edit(sessionIndex)
+	if holder.firstTentativeToken == 0 {
+		return nil
+	}
+	for _, first := range [...]lockSlot{holder.urgentLocks, holder.otherLocks} {
+		for index := range t.iterateHeldLocks(first) {
+			if t.isTentative(index) {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	holder.firstTentativeToken = 0
+	return indexes
+}
+
+func (t *rules) finalizeTentativeGrants(sessionIndex sessionSlot) {
+	holder := t.sessions.edit(sessionIndex)
+	if holder.isStale = false; holder.firstTentativeToken != 0 {
+		t.advanceRevision() // A listing or a new watch may have seen these locks as free.
+	}
+	for _, index := range t.takeTentativeGrants(sessionIndex) {
+		t.onLockChange(index)
+	}
+}
+
+func (t *rules) withdrawTentativeGrants(sessionIndex sessionSlot) {
+	for _, index := range t.takeTentativeGrants(sessionIndex) {
+		t.releaseLock(index)
+	}
+	t.settleLocks()
+}
+
+func (c *command) refuseTentative() {
+	c.refuse(meridianv1.Status_STATUS_RETRY, "the lock is being granted to a waiter")
+}
