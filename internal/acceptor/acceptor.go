@@ -101,9 +101,9 @@ func (a *Acceptor) IsReportDue(globalLeader string, now clock.Instant) bool {
 }
 
 // SendReport reports to globalLeader. members is nil unless the host leads a regional group.
-func (a *Acceptor) SendReport(globalLeader string, members *meridianv1.GroupMembers, now clock.Instant) {
+func (a *Acceptor) SendReport(globalLeader string, members *meridianv1.GroupMembers, roundTrips []*peerpb.RoundTrip, now clock.Instant) {
 	report := a.BuildReport(now)
-	report.Members, a.reportedTo, a.reportedAt = members, globalLeader, now
+	report.Members, report.RoundTrips, a.reportedTo, a.reportedAt = members, roundTrips, globalLeader, now
 	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
 }
 

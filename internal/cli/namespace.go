@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,7 @@ import (
 func newNamespaceCommand() *cobra.Command {
 	return newParentCommand("namespace", "Create, list, move and delete namespaces",
 		newNamespaceCreateCommand(), newNamespaceListCommand(), newNamespaceDeleteCommand(),
-		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand())
+		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand(), newNamespaceSetFailoverCommand())
 }
 
 func newNamespaceCreateCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func newNamespaceCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&request.Region, "region", "", "region that owns the namespace (default: the gateway's)")
 	flags.StringVar(&request.Group, "group", "", "group that owns the namespace")
-	flags.StringSliceVar(&request.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all)")
+	flags.StringSliceVar(&request.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all, nearest first)")
 	policy := flags.String("policy", "", "any-peer, majority or pinned (default: any-peer with three or more regions, else majority)")
 	command.MarkFlagsMutuallyExclusive("region", "group")
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) (err error) {
@@ -101,5 +102,28 @@ If a lock is held, or the owner cannot be asked, the command needs --confirm.`,
 			return err
 		}
 		return call.printResult("namespace %s is deleted", name)
+	})
+}
+
+func newNamespaceSetFailoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set-failover NAMESPACE REGION,...|--nearest",
+		Short: "Replace the regions that may take a namespace over, in order of preference",
+		Args:  cobra.RangeArgs(1, 2),
+	}
+	isNearest := command.Flags().Bool("nearest", false, "allow every region, nearest first")
+	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
+		if *isNearest == (len(call.args) == 2) {
+			return newUsageError("set-failover needs either a list of regions or --nearest")
+		}
+		request, description := &meridianv1.SetFailoverRegions{Name: call.args[0]}, "the nearest healthy region"
+		if !*isNearest {
+			request.FailoverRegions = strings.Split(call.args[1], ",")
+			description = strings.Join(request.FailoverRegions, ", then ")
+		}
+		if _, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_SetFailoverRegions{SetFailoverRegions: request}}); err != nil {
+			return err
+		}
+		return call.printResult("namespace %s fails over to %s", request.Name, description)
 	})
 }

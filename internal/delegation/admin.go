@@ -30,6 +30,9 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if call.Request.GetAttestDestroyed().GetGroup() != "" && state.Version < tokenRangeVersion {
 		return nil, rejectPrecondition("a single group can be attested only once every node is upgraded")
 	}
+	if call.Request.GetSetFailoverRegions() != nil && state.Version < failoverVersion {
+		return nil, rejectPrecondition("failover regions can be changed only once every node is upgraded")
+	}
 	// Checked here, because voters of format version 1 would accept the entry.
 	if groups := state.listGroups(call.Request.GetDrainRegion().GetRegion()); len(groups) > 0 &&
 		!slices.ContainsFunc(groups, func(group *meridianv1.Group) bool { return !group.Destroyed }) {
@@ -96,6 +99,8 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 		return t.deleteNamespace(action.DeleteNamespace.Name)
 	case *meridianv1.AdminRequest_MoveNamespace:
 		return t.moveNamespace(action.MoveNamespace, newPlacement(t.State, command.Renewing))
+	case *meridianv1.AdminRequest_SetFailoverRegions:
+		return t.setFailoverRegions(action.SetFailoverRegions)
 	case *meridianv1.AdminRequest_DrainRegion:
 		return t.drainRegion(action.DrainRegion)
 	case *meridianv1.AdminRequest_AddGroup:

@@ -90,6 +90,9 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	} else {
 		p.planNamespaces()
 	}
+	if state.Version >= failoverVersion {
+		p.planRoundTrips()
+	}
 	return p.commands
 }
 

@@ -111,10 +111,8 @@ func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *pla
 	if isListed && request.CreationId != 0 && t.Directory.Namespaces[index].CreationId == request.CreationId {
 		return nil
 	}
-	for _, region := range request.FailoverRegions {
-		if _, rejection := t.resolveRegion(region); rejection != nil {
-			return rejection
-		}
+	if rejection := t.checkRegionsExist(request.FailoverRegions); rejection != nil {
+		return rejection
 	}
 	namespace, rejection := t.insertNamespace(request.Name, request.Policy, request.FailoverRegions)
 	if rejection != nil {
@@ -148,4 +146,22 @@ func (t *transition) deleteNamespace(name string) *Rejection {
 func (t *transition) completeDeletion(namespace *meridianv1.Namespace) {
 	clearOwner(namespace)
 	t.pruneTombstones()
+}
+
+func (s *State) checkRegionsExist(regions []string) *Rejection {
+	for _, region := range regions {
+		if _, rejection := s.resolveRegion(region); rejection != nil {
+			return rejection
+		}
+	}
+	return nil
+}
+
+func (t *transition) setFailoverRegions(request *meridianv1.SetFailoverRegions) *Rejection {
+	namespace, rejection := t.resolveNamespace(request.Name)
+	if rejection != nil {
+		return rejection
+	}
+	namespace.FailoverRegions = slices.Clone(request.FailoverRegions)
+	return t.checkRegionsExist(request.FailoverRegions)
 }

@@ -45,7 +45,8 @@ func (p *placement) selectLeastLoaded(groups []*meridianv1.Group, matches func(*
 
 // selectFailoverGroup returns the group that should take namespace, or "". The
 // home group is preferred within a failover region, and is the last candidate
-// if its region is not listed.
+// if its region is not listed. With no list, the home group is first, and then the
+// regions in the order of their round trips from it.
 func (p *placement) selectFailoverGroup(namespace *meridianv1.Namespace) string {
 	if p.state.checkEpochAvailable(namespace) != nil {
 		return ""
@@ -56,6 +57,14 @@ func (p *placement) selectFailoverGroup(namespace *meridianv1.Namespace) string 
 		return cmp.Or(p.selectLeastLoaded(groups, isAvailableHome), p.selectLeastLoaded(groups, isAvailable)).GetName()
 	}
 	if len(namespace.FailoverRegions) == 0 {
+		if home := p.selectLeastLoaded(p.state.Directory.Groups, isAvailableHome); home != nil {
+			return home.Name
+		}
+		for _, roundTrip := range p.state.getRoundTrips(namespace.HomeGroup) {
+			if name := selectAmong(p.state.listGroups(roundTrip.Region)); name != "" {
+				return name
+			}
+		}
 		return selectAmong(p.state.Directory.Groups)
 	}
 	for _, region := range namespace.FailoverRegions {

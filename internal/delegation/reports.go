@@ -25,8 +25,9 @@ const (
 // ReportTable holds the last report received from each acceptor.
 type ReportTable struct {
 	reports map[quorum.AcceptorID]receivedReport
-	// members has, by group, what its leader reported last.
-	members map[string]*meridianv1.GroupMembers
+	// members and roundTrips have, by group, what its leader reported last.
+	roundTrips map[string][]*peerpb.RoundTrip
+	members    map[string]*meridianv1.GroupMembers
 	// adoptedIndexes has, by group, the newest directory that it is known to have adopted.
 	adoptedIndexes map[string]protocol.DirectoryIndex
 }
@@ -40,7 +41,7 @@ type receivedReport struct {
 // NewReportTable returns an empty table.
 func NewReportTable() *ReportTable {
 	return &ReportTable{
-		reports: map[quorum.AcceptorID]receivedReport{},
+		reports: map[quorum.AcceptorID]receivedReport{}, roundTrips: map[string][]*peerpb.RoundTrip{},
 		members: map[string]*meridianv1.GroupMembers{}, adoptedIndexes: map[string]protocol.DirectoryIndex{},
 	}
 }
@@ -49,7 +50,7 @@ func NewReportTable() *ReportTable {
 func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorReport, now clock.Instant) (changed bool) {
 	r.adoptedIndexes[sender.Group] = max(r.adoptedIndexes[sender.Group], protocol.DirectoryIndex(report.GetDirectoryIndex()))
 	if report.GetMembers() != nil {
-		r.members[sender.Group] = report.Members
+		r.members[sender.Group], r.roundTrips[sender.Group] = report.Members, report.RoundTrips
 	}
 	entry := r.reports[sender]
 	if changed = !slices.EqualFunc(report.GetPromises(), entry.report.GetPromises(), (*peerpb.PromiseReport).EqualVT); changed {

@@ -162,6 +162,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		t.applyMoveBatch(action.MoveBatch)
 	case *Command_GrowTokenRanges:
 		t.growTokenRanges()
+	case *Command_SetRoundTrips:
+		t.setRoundTrips(action.SetRoundTrips)
 	case *Command_SetMembers:
 		t.setMembers(action.SetMembers)
 	case *Command_ReinstateVoter:

@@ -47,8 +47,10 @@ type State struct {
 	BranchId   uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	// During a verifying round: the further groups that a fencing round would await.
 	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,11,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each is sorted by duration. From version 2.
+	RoundTrips    []*GroupRoundTrips `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -158,6 +160,13 @@ func (x *State) GetConfiguredGroups() []*v1.RecoveryGroup {
 	return nil
 }
 
+func (x *State) GetRoundTrips() []*GroupRoundTrips {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
 // Command is one entry of the global log.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -186,6 +195,7 @@ type Command struct {
 	//	*Command_LowerLongestDuration
 	//	*Command_MoveBatch
 	//	*Command_GrowTokenRanges
+	//	*Command_SetRoundTrips
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -422,6 +432,15 @@ func (x *Command) GetGrowTokenRanges() bool {
 	return false
 }
 
+func (x *Command) GetSetRoundTrips() *GroupRoundTrips {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetRoundTrips); ok {
+			return x.SetRoundTrips
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -513,6 +532,10 @@ type Command_GrowTokenRanges struct {
 	GrowTokenRanges bool `protobuf:"varint,24,opt,name=grow_token_ranges,json=growTokenRanges,proto3,oneof"`
 }
 
+type Command_SetRoundTrips struct {
+	SetRoundTrips *GroupRoundTrips `protobuf:"bytes,60,opt,name=set_round_trips,json=setRoundTrips,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -553,6 +576,60 @@ func (*Command_MoveBatch) isCommand_Action() {}
 
 func (*Command_GrowTokenRanges) isCommand_Action() {}
 
+func (*Command_SetRoundTrips) isCommand_Action() {}
+
+type GroupRoundTrips struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	RoundTrips    []*peerpb.RoundTrip    `protobuf:"bytes,2,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRoundTrips) Reset() {
+	*x = GroupRoundTrips{}
+	mi := &file_internal_delegation_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRoundTrips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRoundTrips) ProtoMessage() {}
+
+func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delegation_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRoundTrips.ProtoReflect.Descriptor instead.
+func (*GroupRoundTrips) Descriptor() ([]byte, []int) {
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GroupRoundTrips) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupRoundTrips) GetRoundTrips() []*peerpb.RoundTrip {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
 type LeaseEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -564,7 +641,7 @@ type LeaseEpoch struct {
 
 func (x *LeaseEpoch) Reset() {
 	*x = LeaseEpoch{}
-	mi := &file_internal_delegation_state_proto_msgTypes[2]
+	mi := &file_internal_delegation_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +653,7 @@ func (x *LeaseEpoch) String() string {
 func (*LeaseEpoch) ProtoMessage() {}
 
 func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[2]
+	mi := &file_internal_delegation_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +666,7 @@ func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseEpoch.ProtoReflect.Descriptor instead.
 func (*LeaseEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LeaseEpoch) GetGroup() string {
@@ -625,7 +702,7 @@ type RenewingLease struct {
 
 func (x *RenewingLease) Reset() {
 	*x = RenewingLease{}
-	mi := &file_internal_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_delegation_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +714,7 @@ func (x *RenewingLease) String() string {
 func (*RenewingLease) ProtoMessage() {}
 
 func (x *RenewingLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_delegation_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +727,7 @@ func (x *RenewingLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewingLease.ProtoReflect.Descriptor instead.
 func (*RenewingLease) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewingLease) GetGroup() string {
@@ -677,7 +754,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_delegation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +766,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_delegation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +779,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdminCommand) GetCall() *peerpb.AdminCall {
@@ -732,7 +809,7 @@ type ExpireCommand struct {
 
 func (x *ExpireCommand) Reset() {
 	*x = ExpireCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_delegation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +821,7 @@ func (x *ExpireCommand) String() string {
 func (*ExpireCommand) ProtoMessage() {}
 
 func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_delegation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +834,7 @@ func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireCommand.ProtoReflect.Descriptor instead.
 func (*ExpireCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpireCommand) GetLease() *LeaseEpoch {
@@ -791,7 +868,7 @@ type AssignCommand struct {
 
 func (x *AssignCommand) Reset() {
 	*x = AssignCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_delegation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +880,7 @@ func (x *AssignCommand) String() string {
 func (*AssignCommand) ProtoMessage() {}
 
 func (x *AssignCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_delegation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +893,7 @@ func (x *AssignCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignCommand.ProtoReflect.Descriptor instead.
 func (*AssignCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AssignCommand) GetRenewing() []*RenewingLease {
@@ -838,7 +915,7 @@ type StartMoveCommand struct {
 
 func (x *StartMoveCommand) Reset() {
 	*x = StartMoveCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_delegation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +927,7 @@ func (x *StartMoveCommand) String() string {
 func (*StartMoveCommand) ProtoMessage() {}
 
 func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_delegation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +940,7 @@ func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveCommand.ProtoReflect.Descriptor instead.
 func (*StartMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StartMoveCommand) GetNamespace() string {
@@ -897,7 +974,7 @@ type AbortMoveCommand struct {
 
 func (x *AbortMoveCommand) Reset() {
 	*x = AbortMoveCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_delegation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +986,7 @@ func (x *AbortMoveCommand) String() string {
 func (*AbortMoveCommand) ProtoMessage() {}
 
 func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_delegation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +999,7 @@ func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMoveCommand.ProtoReflect.Descriptor instead.
 func (*AbortMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AbortMoveCommand) GetNamespace() string {
@@ -950,7 +1027,7 @@ type SetVotersCommand struct {
 
 func (x *SetVotersCommand) Reset() {
 	*x = SetVotersCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_delegation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1039,7 @@ func (x *SetVotersCommand) String() string {
 func (*SetVotersCommand) ProtoMessage() {}
 
 func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_delegation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1052,7 @@ func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
 func (*SetVotersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetVotersCommand) GetVoters() []*v1.Voter {
@@ -997,7 +1074,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_delegation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1086,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_delegation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1099,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
@@ -1048,7 +1125,7 @@ type StartTermCommand struct {
 
 func (x *StartTermCommand) Reset() {
 	*x = StartTermCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_delegation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1137,7 @@ func (x *StartTermCommand) String() string {
 func (*StartTermCommand) ProtoMessage() {}
 
 func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_delegation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1150,7 @@ func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTermCommand.ProtoReflect.Descriptor instead.
 func (*StartTermCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartTermCommand) GetTerm() uint64 {
@@ -1115,7 +1192,7 @@ type SetMembersCommand struct {
 
 func (x *SetMembersCommand) Reset() {
 	*x = SetMembersCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_delegation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1204,7 @@ func (x *SetMembersCommand) String() string {
 func (*SetMembersCommand) ProtoMessage() {}
 
 func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_delegation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1217,7 @@ func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
 func (*SetMembersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
@@ -1162,7 +1239,7 @@ type MoveBatchCommand struct {
 
 func (x *MoveBatchCommand) Reset() {
 	*x = MoveBatchCommand{}
-	mi := &file_internal_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_delegation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1251,7 @@ func (x *MoveBatchCommand) String() string {
 func (*MoveBatchCommand) ProtoMessage() {}
 
 func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_delegation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1264,7 @@ func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
 func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
-	return file_internal_delegation_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_delegation_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
@@ -1215,7 +1292,7 @@ var File_internal_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a%internal/peerpb/global_recovery.proto\x1a\x1ainternal/peerpb/peer.proto\"\xd7\x03\n" +
+	"\x1finternal/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a%internal/peerpb/global_recovery.proto\x1a\x1ainternal/peerpb/peer.proto\"\x9e\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1231,8 +1308,9 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"leaderTerm\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12G\n" +
-	"\x11configured_groups\x18\v \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\"\xc2\n" +
-	"\n" +
+	"\x11configured_groups\x18\v \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12E\n" +
+	"\vround_trips\x18< \x03(\v2$.meridian.delegation.GroupRoundTripsR\n" +
+	"roundTrips\"\x92\v\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1263,8 +1341,13 @@ const file_internal_delegation_state_proto_rawDesc = "" +
 	"\x16lower_longest_duration\x18\x16 \x01(\x04H\x00R\x14lowerLongestDuration\x12F\n" +
 	"\n" +
 	"move_batch\x18\x17 \x01(\v2%.meridian.delegation.MoveBatchCommandH\x00R\tmoveBatch\x12,\n" +
-	"\x11grow_token_ranges\x18\x18 \x01(\bH\x00R\x0fgrowTokenRangesB\b\n" +
-	"\x06action\"e\n" +
+	"\x11grow_token_ranges\x18\x18 \x01(\bH\x00R\x0fgrowTokenRanges\x12N\n" +
+	"\x0fset_round_trips\x18< \x01(\v2$.meridian.delegation.GroupRoundTripsH\x00R\rsetRoundTripsB\b\n" +
+	"\x06action\"b\n" +
+	"\x0fGroupRoundTrips\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x129\n" +
+	"\vround_trips\x18\x02 \x03(\v2\x18.meridian.peer.RoundTripR\n" +
+	"roundTrips\"e\n" +
 	"\n" +
 	"LeaseEpoch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
@@ -1319,69 +1402,74 @@ func file_internal_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_delegation_state_proto_rawDescData
 }
 
-var file_internal_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
 	(*Command)(nil),                // 1: meridian.delegation.Command
-	(*LeaseEpoch)(nil),             // 2: meridian.delegation.LeaseEpoch
-	(*RenewingLease)(nil),          // 3: meridian.delegation.RenewingLease
-	(*AdminCommand)(nil),           // 4: meridian.delegation.AdminCommand
-	(*ExpireCommand)(nil),          // 5: meridian.delegation.ExpireCommand
-	(*AssignCommand)(nil),          // 6: meridian.delegation.AssignCommand
-	(*StartMoveCommand)(nil),       // 7: meridian.delegation.StartMoveCommand
-	(*AbortMoveCommand)(nil),       // 8: meridian.delegation.AbortMoveCommand
-	(*SetVotersCommand)(nil),       // 9: meridian.delegation.SetVotersCommand
-	(*FinishRestoreCommand)(nil),   // 10: meridian.delegation.FinishRestoreCommand
-	(*StartTermCommand)(nil),       // 11: meridian.delegation.StartTermCommand
-	(*SetMembersCommand)(nil),      // 12: meridian.delegation.SetMembersCommand
-	(*MoveBatchCommand)(nil),       // 13: meridian.delegation.MoveBatchCommand
-	(*v1.Directory)(nil),           // 14: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 15: meridian.v1.Voter
-	(*v1.RecoveryGroup)(nil),       // 16: meridian.v1.RecoveryGroup
-	(*peerpb.NamespaceReport)(nil), // 17: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 18: meridian.peer.LogRegistration
-	(*peerpb.RecoveryReport)(nil),  // 19: meridian.peer.RecoveryReport
-	(v1.Policy)(0),                 // 20: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 21: meridian.peer.AdminCall
-	(*v1.Group)(nil),               // 22: meridian.v1.Group
+	(*GroupRoundTrips)(nil),        // 2: meridian.delegation.GroupRoundTrips
+	(*LeaseEpoch)(nil),             // 3: meridian.delegation.LeaseEpoch
+	(*RenewingLease)(nil),          // 4: meridian.delegation.RenewingLease
+	(*AdminCommand)(nil),           // 5: meridian.delegation.AdminCommand
+	(*ExpireCommand)(nil),          // 6: meridian.delegation.ExpireCommand
+	(*AssignCommand)(nil),          // 7: meridian.delegation.AssignCommand
+	(*StartMoveCommand)(nil),       // 8: meridian.delegation.StartMoveCommand
+	(*AbortMoveCommand)(nil),       // 9: meridian.delegation.AbortMoveCommand
+	(*SetVotersCommand)(nil),       // 10: meridian.delegation.SetVotersCommand
+	(*FinishRestoreCommand)(nil),   // 11: meridian.delegation.FinishRestoreCommand
+	(*StartTermCommand)(nil),       // 12: meridian.delegation.StartTermCommand
+	(*SetMembersCommand)(nil),      // 13: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 14: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 15: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 16: meridian.v1.Voter
+	(*v1.RecoveryGroup)(nil),       // 17: meridian.v1.RecoveryGroup
+	(*peerpb.NamespaceReport)(nil), // 18: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 19: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 20: meridian.peer.RecoveryReport
+	(*peerpb.RoundTrip)(nil),       // 21: meridian.peer.RoundTrip
+	(v1.Policy)(0),                 // 22: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 23: meridian.peer.AdminCall
+	(*v1.Group)(nil),               // 24: meridian.v1.Group
 }
 var file_internal_delegation_state_proto_depIdxs = []int32{
-	14, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	15, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
-	16, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	4,  // 3: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
-	2,  // 4: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
-	5,  // 5: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
-	2,  // 6: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
-	6,  // 7: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
-	7,  // 8: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
-	8,  // 9: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	17, // 10: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
-	9,  // 11: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
-	10, // 12: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	18, // 13: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	11, // 14: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
-	19, // 15: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
-	12, // 16: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	13, // 17: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	20, // 18: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	20, // 19: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	21, // 20: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	3,  // 21: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	2,  // 22: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	3,  // 23: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 24: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	15, // 25: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	16, // 26: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	22, // 27: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	17, // 28: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	8,  // 29: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	7,  // 30: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	15, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	16, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	17, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	2,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	5,  // 4: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
+	3,  // 5: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
+	6,  // 6: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
+	3,  // 7: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
+	7,  // 8: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
+	8,  // 9: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
+	9,  // 10: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
+	18, // 11: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	10, // 12: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
+	11, // 13: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
+	19, // 14: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	12, // 15: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	20, // 16: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	13, // 17: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	14, // 18: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	2,  // 19: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	21, // 20: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	22, // 21: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	22, // 22: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	23, // 23: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	4,  // 24: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	3,  // 25: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	4,  // 26: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	4,  // 27: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	16, // 28: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	17, // 29: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	24, // 30: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	18, // 31: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	9,  // 32: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	8,  // 33: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_delegation_state_proto_init() }
@@ -1410,6 +1498,7 @@ func file_internal_delegation_state_proto_init() {
 		(*Command_LowerLongestDuration)(nil),
 		(*Command_MoveBatch)(nil),
 		(*Command_GrowTokenRanges)(nil),
+		(*Command_SetRoundTrips)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1417,7 +1506,7 @@ func file_internal_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delegation_state_proto_rawDesc), len(file_internal_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

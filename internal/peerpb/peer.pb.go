@@ -1531,6 +1531,7 @@ type AcceptorReport struct {
 	DirectoryIndex uint64 `protobuf:"varint,21,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	// Set by the leader of a regional group.
 	Members       *v1.GroupMembers `protobuf:"bytes,22,opt,name=members,proto3" json:"members,omitempty"`
+	RoundTrips    []*RoundTrip     `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1594,66 @@ func (x *AcceptorReport) GetMembers() *v1.GroupMembers {
 	return nil
 }
 
+func (x *AcceptorReport) GetRoundTrips() []*RoundTrip {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+// RoundTrip is the usual time until a region answers a lease renewal.
+type RoundTrip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	DurationMs    uint32                 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundTrip) Reset() {
+	*x = RoundTrip{}
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundTrip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundTrip) ProtoMessage() {}
+
+func (x *RoundTrip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
+func (*RoundTrip) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RoundTrip) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RoundTrip) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 type PromiseReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1613,7 +1674,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1686,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1699,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -1704,7 +1765,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1777,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1790,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -1784,7 +1845,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1857,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1870,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -1875,7 +1936,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1948,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1961,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -1966,7 +2027,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2039,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2052,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2048,7 +2109,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2121,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2134,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2124,7 +2185,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2197,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2210,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2280,12 +2341,18 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\xcc\x01\n" +
+	"durationMs\"\x87\x02\n" +
 	"\x0eAcceptorReport\x128\n" +
 	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12'\n" +
 	"\x0fdirectory_index\x18\x15 \x01(\x04R\x0edirectoryIndex\x123\n" +
-	"\amembers\x18\x16 \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\"\xdf\x01\n" +
+	"\amembers\x18\x16 \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x129\n" +
+	"\vround_trips\x18< \x03(\v2\x18.meridian.peer.RoundTripR\n" +
+	"roundTrips\"D\n" +
+	"\tRoundTrip\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\rR\n" +
+	"durationMs\"\xdf\x01\n" +
 	"\rPromiseReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -2366,7 +2433,7 @@ func file_internal_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -2385,75 +2452,77 @@ var file_internal_peerpb_peer_proto_goTypes = []any{
 	(*LeaseReply)(nil),            // 14: meridian.peer.LeaseReply
 	(*LeaseGrant)(nil),            // 15: meridian.peer.LeaseGrant
 	(*AcceptorReport)(nil),        // 16: meridian.peer.AcceptorReport
-	(*PromiseReport)(nil),         // 17: meridian.peer.PromiseReport
-	(*NamespaceReport)(nil),       // 18: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 19: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 20: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 21: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 22: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 23: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 24: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 25: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 26: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 27: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 28: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 29: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 30: meridian.peer.WallClockReply
-	(*v1.LockState)(nil),          // 31: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 32: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 33: meridian.peer.Challenge
-	(v1.Policy)(0),                // 34: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 35: meridian.v1.GroupMembers
-	(*v1.AdminRequest)(nil),       // 36: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 37: meridian.v1.Response
+	(*RoundTrip)(nil),             // 17: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 18: meridian.peer.PromiseReport
+	(*NamespaceReport)(nil),       // 19: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 20: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 21: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 22: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 23: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 24: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 25: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 26: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 27: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 28: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 29: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 30: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 31: meridian.peer.WallClockReply
+	(*v1.LockState)(nil),          // 32: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 33: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 34: meridian.peer.Challenge
+	(v1.Policy)(0),                // 35: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 36: meridian.v1.GroupMembers
+	(*v1.AdminRequest)(nil),       // 37: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 38: meridian.v1.Response
 }
 var file_internal_peerpb_peer_proto_depIdxs = []int32{
-	24, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	24, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	25, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	25, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	25, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	26, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	7,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	8,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
 	10, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
 	11, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
 	12, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	26, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	27, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	13, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	14, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
 	16, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	18, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	20, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	21, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	22, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	23, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	19, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	19, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	21, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	22, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	23, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	24, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	20, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	6,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	27, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	28, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	29, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	30, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	26, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
+	28, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	29, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	30, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	31, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	27, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
 	5,  // 25: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
 	1,  // 26: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
 	2,  // 27: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
 	9,  // 28: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	31, // 29: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	32, // 30: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	33, // 31: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	32, // 29: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	33, // 30: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	34, // 31: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
 	15, // 32: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
 	15, // 33: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	34, // 34: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	17, // 35: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	35, // 36: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	34, // 37: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 38: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	36, // 39: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	37, // 40: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	35, // 34: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	18, // 35: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	36, // 36: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	17, // 37: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	35, // 38: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 39: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	37, // 40: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	38, // 41: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_peer_proto_init() }
@@ -2494,7 +2563,7 @@ func file_internal_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_peer_proto_rawDesc), len(file_internal_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -228,16 +228,9 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 func validateAdminAction(request *meridianv1.AdminRequest) error {
 	switch action := request.Action.(type) {
 	case *meridianv1.AdminRequest_CreateNamespace:
-		regions := action.CreateNamespace.GetFailoverRegions()
-		if len(regions) > maxFailoverRegions {
-			return fmt.Errorf("the number of failover_regions (%d) must not exceed %d", len(regions), maxFailoverRegions)
-		}
-		for _, region := range regions {
-			if err := validateIdentifier("failover region", region); err != nil {
-				return err
-			}
-		}
-		return validatePlacement(action.CreateNamespace)
+		return cmp.Or(validateFailoverRegions(action.CreateNamespace.GetFailoverRegions()), validatePlacement(action.CreateNamespace))
+	case *meridianv1.AdminRequest_SetFailoverRegions:
+		return cmp.Or(validateFailoverRegions(action.SetFailoverRegions.GetFailoverRegions()), ValidateNamespace(action.SetFailoverRegions.GetName()))
 	case *meridianv1.AdminRequest_MoveNamespace:
 		return validatePlacement(action.MoveNamespace)
 	case *meridianv1.AdminRequest_DeleteNamespace:
@@ -256,6 +249,18 @@ func validateAdminAction(request *meridianv1.AdminRequest) error {
 		return validateIdentifier("node", action.RemoveMember.GetNode())
 	case *meridianv1.AdminRequest_TransferLeadership:
 		return validateIdentifier("node", action.TransferLeadership.GetNode())
+	}
+	return nil
+}
+
+func validateFailoverRegions(regions []string) error {
+	if len(regions) > maxFailoverRegions {
+		return fmt.Errorf("the number of failover_regions (%d) must not exceed %d", len(regions), maxFailoverRegions)
+	}
+	for _, region := range regions {
+		if err := validateIdentifier("failover region", region); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -47,9 +47,9 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 		// The terms name the replicas of another log, which may still run and renew leases.
 	case r.leadership != nil:
 		members := &meridianv1.GroupMembers{Nodes: r.listVotingMembers(), LogId: r.state.LogID(), Index: r.member.Membership().Index}
-		host.SendReport(host.globalLeader, members, now)
+		host.SendReport(host.globalLeader, members, r.leases.roundTrips.listRoundTrips(), now)
 	case host.IsNamed():
-		host.SendReport(host.globalLeader, nil, now)
+		host.SendReport(host.globalLeader, nil, nil, now)
 	}
 }
 

@@ -36,6 +36,7 @@ type leaseTracker struct {
 	requestedAt        clock.Instant
 	directoryQueriedAt clock.Instant
 	byPolicy           [lockstate.PolicyCount]leaseState
+	roundTrips         roundTripTable
 }
 
 type leaseState struct {
@@ -207,6 +208,9 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		r.queryDirectory(sender)
 	}
 	sentAt := clock.Instant(reply.SentAt)
+	if sender.Group != "" {
+		r.leases.roundTrips.recordSample(r.environment.Config().FindNode(sender.Node).Region, r.environment.Now().Sub(sentAt))
+	}
 	for _, grant := range reply.Leases {
 		lease := r.findAdoptedLease(grant)
 		if lease == nil {

@@ -74,7 +74,7 @@ func Open(environment actor.Environment, fs vfs.FS, tuning replication.Tuning) (
 		group:     node.Group,
 		state:     lockstate.New(),
 		directory: directory.NewFollower(environment),
-		leases:    leaseTracker{bootID: environment.Random().Uint64()},
+		leases:    leaseTracker{bootID: environment.Random().Uint64(), roundTrips: roundTripTable{}},
 		outbox:    newOutbox(environment),
 	}
 	r.environment = logScopedEnvironment{environment, r}

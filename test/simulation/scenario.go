@@ -62,6 +62,7 @@ var Directed = []Scenario{
 	{"repeated-elections", (*simulation).runRepeatedElections},
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},
 
+	{"nearest-failover", (*simulation).runNearestFailover},
 	{"cut-off-owner", (*simulation).runCutOffOwner},
 	{"holder-of-lapsing-owner", (*simulation).runHolderOfLapsingOwner},
 	{"renewal-races-revocation", (*simulation).runRenewalRacesRevocation},

@@ -58,3 +58,29 @@ func (s *simulation) runFrozenWaiters() {
 	}
 	s.finishScript()
 }
+
+// runNearestFailover cuts off the owner, whose links to all but one region are long.
+func (s *simulation) runNearestFailover() {
+	s.configureScript(3, 1, 1)
+	s.startScript()
+	nearest := drawItem(s.random, "b", "c")
+	for fromIndex, from := range s.nodes {
+		for toIndex, to := range s.nodes {
+			if from.Region == "a" && to.Region != "a" && to.Region != nearest {
+				s.network.links[fromIndex][toIndex].delay = exchangeTime
+			}
+		}
+	}
+	// Restarted replicas have no earlier measurements.
+	for _, n := range s.groups[0].nodes {
+		n.kill(s.now + exchangeTime)
+	}
+	s.waitForPromiseExpiry()
+	owner := s.selectRegion("a")
+	s.separateNodes(owner, ^owner, allKinds)
+	s.waitForOwner("b", "c")
+	if group := s.getScriptNamespace().Group; group != nearest {
+		s.failCheck(checkLiveness, "the namespace failed over to %s, expected the nearest region, %s", group, nearest)
+	}
+	s.finishScript()
+}

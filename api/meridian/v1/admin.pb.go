@@ -94,6 +94,7 @@ type AdminRequest struct {
 	//	*AdminRequest_RemoveGroup
 	//	*AdminRequest_SetDuration
 	//	*AdminRequest_AttestDestroyed
+	//	*AdminRequest_SetFailoverRegions
 	//	*AdminRequest_AddMember
 	//	*AdminRequest_RemoveMember
 	//	*AdminRequest_TransferLeadership
@@ -243,6 +244,15 @@ func (x *AdminRequest) GetAttestDestroyed() *AttestDestroyed {
 	return nil
 }
 
+func (x *AdminRequest) GetSetFailoverRegions() *SetFailoverRegions {
+	if x != nil {
+		if x, ok := x.Action.(*AdminRequest_SetFailoverRegions); ok {
+			return x.SetFailoverRegions
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetAddMember() *AddMember {
 	if x != nil {
 		if x, ok := x.Action.(*AdminRequest_AddMember); ok {
@@ -329,6 +339,10 @@ type AdminRequest_AttestDestroyed struct {
 	AttestDestroyed *AttestDestroyed `protobuf:"bytes,12,opt,name=attest_destroyed,json=attestDestroyed,proto3,oneof"`
 }
 
+type AdminRequest_SetFailoverRegions struct {
+	SetFailoverRegions *SetFailoverRegions `protobuf:"bytes,60,opt,name=set_failover_regions,json=setFailoverRegions,proto3,oneof"`
+}
+
 type AdminRequest_AddMember struct {
 	// For the leader of either tier.
 	AddMember *AddMember `protobuf:"bytes,13,opt,name=add_member,json=addMember,proto3,oneof"`
@@ -368,6 +382,8 @@ func (*AdminRequest_RemoveGroup) isAdminRequest_Action() {}
 func (*AdminRequest_SetDuration) isAdminRequest_Action() {}
 
 func (*AdminRequest_AttestDestroyed) isAdminRequest_Action() {}
+
+func (*AdminRequest_SetFailoverRegions) isAdminRequest_Action() {}
 
 func (*AdminRequest_AddMember) isAdminRequest_Action() {}
 
@@ -649,6 +665,59 @@ func (x *MoveNamespace) GetPolicy() Policy {
 	return Policy_POLICY_UNSPECIFIED
 }
 
+// SetFailoverRegions replaces Namespace.failover_regions. It moves nothing.
+type SetFailoverRegions struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FailoverRegions []string               `protobuf:"bytes,2,rep,name=failover_regions,json=failoverRegions,proto3" json:"failover_regions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetFailoverRegions) Reset() {
+	*x = SetFailoverRegions{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetFailoverRegions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetFailoverRegions) ProtoMessage() {}
+
+func (x *SetFailoverRegions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetFailoverRegions.ProtoReflect.Descriptor instead.
+func (*SetFailoverRegions) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetFailoverRegions) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetFailoverRegions) GetFailoverRegions() []string {
+	if x != nil {
+		return x.FailoverRegions
+	}
+	return nil
+}
+
 type DrainRegion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -660,7 +729,7 @@ type DrainRegion struct {
 
 func (x *DrainRegion) Reset() {
 	*x = DrainRegion{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +741,7 @@ func (x *DrainRegion) String() string {
 func (*DrainRegion) ProtoMessage() {}
 
 func (x *DrainRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +754,7 @@ func (x *DrainRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegion.ProtoReflect.Descriptor instead.
 func (*DrainRegion) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainRegion) GetRegion() string {
@@ -712,7 +781,7 @@ type AddGroup struct {
 
 func (x *AddGroup) Reset() {
 	*x = AddGroup{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +793,7 @@ func (x *AddGroup) String() string {
 func (*AddGroup) ProtoMessage() {}
 
 func (x *AddGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +806,7 @@ func (x *AddGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroup.ProtoReflect.Descriptor instead.
 func (*AddGroup) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddGroup) GetName() string {
@@ -763,7 +832,7 @@ type RemoveGroup struct {
 
 func (x *RemoveGroup) Reset() {
 	*x = RemoveGroup{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +844,7 @@ func (x *RemoveGroup) String() string {
 func (*RemoveGroup) ProtoMessage() {}
 
 func (x *RemoveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +857,7 @@ func (x *RemoveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroup.ProtoReflect.Descriptor instead.
 func (*RemoveGroup) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveGroup) GetName() string {
@@ -807,7 +876,7 @@ type SetDuration struct {
 
 func (x *SetDuration) Reset() {
 	*x = SetDuration{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +888,7 @@ func (x *SetDuration) String() string {
 func (*SetDuration) ProtoMessage() {}
 
 func (x *SetDuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +901,7 @@ func (x *SetDuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuration.ProtoReflect.Descriptor instead.
 func (*SetDuration) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetDuration) GetDurationMs() uint32 {
@@ -855,7 +924,7 @@ type AttestDestroyed struct {
 
 func (x *AttestDestroyed) Reset() {
 	*x = AttestDestroyed{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +936,7 @@ func (x *AttestDestroyed) String() string {
 func (*AttestDestroyed) ProtoMessage() {}
 
 func (x *AttestDestroyed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +949,7 @@ func (x *AttestDestroyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestDestroyed.ProtoReflect.Descriptor instead.
 func (*AttestDestroyed) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttestDestroyed) GetVoter() string {
@@ -913,7 +982,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +994,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1007,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddMember) GetNode() string {
@@ -957,7 +1026,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1038,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1051,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMember) GetNode() string {
@@ -1002,7 +1071,7 @@ type TransferLeadership struct {
 
 func (x *TransferLeadership) Reset() {
 	*x = TransferLeadership{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1083,7 @@ func (x *TransferLeadership) String() string {
 func (*TransferLeadership) ProtoMessage() {}
 
 func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1096,7 @@ func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadership.ProtoReflect.Descriptor instead.
 func (*TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferLeadership) GetNode() string {
@@ -1045,7 +1114,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1126,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1139,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 // AttestDiskCurrent states that a recovering node's disk was not restored or
@@ -1083,7 +1152,7 @@ type AttestDiskCurrent struct {
 
 func (x *AttestDiskCurrent) Reset() {
 	*x = AttestDiskCurrent{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1164,7 @@ func (x *AttestDiskCurrent) String() string {
 func (*AttestDiskCurrent) ProtoMessage() {}
 
 func (x *AttestDiskCurrent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1177,7 @@ func (x *AttestDiskCurrent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestDiskCurrent.ProtoReflect.Descriptor instead.
 func (*AttestDiskCurrent) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type AdminResponse struct {
@@ -1121,7 +1190,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1202,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1215,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResponse) GetDirectory() *Directory {
@@ -1191,7 +1260,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1272,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1285,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetNode() string {
@@ -1326,7 +1395,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1407,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1420,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -1401,7 +1470,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1482,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1495,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -1477,7 +1546,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1558,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1571,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -1580,7 +1649,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1661,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1674,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -1653,7 +1722,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1734,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1747,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -1743,7 +1812,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1824,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1837,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -1810,7 +1879,7 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\"\xab\b\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\"\x80\t\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12\x14\n" +
@@ -1824,7 +1893,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\fremove_group\x18\n" +
 	" \x01(\v2\x18.meridian.v1.RemoveGroupH\x00R\vremoveGroup\x12=\n" +
 	"\fset_duration\x18\v \x01(\v2\x18.meridian.v1.SetDurationH\x00R\vsetDuration\x12I\n" +
-	"\x10attest_destroyed\x18\f \x01(\v2\x1c.meridian.v1.AttestDestroyedH\x00R\x0fattestDestroyed\x127\n" +
+	"\x10attest_destroyed\x18\f \x01(\v2\x1c.meridian.v1.AttestDestroyedH\x00R\x0fattestDestroyed\x12S\n" +
+	"\x14set_failover_regions\x18< \x01(\v2\x1f.meridian.v1.SetFailoverRegionsH\x00R\x12setFailoverRegions\x127\n" +
 	"\n" +
 	"add_member\x18\r \x01(\v2\x16.meridian.v1.AddMemberH\x00R\taddMember\x12@\n" +
 	"\rremove_member\x18\x0e \x01(\v2\x19.meridian.v1.RemoveMemberH\x00R\fremoveMember\x12R\n" +
@@ -1850,7 +1920,10 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12+\n" +
-	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\"A\n" +
+	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\"S\n" +
+	"\x12SetFailoverRegions\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10failover_regions\x18\x02 \x03(\tR\x0ffailoverRegions\"A\n" +
 	"\vDrainRegion\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"6\n" +
@@ -1962,7 +2035,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -1970,27 +2043,28 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*CreateNamespace)(nil),    // 3: meridian.v1.CreateNamespace
 	(*DeleteNamespace)(nil),    // 4: meridian.v1.DeleteNamespace
 	(*MoveNamespace)(nil),      // 5: meridian.v1.MoveNamespace
-	(*DrainRegion)(nil),        // 6: meridian.v1.DrainRegion
-	(*AddGroup)(nil),           // 7: meridian.v1.AddGroup
-	(*RemoveGroup)(nil),        // 8: meridian.v1.RemoveGroup
-	(*SetDuration)(nil),        // 9: meridian.v1.SetDuration
-	(*AttestDestroyed)(nil),    // 10: meridian.v1.AttestDestroyed
-	(*AddMember)(nil),          // 11: meridian.v1.AddMember
-	(*RemoveMember)(nil),       // 12: meridian.v1.RemoveMember
-	(*TransferLeadership)(nil), // 13: meridian.v1.TransferLeadership
-	(*GetNodeStatus)(nil),      // 14: meridian.v1.GetNodeStatus
-	(*AttestDiskCurrent)(nil),  // 15: meridian.v1.AttestDiskCurrent
-	(*AdminResponse)(nil),      // 16: meridian.v1.AdminResponse
-	(*NodeStatus)(nil),         // 17: meridian.v1.NodeStatus
-	(*StateSize)(nil),          // 18: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 19: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 20: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 21: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 22: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 23: meridian.v1.RouteStatus
-	nil,                        // 24: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 25: meridian.v1.Policy
-	(*Directory)(nil),          // 26: meridian.v1.Directory
+	(*SetFailoverRegions)(nil), // 6: meridian.v1.SetFailoverRegions
+	(*DrainRegion)(nil),        // 7: meridian.v1.DrainRegion
+	(*AddGroup)(nil),           // 8: meridian.v1.AddGroup
+	(*RemoveGroup)(nil),        // 9: meridian.v1.RemoveGroup
+	(*SetDuration)(nil),        // 10: meridian.v1.SetDuration
+	(*AttestDestroyed)(nil),    // 11: meridian.v1.AttestDestroyed
+	(*AddMember)(nil),          // 12: meridian.v1.AddMember
+	(*RemoveMember)(nil),       // 13: meridian.v1.RemoveMember
+	(*TransferLeadership)(nil), // 14: meridian.v1.TransferLeadership
+	(*GetNodeStatus)(nil),      // 15: meridian.v1.GetNodeStatus
+	(*AttestDiskCurrent)(nil),  // 16: meridian.v1.AttestDiskCurrent
+	(*AdminResponse)(nil),      // 17: meridian.v1.AdminResponse
+	(*NodeStatus)(nil),         // 18: meridian.v1.NodeStatus
+	(*StateSize)(nil),          // 19: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 20: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 21: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 22: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 23: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 24: meridian.v1.RouteStatus
+	nil,                        // 25: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 26: meridian.v1.Policy
+	(*Directory)(nil),          // 27: meridian.v1.Directory
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -1998,35 +2072,36 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	3,  // 2: meridian.v1.AdminRequest.create_namespace:type_name -> meridian.v1.CreateNamespace
 	4,  // 3: meridian.v1.AdminRequest.delete_namespace:type_name -> meridian.v1.DeleteNamespace
 	5,  // 4: meridian.v1.AdminRequest.move_namespace:type_name -> meridian.v1.MoveNamespace
-	6,  // 5: meridian.v1.AdminRequest.drain_region:type_name -> meridian.v1.DrainRegion
-	7,  // 6: meridian.v1.AdminRequest.add_group:type_name -> meridian.v1.AddGroup
-	8,  // 7: meridian.v1.AdminRequest.remove_group:type_name -> meridian.v1.RemoveGroup
-	9,  // 8: meridian.v1.AdminRequest.set_duration:type_name -> meridian.v1.SetDuration
-	10, // 9: meridian.v1.AdminRequest.attest_destroyed:type_name -> meridian.v1.AttestDestroyed
-	11, // 10: meridian.v1.AdminRequest.add_member:type_name -> meridian.v1.AddMember
-	12, // 11: meridian.v1.AdminRequest.remove_member:type_name -> meridian.v1.RemoveMember
-	13, // 12: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
-	14, // 13: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
-	15, // 14: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
-	25, // 15: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	25, // 16: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	26, // 17: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	17, // 18: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	0,  // 19: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	20, // 20: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	21, // 21: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	22, // 22: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	23, // 23: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	24, // 24: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	19, // 25: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	18, // 26: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	0,  // 27: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	25, // 28: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 5: meridian.v1.AdminRequest.drain_region:type_name -> meridian.v1.DrainRegion
+	8,  // 6: meridian.v1.AdminRequest.add_group:type_name -> meridian.v1.AddGroup
+	9,  // 7: meridian.v1.AdminRequest.remove_group:type_name -> meridian.v1.RemoveGroup
+	10, // 8: meridian.v1.AdminRequest.set_duration:type_name -> meridian.v1.SetDuration
+	11, // 9: meridian.v1.AdminRequest.attest_destroyed:type_name -> meridian.v1.AttestDestroyed
+	6,  // 10: meridian.v1.AdminRequest.set_failover_regions:type_name -> meridian.v1.SetFailoverRegions
+	12, // 11: meridian.v1.AdminRequest.add_member:type_name -> meridian.v1.AddMember
+	13, // 12: meridian.v1.AdminRequest.remove_member:type_name -> meridian.v1.RemoveMember
+	14, // 13: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
+	15, // 14: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
+	16, // 15: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
+	26, // 16: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	26, // 17: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	27, // 18: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	18, // 19: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	0,  // 20: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	21, // 21: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	22, // 22: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	23, // 23: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	24, // 24: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	25, // 25: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	20, // 26: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	19, // 27: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	0,  // 28: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	26, // 29: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2045,6 +2120,7 @@ func file_api_meridian_v1_admin_proto_init() {
 		(*AdminRequest_RemoveGroup)(nil),
 		(*AdminRequest_SetDuration)(nil),
 		(*AdminRequest_AttestDestroyed)(nil),
+		(*AdminRequest_SetFailoverRegions)(nil),
 		(*AdminRequest_AddMember)(nil),
 		(*AdminRequest_RemoveMember)(nil),
 		(*AdminRequest_TransferLeadership)(nil),
@@ -2057,7 +2133,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

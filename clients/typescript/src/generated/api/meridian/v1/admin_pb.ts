@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/admin.proto.
  */
 export const file_api_meridian_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIsgGCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABIsCgphZGRfbWVtYmVyGA0gASgLMhYubWVyaWRpYW4udjEuQWRkTWVtYmVySAASMgoNcmVtb3ZlX21lbWJlchgOIAEoCzIZLm1lcmlkaWFuLnYxLlJlbW92ZU1lbWJlckgAEj4KE3RyYW5zZmVyX2xlYWRlcnNoaXAYDyABKAsyHy5tZXJpZGlhbi52MS5UcmFuc2ZlckxlYWRlcnNoaXBIABI1Cg9nZXRfbm9kZV9zdGF0dXMYECABKAsyGi5tZXJpZGlhbi52MS5HZXROb2RlU3RhdHVzSAASPQoTYXR0ZXN0X2Rpc2tfY3VycmVudBgRIAEoCzIeLm1lcmlkaWFuLnYxLkF0dGVzdERpc2tDdXJyZW50SABCCAoGYWN0aW9uIjAKDEdldERpcmVjdG9yeRIOCgZjYWNoZWQYASABKAgSEAoIY29tcGxldGUYAiABKAgikgEKD0NyZWF0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCRIjCgZwb2xpY3kYBCABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSGAoQZmFpbG92ZXJfcmVnaW9ucxgFIAMoCRITCgtjcmVhdGlvbl9pZBgUIAEoBiIuCg9EZWxldGVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVmb3JjZRgCIAEoCCJhCg1Nb3ZlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeSIvCgtEcmFpblJlZ2lvbhIOCgZyZWdpb24YASABKAkSEAoIZHJhaW5pbmcYAiABKAgiKAoIQWRkR3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkiGwoLUmVtb3ZlR3JvdXASDAoEbmFtZRgBIAEoCSIiCgtTZXREdXJhdGlvbhITCgtkdXJhdGlvbl9tcxgBIAEoDSI/Cg9BdHRlc3REZXN0cm95ZWQSDQoFdm90ZXIYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJIhkKCUFkZE1lbWJlchIMCgRub2RlGAEgASgJIhwKDFJlbW92ZU1lbWJlchIMCgRub2RlGAEgASgJIiIKElRyYW5zZmVyTGVhZGVyc2hpcBIMCgRub2RlGAEgASgJIg8KDUdldE5vZGVTdGF0dXMiEwoRQXR0ZXN0RGlza0N1cnJlbnQiaAoNQWRtaW5SZXNwb25zZRIpCglkaXJlY3RvcnkYASABKAsyFi5tZXJpZGlhbi52MS5EaXJlY3RvcnkSLAoLbm9kZV9zdGF0dXMYAiABKAsyFy5tZXJpZGlhbi52MS5Ob2RlU3RhdHVzIoAECgpOb2RlU3RhdHVzEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEh8KBHJvbGUYAyABKA4yES5tZXJpZGlhbi52MS5Sb2xlEg0KBWdyb3VwGAQgASgJEhcKD2RpcmVjdG9yeV9pbmRleBgFIAEoBBIvCgljb25zZW5zdXMYBiABKAsyHC5tZXJpZGlhbi52MS5Db25zZW5zdXNTdGF0dXMSKAoGbGVhc2VzGAcgAygLMhgubWVyaWRpYW4udjEuTGVhc2VTdGF0dXMSMAoKbmFtZXNwYWNlcxgIIAMoCzIcLm1lcmlkaWFuLnYxLk5hbWVzcGFjZVN0YXR1cxIoCgZyb3V0ZXMYCSADKAsyGC5tZXJpZGlhbi52MS5Sb3V0ZVN0YXR1cxI3Cghjb3VudGVycxgKIAMoCzIlLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRIuCgh0b3BvbG9neRgLIAMoCzIcLm1lcmlkaWFuLnYxLk5vZGVEZXNjcmlwdGlvbhIOCgZsb2dfaWQYDCABKAYSKgoKc3RhdGVfc2l6ZRgUIAEoCzIWLm1lcmlkaWFuLnYxLlN0YXRlU2l6ZRovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEihQEKCVN0YXRlU2l6ZRINCgVieXRlcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSGAoQbGFyZ2VzdF9pZGVudGl0eRgDIAEoCRIeChZsYXJnZXN0X2lkZW50aXR5X2J5dGVzGAQgASgEEhwKFGlkZW50aXR5X3NoYXJlX2J5dGVzGAUgASgEImAKD05vZGVEZXNjcmlwdGlvbhIMCgRub2RlGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCRIgCgVyb2xlcxgEIAMoDjIRLm1lcmlkaWFuLnYxLlJvbGUiugEKD0NvbnNlbnN1c1N0YXR1cxINCgVzdGF0ZRgBIAEoCRIOCgZsZWFkZXIYAiABKAkSDAoEdGVybRgDIAEoBBISCgpsYXN0X2luZGV4GAQgASgEEhUKDWFwcGxpZWRfaW5kZXgYBSABKAQSFgoOc25hcHNob3RfaW5kZXgYBiABKAQSDgoGdm90ZXJzGAcgAygJEhAKCGxlYXJuZXJzGAggAygJEhUKDWF3YWl0ZWRfbm9kZXMYCSADKAkiZgoLTGVhc2VTdGF0dXMSDQoFZ3JvdXAYASABKAkSIwoGcG9saWN5GAIgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Eg0KBWVwb2NoGAMgASgEEhQKDHJlbWFpbmluZ19tcxgEIAEoDSKYAQoPTmFtZXNwYWNlU3RhdHVzEgwKBG5hbWUYASABKAkSDQoFZXBvY2gYAiABKAQSDwoHc2VydmluZxgDIAEoCBIVCg1zZXNzaW9uX2NvdW50GAQgASgEEhIKCmxvY2tfY291bnQYBSABKAQSFAoMd2FpdGVyX2NvdW50GAYgASgEEhYKDnN1cnJlbmRlcmVkX21zGBQgASgNImYKC1JvdXRlU3RhdHVzEg0KBWdyb3VwGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIOCgZsZWFkZXIYAyABKAkSEQoJcmVhY2hhYmxlGAQgASgIEhUKDXJvdW5kX3RyaXBfdXMYBSABKA0qUAoEUm9sZRIUChBST0xFX1VOU1BFQ0lGSUVEEAASEAoMUk9MRV9HQVRFV0FZEAESEAoMUk9MRV9SRVBMSUNBEAISDgoKUk9MRV9WT1RFUhADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z", [file_api_meridian_v1_directory]);
+  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIokHCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABI/ChRzZXRfZmFpbG92ZXJfcmVnaW9ucxg8IAEoCzIfLm1lcmlkaWFuLnYxLlNldEZhaWxvdmVyUmVnaW9uc0gAEiwKCmFkZF9tZW1iZXIYDSABKAsyFi5tZXJpZGlhbi52MS5BZGRNZW1iZXJIABIyCg1yZW1vdmVfbWVtYmVyGA4gASgLMhkubWVyaWRpYW4udjEuUmVtb3ZlTWVtYmVySAASPgoTdHJhbnNmZXJfbGVhZGVyc2hpcBgPIAEoCzIfLm1lcmlkaWFuLnYxLlRyYW5zZmVyTGVhZGVyc2hpcEgAEjUKD2dldF9ub2RlX3N0YXR1cxgQIAEoCzIaLm1lcmlkaWFuLnYxLkdldE5vZGVTdGF0dXNIABI9ChNhdHRlc3RfZGlza19jdXJyZW50GBEgASgLMh4ubWVyaWRpYW4udjEuQXR0ZXN0RGlza0N1cnJlbnRIAEIICgZhY3Rpb24iMAoMR2V0RGlyZWN0b3J5Eg4KBmNhY2hlZBgBIAEoCBIQCghjb21wbGV0ZRgCIAEoCCKSAQoPQ3JlYXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYChBmYWlsb3Zlcl9yZWdpb25zGAUgAygJEhMKC2NyZWF0aW9uX2lkGBQgASgGIi4KD0RlbGV0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWZvcmNlGAIgASgIImEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5IjwKElNldEZhaWxvdmVyUmVnaW9ucxIMCgRuYW1lGAEgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYAiADKAkiLwoLRHJhaW5SZWdpb24SDgoGcmVnaW9uGAEgASgJEhAKCGRyYWluaW5nGAIgASgIIigKCEFkZEdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJIhsKC1JlbW92ZUdyb3VwEgwKBG5hbWUYASABKAkiIgoLU2V0RHVyYXRpb24SEwoLZHVyYXRpb25fbXMYASABKA0iPwoPQXR0ZXN0RGVzdHJveWVkEg0KBXZvdGVyGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCSIZCglBZGRNZW1iZXISDAoEbm9kZRgBIAEoCSIcCgxSZW1vdmVNZW1iZXISDAoEbm9kZRgBIAEoCSIiChJUcmFuc2ZlckxlYWRlcnNoaXASDAoEbm9kZRgBIAEoCSIPCg1HZXROb2RlU3RhdHVzIhMKEUF0dGVzdERpc2tDdXJyZW50ImgKDUFkbWluUmVzcG9uc2USKQoJZGlyZWN0b3J5GAEgASgLMhYubWVyaWRpYW4udjEuRGlyZWN0b3J5EiwKC25vZGVfc3RhdHVzGAIgASgLMhcubWVyaWRpYW4udjEuTm9kZVN0YXR1cyKABAoKTm9kZVN0YXR1cxIMCgRub2RlGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIfCgRyb2xlGAMgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgEIAEoCRIXCg9kaXJlY3RvcnlfaW5kZXgYBSABKAQSLwoJY29uc2Vuc3VzGAYgASgLMhwubWVyaWRpYW4udjEuQ29uc2Vuc3VzU3RhdHVzEigKBmxlYXNlcxgHIAMoCzIYLm1lcmlkaWFuLnYxLkxlYXNlU3RhdHVzEjAKCm5hbWVzcGFjZXMYCCADKAsyHC5tZXJpZGlhbi52MS5OYW1lc3BhY2VTdGF0dXMSKAoGcm91dGVzGAkgAygLMhgubWVyaWRpYW4udjEuUm91dGVTdGF0dXMSNwoIY291bnRlcnMYCiADKAsyJS5tZXJpZGlhbi52MS5Ob2RlU3RhdHVzLkNvdW50ZXJzRW50cnkSLgoIdG9wb2xvZ3kYCyADKAsyHC5tZXJpZGlhbi52MS5Ob2RlRGVzY3JpcHRpb24SDgoGbG9nX2lkGAwgASgGEioKCnN0YXRlX3NpemUYFCABKAsyFi5tZXJpZGlhbi52MS5TdGF0ZVNpemUaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBIoUBCglTdGF0ZVNpemUSDQoFYnl0ZXMYASABKAQSEQoJbWF4X2J5dGVzGAIgASgEEhgKEGxhcmdlc3RfaWRlbnRpdHkYAyABKAkSHgoWbGFyZ2VzdF9pZGVudGl0eV9ieXRlcxgEIAEoBBIcChRpZGVudGl0eV9zaGFyZV9ieXRlcxgFIAEoBCJgCg9Ob2RlRGVzY3JpcHRpb24SDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIAoFcm9sZXMYBCADKA4yES5tZXJpZGlhbi52MS5Sb2xlIroBCg9Db25zZW5zdXNTdGF0dXMSDQoFc3RhdGUYASABKAkSDgoGbGVhZGVyGAIgASgJEgwKBHRlcm0YAyABKAQSEgoKbGFzdF9pbmRleBgEIAEoBBIVCg1hcHBsaWVkX2luZGV4GAUgASgEEhYKDnNuYXBzaG90X2luZGV4GAYgASgEEg4KBnZvdGVycxgHIAMoCRIQCghsZWFybmVycxgIIAMoCRIVCg1hd2FpdGVkX25vZGVzGAkgAygJImYKC0xlYXNlU3RhdHVzEg0KBWdyb3VwGAEgASgJEiMKBnBvbGljeRgCIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgDIAEoBBIUCgxyZW1haW5pbmdfbXMYBCABKA0imAEKD05hbWVzcGFjZVN0YXR1cxIMCgRuYW1lGAEgASgJEg0KBWVwb2NoGAIgASgEEg8KB3NlcnZpbmcYAyABKAgSFQoNc2Vzc2lvbl9jb3VudBgEIAEoBBISCgpsb2NrX2NvdW50GAUgASgEEhQKDHdhaXRlcl9jb3VudBgGIAEoBBIWCg5zdXJyZW5kZXJlZF9tcxgUIAEoDSJmCgtSb3V0ZVN0YXR1cxINCgVncm91cBgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGbGVhZGVyGAMgASgJEhEKCXJlYWNoYWJsZRgEIAEoCBIVCg1yb3VuZF90cmlwX3VzGAUgASgNKlAKBFJvbGUSFAoQUk9MRV9VTlNQRUNJRklFRBAAEhAKDFJPTEVfR0FURVdBWRABEhAKDFJPTEVfUkVQTElDQRACEg4KClJPTEVfVk9URVIQA0I7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw", [file_api_meridian_v1_directory]);
 
 /**
  * AdminRequest is an operator's action. It goes to node if that is set, else to
@@ -97,6 +97,12 @@ export type AdminRequest = Message<"meridian.v1.AdminRequest"> & {
      */
     value: AttestDestroyed;
     case: "attestDestroyed";
+  } | {
+    /**
+     * @generated from field: meridian.v1.SetFailoverRegions set_failover_regions = 60;
+     */
+    value: SetFailoverRegions;
+    case: "setFailoverRegions";
   } | {
     /**
      * For the leader of either tier.
@@ -284,6 +290,30 @@ export const MoveNamespaceSchema: GenMessage<MoveNamespace> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_admin, 4);
 
 /**
+ * SetFailoverRegions replaces Namespace.failover_regions. It moves nothing.
+ *
+ * @generated from message meridian.v1.SetFailoverRegions
+ */
+export type SetFailoverRegions = Message<"meridian.v1.SetFailoverRegions"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: repeated string failover_regions = 2;
+   */
+  failoverRegions: string[];
+};
+
+/**
+ * Describes the message meridian.v1.SetFailoverRegions.
+ * Use `create(SetFailoverRegionsSchema)` to create a new message.
+ */
+export const SetFailoverRegionsSchema: GenMessage<SetFailoverRegions> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_admin, 5);
+
+/**
  * @generated from message meridian.v1.DrainRegion
  */
 export type DrainRegion = Message<"meridian.v1.DrainRegion"> & {
@@ -305,7 +335,7 @@ export type DrainRegion = Message<"meridian.v1.DrainRegion"> & {
  * Use `create(DrainRegionSchema)` to create a new message.
  */
 export const DrainRegionSchema: GenMessage<DrainRegion> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 5);
+  messageDesc(file_api_meridian_v1_admin, 6);
 
 /**
  * @generated from message meridian.v1.AddGroup
@@ -327,7 +357,7 @@ export type AddGroup = Message<"meridian.v1.AddGroup"> & {
  * Use `create(AddGroupSchema)` to create a new message.
  */
 export const AddGroupSchema: GenMessage<AddGroup> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 6);
+  messageDesc(file_api_meridian_v1_admin, 7);
 
 /**
  * @generated from message meridian.v1.RemoveGroup
@@ -344,7 +374,7 @@ export type RemoveGroup = Message<"meridian.v1.RemoveGroup"> & {
  * Use `create(RemoveGroupSchema)` to create a new message.
  */
 export const RemoveGroupSchema: GenMessage<RemoveGroup> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 7);
+  messageDesc(file_api_meridian_v1_admin, 8);
 
 /**
  * @generated from message meridian.v1.SetDuration
@@ -361,7 +391,7 @@ export type SetDuration = Message<"meridian.v1.SetDuration"> & {
  * Use `create(SetDurationSchema)` to create a new message.
  */
 export const SetDurationSchema: GenMessage<SetDuration> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 8);
+  messageDesc(file_api_meridian_v1_admin, 9);
 
 /**
  * AttestDestroyed states that a voter, a whole region or a group will never run
@@ -391,7 +421,7 @@ export type AttestDestroyed = Message<"meridian.v1.AttestDestroyed"> & {
  * Use `create(AttestDestroyedSchema)` to create a new message.
  */
 export const AttestDestroyedSchema: GenMessage<AttestDestroyed> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 9);
+  messageDesc(file_api_meridian_v1_admin, 10);
 
 /**
  * @generated from message meridian.v1.AddMember
@@ -408,7 +438,7 @@ export type AddMember = Message<"meridian.v1.AddMember"> & {
  * Use `create(AddMemberSchema)` to create a new message.
  */
 export const AddMemberSchema: GenMessage<AddMember> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 10);
+  messageDesc(file_api_meridian_v1_admin, 11);
 
 /**
  * @generated from message meridian.v1.RemoveMember
@@ -425,7 +455,7 @@ export type RemoveMember = Message<"meridian.v1.RemoveMember"> & {
  * Use `create(RemoveMemberSchema)` to create a new message.
  */
 export const RemoveMemberSchema: GenMessage<RemoveMember> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 11);
+  messageDesc(file_api_meridian_v1_admin, 12);
 
 /**
  * @generated from message meridian.v1.TransferLeadership
@@ -444,7 +474,7 @@ export type TransferLeadership = Message<"meridian.v1.TransferLeadership"> & {
  * Use `create(TransferLeadershipSchema)` to create a new message.
  */
 export const TransferLeadershipSchema: GenMessage<TransferLeadership> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 12);
+  messageDesc(file_api_meridian_v1_admin, 13);
 
 /**
  * @generated from message meridian.v1.GetNodeStatus
@@ -457,7 +487,7 @@ export type GetNodeStatus = Message<"meridian.v1.GetNodeStatus"> & {
  * Use `create(GetNodeStatusSchema)` to create a new message.
  */
 export const GetNodeStatusSchema: GenMessage<GetNodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 13);
+  messageDesc(file_api_meridian_v1_admin, 14);
 
 /**
  * AttestDiskCurrent states that a recovering node's disk was not restored or
@@ -473,7 +503,7 @@ export type AttestDiskCurrent = Message<"meridian.v1.AttestDiskCurrent"> & {
  * Use `create(AttestDiskCurrentSchema)` to create a new message.
  */
 export const AttestDiskCurrentSchema: GenMessage<AttestDiskCurrent> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 14);
+  messageDesc(file_api_meridian_v1_admin, 15);
 
 /**
  * @generated from message meridian.v1.AdminResponse
@@ -495,7 +525,7 @@ export type AdminResponse = Message<"meridian.v1.AdminResponse"> & {
  * Use `create(AdminResponseSchema)` to create a new message.
  */
 export const AdminResponseSchema: GenMessage<AdminResponse> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 15);
+  messageDesc(file_api_meridian_v1_admin, 16);
 
 /**
  * NodeStatus describes one role of one node.
@@ -586,7 +616,7 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 16);
+  messageDesc(file_api_meridian_v1_admin, 17);
 
 /**
  * StateSize describes the bytes of a group's sessions, locks and waiters.
@@ -629,7 +659,7 @@ export type StateSize = Message<"meridian.v1.StateSize"> & {
  * Use `create(StateSizeSchema)` to create a new message.
  */
 export const StateSizeSchema: GenMessage<StateSize> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 17);
+  messageDesc(file_api_meridian_v1_admin, 18);
 
 /**
  * @generated from message meridian.v1.NodeDescription
@@ -661,7 +691,7 @@ export type NodeDescription = Message<"meridian.v1.NodeDescription"> & {
  * Use `create(NodeDescriptionSchema)` to create a new message.
  */
 export const NodeDescriptionSchema: GenMessage<NodeDescription> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 18);
+  messageDesc(file_api_meridian_v1_admin, 19);
 
 /**
  * @generated from message meridian.v1.ConsensusStatus
@@ -724,7 +754,7 @@ export type ConsensusStatus = Message<"meridian.v1.ConsensusStatus"> & {
  * Use `create(ConsensusStatusSchema)` to create a new message.
  */
 export const ConsensusStatusSchema: GenMessage<ConsensusStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 19);
+  messageDesc(file_api_meridian_v1_admin, 20);
 
 /**
  * @generated from message meridian.v1.LeaseStatus
@@ -756,7 +786,7 @@ export type LeaseStatus = Message<"meridian.v1.LeaseStatus"> & {
  * Use `create(LeaseStatusSchema)` to create a new message.
  */
 export const LeaseStatusSchema: GenMessage<LeaseStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 20);
+  messageDesc(file_api_meridian_v1_admin, 21);
 
 /**
  * @generated from message meridian.v1.NamespaceStatus
@@ -806,7 +836,7 @@ export type NamespaceStatus = Message<"meridian.v1.NamespaceStatus"> & {
  * Use `create(NamespaceStatusSchema)` to create a new message.
  */
 export const NamespaceStatusSchema: GenMessage<NamespaceStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 21);
+  messageDesc(file_api_meridian_v1_admin, 22);
 
 /**
  * @generated from message meridian.v1.RouteStatus
@@ -843,7 +873,7 @@ export type RouteStatus = Message<"meridian.v1.RouteStatus"> & {
  * Use `create(RouteStatusSchema)` to create a new message.
  */
 export const RouteStatusSchema: GenMessage<RouteStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 22);
+  messageDesc(file_api_meridian_v1_admin, 23);
 
 /**
  * @generated from enum meridian.v1.Role
