@@ -22,3 +22,6 @@ index, and is ignored for a session that a later entry renewed.
 
 Before format version 3, a leader starts its term with the event that ends the old logged mode. It answers no renewal outside the log
 until that has committed, so a replica of release 0.1.0 cannot rely on a mode that the leader lacks.
+
+`mass-expiry-leader-kill` at a tenth of its scale then had a latest regrant of 383 ms. With two leaders killed in turn, a frozen
+holder's lock was regranted 1.3 s and 2.4 s late in two runs of real processes.

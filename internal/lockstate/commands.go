@@ -199,6 +199,7 @@ func (t *rules) startAcquisition(c *command, sessionIndex sessionSlot, isFree bo
 		} else {
 			t.createWaiter(key, revision, c.request.Value, allNames)
 			t.markUrgent(key.lock)
+			t.restoreMissedTurn(c, key)
 		}
 	}
 }
@@ -246,6 +247,7 @@ func (t *rules) cancelAcquisition(c *command, sessionIndex sessionSlot) {
 	for _, name := range c.listNames() {
 		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
 		if t.isGrantedTo(key) {
+			t.recordMissedTurn(c, key)
 			t.releaseLock(key.lock)
 		} else if index := t.findWaiter(key); index != 0 {
 			t.dropAcquisition(index)

@@ -104,6 +104,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < tentativeGrantVersion && record.Session != nil {
 			record.Session.Stale, record.Session.FirstTentativeToken = false, 0
 		}
+		if version < missedTurnVersion && record.Session != nil {
+			record.Session.MissedLockChecksum, record.Session.PromotedAcquireId = 0, 0
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -143,6 +146,7 @@ func (t *Table) loadSession(encoded *statepb.Session) error {
 	record.lastRequestID, record.notificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.hasEnded, record.isRevoked, record.isDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
 	record.isStale, record.firstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
+	record.missedLockChecksum, record.promotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)
 	return nil
 }

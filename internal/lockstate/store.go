@@ -22,9 +22,12 @@ type session struct {
 	notificationCount uint64
 	// firstTentativeToken is 0 unless the session has tentative grants (tentative.go).
 	firstTentativeToken protocol.Token
-	ttlMilliseconds     uint32
-	label               cellSlot
-	usedAcquireIDs      cellSlot
+	// promotedAcquireID is the last acquisition that used missedLockChecksum (missedturn.go).
+	promotedAcquireID  uint64
+	missedLockChecksum uint32
+	ttlMilliseconds    uint32
+	label              cellSlot
+	usedAcquireIDs     cellSlot
 	// urgentLocks are released before otherLocks once the session has ended.
 	urgentLocks, otherLocks lockSlot
 	waiters                 waiterSlot

@@ -87,6 +87,7 @@ func (e *TableEncoder) writeSession(writer *recordWriter, index int) {
 		TtlMs: record.ttlMilliseconds, Label: appendBytes(e.session.Label[:0], cells, record.label),
 		Ended: record.hasEnded, Revoked: record.isRevoked, Disconnected: record.isDisconnected,
 		Stale: record.isStale, FirstTentativeToken: int64(record.firstTentativeToken),
+		MissedLockChecksum: record.missedLockChecksum, PromotedAcquireId: record.promotedAcquireID,
 		UsedAcquireIds: appendBytes(e.session.UsedAcquireIds[:0], cells, record.usedAcquireIDs),
 	}
 	e.record = statepb.Record{Session: &e.session}

@@ -18,6 +18,7 @@ import (
 func TestUnresponsiveClientsBlockNoLock(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})
 	c.runStep("frozen and dead candidates are passed over", testUnresponsiveCandidates)
+	c.runStep("a grant that crosses its cancellation keeps its turn", testMissedTurn)
 	c.runStep("leader changes do not prolong a frozen holder", testFrozenHolderUnderLeaderChanges)
 }
 
@@ -79,4 +80,27 @@ func (c *testCluster) abandonHTTPAcquisition(path string) {
 	require.NoError(c.t, err)
 	_, err = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: path, AcquireId: 1, WaitMs: 1})
 	require.Equal(c.t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
+}
+
+func testMissedTurn(t *testing.T, c *testCluster) {
+	const name, path = "missed-turn", "us-east/missed-turn"
+	connection, lastRequestID := dialGateway(t, c.getSettings(usEast)), uint64(0)
+	sendCommand := func(operation meridianv1.Operation, acquireID uint64) meridianv1.Status {
+		lastRequestID++
+		return connection.sendRequest(&meridianv1.Request{
+			Id: lastRequestID, Operation: operation, Namespace: usEast, Name: name, AcquireId: acquireID, Wait: true,
+			SessionId: 1, Attach: &meridianv1.Attach{Nonce: 1, TtlMs: uint32(client.DefaultTTL.Milliseconds())},
+		}).Status
+	}
+	require.Equal(t, meridianv1.Status_STATUS_OK, sendCommand(meridianv1.Operation_OPERATION_ACQUIRE, 1))
+	firstWaiter := c.startAcquire(c.newSession(usEast), path)
+	c.waitForWaiterCount(path, 1)
+	c.startAcquire(c.newSession(usEast), path)
+	c.waitForWaiterCount(path, 2)
+
+	require.Equal(t, meridianv1.Status_STATUS_OK, sendCommand(meridianv1.Operation_OPERATION_CANCEL, 1))
+	require.Equal(t, meridianv1.Status_STATUS_QUEUED, sendCommand(meridianv1.Operation_OPERATION_ACQUIRE, 2))
+	connection = dialGateway(t, c.getSettings(usEast)) // The event goes to the first connection.
+	require.NoError(t, receiveValue(t, firstWaiter).requireGrant(t).Release(c.ctx))
+	require.Equal(t, meridianv1.Status_STATUS_OK, sendCommand(meridianv1.Operation_OPERATION_ACQUIRE, 2))
 }

@@ -19,3 +19,11 @@ func init() {
 		{"TENTATIVE_HIDDEN", "lockstate/reads.go", ".hasEnded || t.isTentative(index)", ".hasEnded"},
 	}...)
 }
+
+// Without these, one session could monopolize a queue, or replicas could order it differently.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"missed-turn-once", "lockstate/missedturn.go", " && key.acquireID != owner.promotedAcquireID", ""},
+		{"missed-turn-version", "lockstate/missedturn.go", "c.version >= missedTurnVersion && ", ""},
+	}...)
+}

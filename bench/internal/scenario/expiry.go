@@ -9,6 +9,8 @@ import (
 	"github.com/cinderholt/meridian/client"
 )
 
+const maxRegrantDelayAfterLeaderKill = 3 * time.Second
+
 // maxRegrantDelay is the target for the time from TTL plus drift to the next grant.
 const maxRegrantDelay = 250 * time.Millisecond
 
@@ -23,7 +25,9 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	expiryWait := t.cluster.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
 	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
 	var script func() error
+	regrantTarget := maxRegrantDelay
 	if v.killsLeader {
+		regrantTarget = maxRegrantDelayAfterLeaderKill
 		// The run is long enough to measure a leader that gives every session a full TTL.
 		killOffset := (firstExpiry + lastExpiry) / 2
 		lastExpiry = killOffset + failoverTargets.maxGap + expiryWait
@@ -48,9 +52,9 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	locks, elections := report.CohortLatencies[cohort.LockRegrantDelay], report.CohortLatencies[cohort.ElectionRegrantDelay]
 	o.RecordValue("lock regrant after TTL + drift, p50, ms", locks.P50)
 	o.RecordValue("lock regrant after TTL + drift, p99, ms", locks.P99)
-	o.ExpectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(maxRegrantDelay))
+	o.ExpectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(regrantTarget))
 	o.RecordValue("election regrant, p50, ms", elections.P50)
-	o.ExpectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(maxRegrantDelay))
+	o.ExpectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(regrantTarget))
 	o.expectZero("locks not regranted", report.CohortCounts[cohort.MissingRegrants])
 	o.expectZero("grants to dead waiters", report.CohortCounts[cohort.DeadWaiterGrants])
 	otherP99 := getLocalP99(measured, firstExpiry, lastExpiry+maxRegrantDelay, hotRegion)

@@ -886,8 +886,11 @@ type Session struct {
 	Stale bool `protobuf:"varint,60,opt,name=stale,proto3" json:"stale,omitempty"`
 	// If not 0, the session's grants with this token or a higher one are tentative. From version 3.
 	FirstTentativeToken int64 `protobuf:"varint,61,opt,name=first_tentative_token,json=firstTentativeToken,proto3" json:"first_tentative_token,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The lock whose queue the session may enter at the front, and the last acquisition that did. From version 3.
+	MissedLockChecksum uint32 `protobuf:"fixed32,62,opt,name=missed_lock_checksum,json=missedLockChecksum,proto3" json:"missed_lock_checksum,omitempty"`
+	PromotedAcquireId  uint64 `protobuf:"varint,63,opt,name=promoted_acquire_id,json=promotedAcquireId,proto3" json:"promoted_acquire_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -1021,6 +1024,20 @@ func (x *Session) GetStale() bool {
 func (x *Session) GetFirstTentativeToken() int64 {
 	if x != nil {
 		return x.FirstTentativeToken
+	}
+	return 0
+}
+
+func (x *Session) GetMissedLockChecksum() uint32 {
+	if x != nil {
+		return x.MissedLockChecksum
+	}
+	return 0
+}
+
+func (x *Session) GetPromotedAcquireId() uint64 {
+	if x != nil {
+		return x.PromotedAcquireId
 	}
 	return 0
 }
@@ -1332,7 +1349,7 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
 	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
 	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
-	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xd9\x03\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xbb\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1351,7 +1368,9 @@ const file_internal_lockstate_statepb_state_proto_rawDesc = "" +
 	"\fdisconnected\x18\f \x01(\bR\fdisconnected\x12(\n" +
 	"\x10used_acquire_ids\x18\r \x01(\fR\x0eusedAcquireIds\x12\x14\n" +
 	"\x05stale\x18< \x01(\bR\x05stale\x122\n" +
-	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\"\xc3\x01\n" +
+	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\x120\n" +
+	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
+	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\xc3\x01\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

@@ -376,6 +376,8 @@ func (m *Session) CloneVT() *Session {
 	r.Disconnected = m.Disconnected
 	r.Stale = m.Stale
 	r.FirstTentativeToken = m.FirstTentativeToken
+	r.MissedLockChecksum = m.MissedLockChecksum
+	r.PromotedAcquireId = m.PromotedAcquireId
 	if rhs := m.Label; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1140,6 +1142,12 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.FirstTentativeToken != that.FirstTentativeToken {
+		return false
+	}
+	if this.MissedLockChecksum != that.MissedLockChecksum {
+		return false
+	}
+	if this.PromotedAcquireId != that.PromotedAcquireId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2175,6 +2183,21 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PromotedAcquireId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedAcquireId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MissedLockChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.MissedLockChecksum))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf5
+	}
 	if m.FirstTentativeToken != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTentativeToken))
 		i--
@@ -2946,6 +2969,12 @@ func (m *Session) SizeVT() (n int) {
 	}
 	if m.FirstTentativeToken != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstTentativeToken))
+	}
+	if m.MissedLockChecksum != 0 {
+		n += 6
+	}
+	if m.PromotedAcquireId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PromotedAcquireId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5197,6 +5226,35 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstTentativeToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedLockChecksum", wireType)
+			}
+			m.MissedLockChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedLockChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedAcquireId", wireType)
+			}
+			m.PromotedAcquireId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedAcquireId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7977,6 +8035,35 @@ func (m *Session) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstTentativeToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedLockChecksum", wireType)
+			}
+			m.MissedLockChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedLockChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedAcquireId", wireType)
+			}
+			m.PromotedAcquireId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedAcquireId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,34 @@
+package lockstate
+
+// In an oversubscribed queue, a waiter's turn comes just before its timeout. A remote
+// caller has by then given up, and its CANCEL crosses the grant, while a local one
+// succeeds. So a session whose CANCEL releases a contended lock keeps its turn: if it next
+// queues for that lock, it is first. That acquisition cannot keep its turn again, so a
+// session that always cancels gets at most two turns for each pass through the queue.
+
+import "hash/crc32"
+
+const missedTurnVersion = 3
+
+// checksumName is replicated, unlike hashName. It is never 0.
+func checksumName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
+
+// recordMissedTurn precedes the release of a grant by a CANCEL. A single-use
+// acquisition stays queued when its call times out, so it misses no turn.
+func (t *rules) recordMissedTurn(c *command, key waiterKey) {
+	owner := t.sessions.edit(key.session)
+	if c.version >= missedTurnVersion && !c.request.SingleUse && t.locks.get(key.lock).waiters != 0 && key.acquireID != owner.promotedAcquireID {
+		owner.missedLockChecksum = checksumName(c.request.Name)
+	}
+}
+
+// restoreMissedTurn follows the creation of a waiter. Multi-lock acquisitions must keep
+// their order in every queue, and a free lock is reserved for one of them.
+func (t *rules) restoreMissedTurn(c *command, key waiterKey) {
+	owner := t.sessions.edit(key.session)
+	if owner.missedLockChecksum != 0 && owner.missedLockChecksum == checksumName(c.request.Name) && len(c.names) == 1 && t.locks.get(key.lock).holder != 0 {
+		t.queueList.moveToFront(&t.editLock(key.lock).waiters, t.findWaiter(key))
+		owner.promotedAcquireID = key.acquireID
+	}
+	owner.missedLockChecksum = 0
+}

@@ -1,0 +1,31 @@
+package lockstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func TestCanceledGrantKeepsItsTurnOnce(t *testing.T) {
+	for version, expectedHolders := range map[uint32][]uint64{missedTurnVersion: {1, 2, 1, 3, 4, 1}, missedTurnVersion - 1: {1, 2, 3, 4, 1, 1}} {
+		f := newFixture(t)
+		f.state.version = version
+		acquireID := f.acquire(1, "a").Id
+		for sessionID := range uint64(3) {
+			f.acquire(2+sessionID, "a")
+		}
+		for _, expected := range expectedHolders {
+			require.Equal(t, expected, f.getLock("a").SessionId)
+			if expected != 1 {
+				f.releaseHolder("a")
+				continue
+			}
+			f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 1, Name: "a", AcquireId: acquireID})
+			f = f.newFollower()
+			acquireID = f.acquire(1, "a").Id
+			f = f.newFollower()
+		}
+	}
+}

@@ -1,0 +1,36 @@
+# Frozen waiters, and remote waiters that time out
+
+## Frozen waiters
+
+A release granted the lock to a frozen waiter, or to a dead HTTP caller, and the election then had no leader for 11 s.
+
+| Option | Result |
+|---|---|
+| Probe the first waiter of every lock continuously | 12,000 idle elections would cost up to 48,000 requests/s. Not built. |
+| Leave the lock free until the waiter answers | A try would be refused with no holder, a watch would see a vacancy, and a move to an older group would strand the queue. Not built. |
+| Grant, withhold the token, and withdraw the grant after 440 ms | Built first. A get then returned tokens that no acquisition ever received, which the history checker forbids. |
+| **The same, but hidden from gets, tries and watches** | Chosen. The grant takes effect when the waiter answers, so no checker changed. |
+
+With a frozen process and a dead HTTP caller ahead of the successor, a handover between real processes took 471 ms.
+
+A probe for each grant would double the commits of a hot lock, so the 64 next waiters are probed with the first. With 1,000 waiters,
+three simultaneous pairs of 6 s runs gave 355, 327 and 296 handoffs/s before, and 352, 354 and 263 after. The load average was above 200,
+so every waiter was stale by its turn, but these runs could not show a cost below about 10%.
+
+A waiter whose round trip exceeds 440 ms would always be passed over. Exempting every client that had once missed a probe would have left
+a client that was only paused without protection. The leader therefore probes a returning client once more, and exempts it only if that answer is late too.
+
+## Remote waiters
+
+The scenario `oversubscribed-lock` has ten local callers and ten at a round trip of 200 ms, with a 2 s timeout and a hold of 100 ms. Local callers
+got 278 grants and remote callers 31. In an overloaded FIFO queue the first waiter is always about to time out. A grant is useful to a remote caller
+only until one round trip before that, so its `CANCEL` crosses the grant.
+
+| Option | Result |
+|---|---|
+| Queue a waiter as if it had arrived one round trip earlier | Needs times in the log and measured round trips, and reorders queues that are not overloaded. Not built. |
+| Local callers leave the queue early | Fails calls that could have succeeded. Not built. |
+| **A session whose `CANCEL` crossed its grant is first when it queues again** | Chosen. Over ten seeds, 126 to 154 local grants and 111 to 125 remote ones. |
+
+Total grants fell from 309 to about 250, because a remote holder occupies the lock for a round trip more. A crossed grant still idles the lock for
+a round trip, and a caller that retries in a new session gains nothing.
