@@ -77,7 +77,7 @@ await test("an event that is read after the deadline grants nothing", LINUX_ONLY
   const { attachment } = await createGrant(context);
   attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is late") });
   simulateSuspend(context);
-  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION, acquireId: 7n, token: 2n }));
+  attachment.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION, acquireId: 7n, token: 2n }));
 });
 
 await test("a rejected command does not keep an idle attachment", LINUX_ONLY, async (context) => {
@@ -111,9 +111,9 @@ await test("a step of the wall clock does not end a grant", async (context) => {
 await test("an event of an earlier incarnation is ignored, and one of a later incarnation ends the grant", async (context) => {
   const { attachment, grant } = await createGrant(context);
   attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is stale") });
-  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION - 1n, acquireId: 7n }));
+  attachment.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION - 1n, acquireId: 7n }));
   assert(grant.isValid());
-  attachment.handleGrantEvent(create(ResponseSchema, { incarnation: INCARNATION + 1n, acquireId: 7n }));
+  attachment.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION + 1n, acquireId: 7n }));
   assert(!grant.isValid());
 });
 
