@@ -11,6 +11,9 @@ A release granted the lock to a frozen waiter, or to a dead HTTP caller, and the
 | Grant, withhold the token, and withdraw the grant after 440 ms | Built first. A get then returned tokens that no acquisition ever received, which the history checker forbids. |
 | **The same, but hidden from gets, tries and watches** | Chosen. The grant takes effect when the waiter answers, so no checker changed. |
 
+A grant first kept its tentative token. The simulator then found a prefix watch that showed the lock as free at that token's revision, so a
+grant now gets a new token when it becomes final.
+
 With a frozen process and a dead HTTP caller ahead of the successor, a handover between real processes took 471 ms.
 
 A probe for each grant would double the commits of a hot lock, so the 64 next waiters are probed with the first. With 1,000 waiters,

@@ -34,9 +34,11 @@ func (t *Table) sendNotifications(context *Context) {
 			t.sendEvent(event.session, context)
 		}
 	}
-	t.changedNames = slices.DeleteFunc(slices.Compact(t.changedNames), func(name string) bool { return t.isTentative(t.findLock(name)) })
+	t.changedNames = slices.Compact(t.changedNames)
 	for _, name := range t.changedNames {
-		t.publishChange(context, name)
+		if !t.isTentative(t.findLock(name)) {
+			t.publishChange(context, name)
+		}
 	}
 	if len(t.changedNames) > 0 {
 		t.publishPrefixChanges(context)

@@ -193,7 +193,8 @@ func (t *Table) publishPrefixChanges(context *Context) {
 		for _, name := range t.changedNames {
 			if strings.HasPrefix(name, source.prefix) {
 				source.putState(t.describeLock(name, ""))
-				hasChanged = true
+				// A first state must show the release before a tentative grant, but no poll is woken for that vacancy.
+				hasChanged = hasChanged || !t.isTentative(t.findLock(name))
 			}
 		}
 		if hasChanged && !t.hasEndedHolder(source) && context.getLeaseMilliseconds(t) > 0 {

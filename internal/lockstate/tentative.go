@@ -17,6 +17,7 @@ package lockstate
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const tentativeGrantVersion = 3
@@ -48,12 +49,17 @@ func (t *rules) takeTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlo
 	return indexes
 }
 
+// finalizeTentativeGrants gives each acquisition a new token. A token is the revision at
+// which its grant took effect, and a reader may have seen these locks as free until now.
 func (t *rules) finalizeTentativeGrants(sessionIndex sessionSlot) {
-	holder := t.sessions.edit(sessionIndex)
-	if holder.isStale = false; holder.firstTentativeToken != 0 {
-		t.advanceRevision() // A listing or a new watch may have seen these locks as free.
-	}
+	t.sessions.edit(sessionIndex).isStale = false
+	finalTokens := map[protocol.Token]protocol.Token{}
 	for _, index := range t.takeTentativeGrants(sessionIndex) {
+		record := t.editLock(index)
+		if finalTokens[record.token] == 0 {
+			finalTokens[record.token] = t.advanceRevision()
+		}
+		record.token = finalTokens[record.token]
 		t.onLockChange(index)
 	}
 }

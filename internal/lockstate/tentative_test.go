@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,20 @@ func TestBusyQueueSharesOneRoundOfProbes(t *testing.T) {
 	}
 	require.Len(t, f.events, probeDepth)
 	require.Equal(t, 1+probeDepth, f.resyncCount)
+}
+
+func TestPrefixPollShowsNoHolderDuringATentativeGrant(t *testing.T) {
+	f := newFixture(t)
+	f.repeatAcquire(1)
+	f.repeatAcquire(2)
+	countHeldLocks := func() int {
+		update := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_PREFIX, PrefixPoll: &meridianv1.PrefixPoll{}}).PrefixUpdate
+		return len(slices.DeleteFunc(update.Locks, func(state *meridianv1.LockState) bool { return !state.Held }))
+	}
+	require.Equal(t, 1, countHeldLocks())
+	f.advanceClock(staleTimeout + scanInterval)
+	f.releaseHolder("a")
+	require.Zero(t, countHeldLocks())
+	f.repeatAcquire(2)
+	require.Equal(t, 1, countHeldLocks())
 }
