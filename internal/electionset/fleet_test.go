@@ -25,6 +25,7 @@ type fleet struct {
 	queues        map[string][]*instance
 	lastID        uint64
 	handoverCount int
+	campaignCount int
 	dropsEvents   bool
 }
 
@@ -124,6 +125,7 @@ func (f *fleet) followReply(i *instance, reply *meridianv1.ElectionSetReply) {
 		if isAssigned[index] = true; i.campaigns[index] == "" {
 			name := protocol.JoinElectionName("set", i.elections[index])
 			i.campaigns[index], f.queues[name] = name, append(f.queues[name], i)
+			f.campaignCount++
 		}
 	}
 	for index, name := range i.campaigns {

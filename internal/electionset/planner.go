@@ -37,10 +37,11 @@ type pass struct {
 func (p *pass) hasBudget() bool { return p.comparisonCount < maxComparisonsPerPass }
 
 func (p *pass) updateAvailability() {
+	timeout := responseTimeout + p.getGracePeriod(p.now)
 	for _, c := range p.catalogs {
 		c.topRank, c.isBestKnown = math.MinInt64, false
 		for _, m := range c.members {
-			isAvailable := !m.isLeaving && p.now.Sub(m.pollDueAt) <= responseTimeout
+			isAvailable := !m.isLeaving && p.now.Sub(m.pollDueAt) <= timeout
 			p.needsBalancing = p.needsBalancing || isAvailable != m.isAvailable
 			if m.isAvailable = isAvailable; isAvailable {
 				c.topRank = max(c.topRank, m.rank)

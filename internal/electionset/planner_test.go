@@ -77,6 +77,23 @@ func TestFrozenMemberKeepsItsElectionsAndIsNoSuccessor(t *testing.T) {
 	require.Equal(t, 5, f.countHandovers())
 }
 
+func TestDelayOfAllPollsCausesNoFurtherCampaigns(t *testing.T) {
+	const electionCount = 1000
+	f, elections := startFleet(t, 1, electionCount)
+	f.addInstances(19, elections)
+	f.runFor(2 * busyInterval)
+	// The instances take turns, so each polls every 1.2 s.
+	for turn := range 400 {
+		for index, i := range f.instances {
+			i.isFrozen = index != turn%len(f.instances)
+		}
+		f.runFor(10 * time.Millisecond)
+		f.now = f.now.Add(50 * time.Millisecond)
+	}
+	require.InDelta(t, 50, slices.Max(f.listLoads()), 5)
+	require.LessOrEqual(t, f.campaignCount, 4*electionCount)
+}
+
 func TestCrashNeedsNoPlannerAndScattersElections(t *testing.T) {
 	f, _ := startFleet(t, 10, 1000)
 	f.removeInstance(f.instances[0])
@@ -141,7 +158,7 @@ func TestRandomChangesConverge(t *testing.T) {
 			require.Zero(t, f.countHandovers(), "handovers in a settled set")
 
 			f.instances = nil
-			f.runFor(settleTime)
+			f.runFor(settleTime + maxGracePeriod)
 			require.Zero(t, len(f.registry.sets)+len(f.registry.accounts)+f.registry.size, "state that outlives its members")
 		})
 	}

@@ -15,6 +15,8 @@ const (
 	// After removalTimeout it is forgotten, and so replaced as a standby.
 	responseTimeout = 500 * time.Millisecond
 	removalTimeout  = 2 * time.Second
+	// maxGracePeriod bounds the extension of both while most members are late.
+	maxGracePeriod = 4 * time.Second
 )
 
 type memberKey struct {
@@ -38,6 +40,8 @@ type member struct {
 	leaderCount         uint32
 	isLeaving           bool
 	polledAt, pollDueAt clock.Instant
+	// pollDelay is how late that poll was.
+	pollDelay time.Duration
 
 	// isAvailable says that the current pass may give the member more elections.
 	isAvailable bool
@@ -162,11 +166,26 @@ func (s *set) recordPoll(m *member, now clock.Instant, sender Sender, poll *meri
 	}
 	// A delayed poll must not undo a departure.
 	m.sender, m.sessionID, m.leaderCount, m.isLeaving = sender, poll.SessionId, poll.LeaderCount, m.isLeaving || poll.Leaving
+	if m.pollDueAt != 0 {
+		m.pollDelay = max(now.Sub(m.pollDueAt), 0)
+	}
 	m.polledAt, m.pollDueAt = now, now
 }
 
+// getGracePeriod returns twice the delay that three quarters of the members have. Such a
+// delay is the leader's or the network's, and replacing members for it would add to the load.
+func (s *set) getGracePeriod(now clock.Instant) time.Duration {
+	delays := make([]time.Duration, len(s.members))
+	for index, m := range s.members {
+		delays[index] = max(m.pollDelay, now.Sub(m.pollDueAt))
+	}
+	slices.Sort(delays)
+	return min(2*delays[(len(delays)-1)/4], maxGracePeriod)
+}
+
 func (s *set) removeSilentMembers(now clock.Instant, refundSize func(protocol.IdentityID, int)) {
-	isSilent := func(m *member) bool { return now.Sub(m.pollDueAt) > removalTimeout }
+	timeout := removalTimeout + s.getGracePeriod(now)
+	isSilent := func(m *member) bool { return now.Sub(m.pollDueAt) > timeout }
 	if !slices.ContainsFunc(s.members, isSilent) {
 		return
 	}
