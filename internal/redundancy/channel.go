@@ -9,9 +9,8 @@
 //   - When an acknowledgement is late, and while the direct path is down or much slower, it
 //     hedges: it also sends copies through the fastest relay in a third region.
 //
-// The receiver delivers the first copy to arrive and drops the others. A channel only
-// ever adds to what TCP delivers, so a link works without it. journal/lossy-links.md
-// compares the alternatives.
+// The receiver delivers the first copy to arrive and drops the others. A link that blocks
+// datagrams therefore works as TCP alone does. journal/lossy-links.md compares the alternatives.
 package redundancy
 
 import (

@@ -9,6 +9,7 @@ import (
 
 const (
 	// maxGapCount bounds the skipped ranges whose envelopes are still delivered if they arrive.
+	// Those of an older range count as lost, and their senders retry.
 	maxGapCount = 256
 	// maxHeldSize exceeds what a sender copies at one time.
 	maxHeldSize = 2 * maxBufferSize

@@ -10,6 +10,9 @@ import (
 // maxMessageSize admits a snapshot of 1 GiB with its metadata.
 const maxMessageSize = 1<<30 + 1<<20
 
+// sequenceSize is what Envelope.sequence adds to a message.
+const sequenceSize = 10
+
 // messageKind is the first byte of a frame's payload; an encoded envelope follows.
 type messageKind byte
 

@@ -45,11 +45,8 @@ func (c *connection) startSession() (stopHandshake func()) {
 		if c.stream.tls != nil {
 			defer t.credentials.WatchPeer(c.stream.tls.ConnectionState(), cancel)()
 		}
-		socket, err := t.endpoint.OpenSession(handshakeCtx, c.stream.secret, p.address, isDialler)
+		socket, err := t.openSession(handshakeCtx, c.stream.secret, p, isDialler)
 		if err != nil {
-			if handshakeCtx.Err() == nil {
-				t.logRateLimited("cannot open a datagram session", "peer", p.name, "error", err)
-			}
 			return
 		}
 		defer socket.Close()
@@ -67,6 +64,22 @@ func (c *connection) startSession() (stopHandshake func()) {
 		}
 	})
 	return stopHandshake
+}
+
+// openSession retries after an error, such as a failed name lookup, until ctx ends.
+func (t *Transport) openSession(ctx context.Context, secret *datagram.Secret, p *peer, isDialler bool) (net.Conn, error) {
+	for {
+		socket, err := t.endpoint.OpenSession(ctx, secret, p.address, isDialler)
+		if err == nil || ctx.Err() != nil {
+			return socket, err
+		}
+		t.logRateLimited("cannot open a datagram session", "peer", p.name, "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(handshakeTimeout):
+		}
+	}
 }
 
 func (s *sessionSet) setOutgoing(opened *session) {

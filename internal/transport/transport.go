@@ -124,8 +124,8 @@ func (t *Transport) enqueueEnvelope(envelope *peerpb.Envelope, maxWaitingSize in
 		err = errors.New("the destination is not a peer in the configuration")
 	case envelope.Lane < 0 || envelope.Lane >= laneCount:
 		err = fmt.Errorf("lane (%d) is unknown", envelope.Lane)
-	case outgoing.size > maxMessageSize:
-		err = fmt.Errorf("size (%d bytes) must not exceed %d bytes", outgoing.size, maxMessageSize)
+	case outgoing.size > maxMessageSize-sequenceSize:
+		err = fmt.Errorf("size (%d bytes) must not exceed %d bytes", outgoing.size, maxMessageSize-sequenceSize)
 	default:
 		if destination.copier != nil {
 			destination.copier.addEnvelope(envelope)
