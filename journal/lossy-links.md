@@ -2,10 +2,84 @@
 
 ## Problem
 
+With 3% loss, a TCP connection that carries hundreds of packets per round trip is nearly always waiting for a retransmission. The
+[first attempt](#first-attempt-tcp-alone) kept TCP and tuned around it. Its remote p99 was still three round trips, a 2 s spike failed
+requests although a relay existed, and constant delay lost a tenth of the remote sessions.
+
+## Design
+
+TCP stays, and carries every message. Copies are added only while a link is impaired. That gives three properties without code of their own:
+a healthy link is unchanged, blocked UDP needs no fallback, and a peer of the previous release needs no negotiation. The price is that
+TCP's bytes are wasted while the copies do the work.
+
+The sequence is a field of the envelope, so it passes through an older relay. Duplicates are dropped, and order is restored, in the transport.
+Ordering per session in the lock table was the alternative. It would change the log format, and leave the gateway's loss detection, the watch
+feeds and the discarding of abandoned batches to cope with constant reordering. In the three final runs, gateways sent 0, 4 and 0 batches again.
+
+Erasure coding would need fewer bytes than four copies. It was not built: most links carry less than one packet per 3 ms, where a code has
+nothing to combine without waiting.
+
+## Three carriers for the copies
+
+All three ran the same channel logic at the same time, on separate machines under the same link conditions. `docs/links.md` describes the layout
+and the load; here the replicas outside the hot region had 3 cores. The striped carriers are commit d141c93, which the next commit removes.
+They always send four copies, because reordering among stripes looks like loss. Each row is one run, and gives the p99 in ms of the hot region's remote
+acquires. The second run's phases were shorter.
+
+| Run | Carrier | Healthy | 3% loss | And spikes | And 2 s delay (limit 2,770) | Failed requests | Sessions lost | Server cores during loss |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 32 quic-go v0.67.0 connections per peer, with datagram frames | 328 | 362 | 446 | 11,534 | 122,641 | 202 | 17.6 |
+| 2 | 128 of them | 676 | 668 | 987 | 6,849 | 28,753 | 0 | 20.8 |
+| 1 | 32 TCP connections with BBR | 244 | 264 | 387 | 7,668 | 40,883 | 0 | 11.4 |
+| 2 | 128 of them | 342 | 315 | 416 | 3,342 | 2,031 | 0 | 12.7 |
+| 1 | **DTLS** | 254 | 266 | 360 | 2,490 | 219 | 0 | 11.5 |
+| 2 | **DTLS** | 264 | 279 | 352 | 2,474 | 115 | 0 | 12.1 |
+
+No load check had a violation, nor did the histories of run 1. Those of run 2 were incomplete, because its links were not restored at the end.
+
+- A loss-based window holds about 7 packets at 3% loss, and a busy link needs about 1,000 in flight at 2.2 s (both calculated). So QUIC
+  needs hundreds of connections per peer. With 128, the servers used 21 cores before any fault.
+- **Wrong guess:** striped TCP was expected to miss the first target, since a stripe is stalled for about a seventh of the time. It met the first two.
+  With ten times the round trip, most stripes are stalled.
+- Three of the four striped runs were already sending copies on healthy links. Their handshakes probably made answers late, and the copies kept them
+  late. The hedging rule below came later, and might have helped them; the run with 32 TCP connections was free of this and still missed.
+- DTLS has no congestion control, so it has a rate limit and a circuit breaker instead. Its key travels in the TLS hello, which leaves one
+  place that checks certificates, cluster names and revocation.
+
+## What changed after the first runs
+
+The first three changes were measured together. They took the delay phase from a p99 of 2,490 and 2,474 ms to 2,245 ms, and its failed requests to none.
+
+1. **A long round trip counted as a slow link**, and shrank the gateway's window while the link had capacity. That caused the rejections above.
+2. **Losing all copies of one message stalled its lane** until the retransmission: two seconds of run 1 had a p99 of 4.1 and 3.4 s. The wait is now bounded.
+3. All four copies left within 9 ms, so one short burst could take them. The last now waits 20 ms.
+4. **Hedging on every late acknowledgement fed an overload.** On a machine with a load average of 400, a dev cluster with healthy links sent 705 MB of
+   copies beside 290 MB on TCP. Now hedging continues only if the relay's probes overtake the direct ones, which a slow peer never causes. A dev
+   cluster on 8 saturated cores (local p99 125 and 163 ms) then sent 13% and 32% of its TCP bytes as copies, in runs of 10 and 15 s. The machines differ,
+   so the two figures show only the direction.
+
+One further run of the final comparison was discarded: its script took the previous run's start time, so neither build got any load.
+
+## Workarounds
+
+Renewals no longer use a second connection, and the BBR setting is no longer a deployment step. The switch to BBR, paced renewals, renewals to a silent
+leader and the adaptive window remain, because they are what a link has when UDP is blocked or bandwidth is short.
+
+## What remains
+
+- The start of loss costs one stall before copies begin. On the dev cluster with about 300 operations/s, the p99 took 3 s to settle.
+- Copies cost CPU and packets, which raised the local p99 on the tunnelled network.
+- A step to a round trip of 4.2 s failed 179 requests in one dev cluster run, probably because it is a silence longer than `unreachable_timeout`. The p99 was then 4,243 ms, and no session was lost.
+- The circuit breaker has a unit test, but was not measured on a link with limited bandwidth. The simulator does not run the channel.
+
+## First attempt: TCP alone
+
+### Problem
+
 On separate machines, with 3% loss and 2 s of delay on all of one region's links, the p99 of remote acquires reached 63 s and
 2,713 remote sessions were lost (`separate-machines.md`, T8). The guess was that TCP's throughput had fallen below the offered rate.
 
-## Reproduction
+### Reproduction
 
 The dev cluster's emulator has no congestion control, and this kernel has no netem. So three regions (90, 160 and 215 ms apart) ran in
 network namespaces, joined by TUN devices and a small program that delays and drops IP packets. It is not in the repository. TCP was the
@@ -21,7 +95,7 @@ kernel's. Each region had one replica, three gateways, a voter and one `meridian
 **The machine was overloaded by other work** (load average 40 to 130), and four or five runs shared 12 cores. Local p99 ranged from 27 ms
 to 11 s. Only large differences mean anything. Earlier runs with more contention were discarded. No run had a violation.
 
-## Causes
+### Causes
 
 1. **The client discarded every slow response.** After 3 s it sent a request again under a new ID, and used only the response to the
    latest. A lost packet stalls its connection for a round trip, so a 2.2 s link has a latency of 4.5 s, and almost no call could finish.
@@ -36,7 +110,7 @@ to 11 s. Only large differences mean anything. Earlier runs with more contention
 `heavy` had a p99 of 60 s and lost almost no session. `spikes` did not reproduce the 20 s of the separate machines (p99 2.5 s before and
 2.4 s after, one run each), so that phase is explained only by inference.
 
-## Options
+### Options
 
 The prototype had every option below. Each row removes one from it. The builds ran in turn, once for each of three seeds; the final
 build ran afterwards. Grants and latencies are those of the impaired region's remote acquires, and exclude refusals.
@@ -86,14 +160,14 @@ build ran afterwards. Grants and latencies are those of the impaired region's re
 `BenchmarkForwardRequests` took 214, 282 and 259 ns per request before, and 219, 263 and 257 ns after. End-to-end local latency could not be
 compared on that machine.
 
-## What remains
+### What remained
 
 - With constant delay, sessions are still lost, most of them in the impaired region's namespaces. Its delegation lease uses the same links
   and fell to between 6.6 and 9.2 s, which limits the validity of a renewal that takes 4.5 s at the median.
 - The slowest grants take 22 to 27 s. The probable causes are `RETRY` after reordering through a relay, and restarts after a lost session.
 - A request that is already in a socket can arrive after it was refused. The client's `CANCEL` has a higher ID, so either order is safe.
 
-## Remote gateways filled a leader's queue
+### Remote gateways filled a leader's queue
 
 Six remote gateways with 8 MiB windows exceed a 32 MiB queue. In a dev cluster of three regions, each had 50,000 tries of long names in
 flight for 10 s, beside a light local client. The builds alternated.
