@@ -47,4 +47,7 @@ for that member, which was not built.
 I expected the leader to stay near 183. The rest is garbage: each chunk is a new buffer, and Go lets the heap double before it collects. Any
 traffic has that effect, so the test now lists the locks before it takes its baseline, and allows 1.5 times that.
 
+A limit of 32 MiB was too low. It is 0.45 s of log at the pipelined maximum, and one slow sync made a follower need a snapshot in one of three
+5 s runs (1.35 million operations/s, against 1.61 and 1.45). The limit is now 96 MiB, which is used only while a follower lags.
+
 Not done: a starting replica still reads its snapshot file and the log after it into memory.

@@ -15,7 +15,7 @@ const (
 	// Each member extends its snapshot interval by up to maxJitterPercent. Otherwise
 	// all would save at the same index, and no quorum would have idle disks.
 	maxJitterPercent   = 50
-	maxRetentionFactor = 4
+	maxRetentionFactor = 12
 	// The log that is written during a snapshot's transfer is kept up to
 	// maxBacklogRatio times the size of that snapshot, and at most maxBacklogSize.
 	maxBacklogRatio = 8
