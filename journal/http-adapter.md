@@ -153,11 +153,11 @@ lock after another copy had returned `ABORTED`.
 | The gateway sends `CANCEL` after `LOCKED` | Unsafe: another copy may have been granted and delivered in between |
 | The owner records the ID with `LOCKED` | Chosen, from format version 3 |
 | A call without an ID gets its session's existing grant | Unsafe: two threads that share a session would both hold the lock |
-| Deprecate calls without an ID, and name the token if the session holds the lock | Built first. A delayed copy still orphaned the lock after a release or `ABORTED` |
+| Deprecate calls without an ID, and name the token if the session holds the lock | Chosen. A delayed copy of a deprecated call can still orphan the lock after a release or `ABORTED` |
 | Reject calls without an ID | Safe, but it stops every existing caller, including the documented example |
 | Derive `acquire_id` from the content | Unsafe, like the third option |
-| The owner records a hash of the content, and the gateway still draws the ID | Chosen. A script with one session per job keeps working. A loop without IDs fails in its second round; its calls are byte for byte those of a delayed copy, so no design can accept them safely |
+| The owner records a hash of the content, and the gateway still draws the ID | Built in 9e5f701, and removed. A script with one session per job keeps working. A loop without IDs fails in its second round; its calls are byte for byte those of a delayed copy, so no design can accept them safely |
 
-`Proclaim` uses the same hash, so only a return to an earlier value needs a change in the caller. A hash cannot order a call that was
-abandoned before any copy arrived, so there is also `sequence`, which takes a lock record from 80 to 88 bytes. `ForceRelease` has no
-session in which to record a hash, so it needs the token.
+The hash was removed because of what it trades. Every released caller that acquires and releases one lock in a loop without IDs would have
+stopped at the upgrade, with certainty, to prevent a rare orphan that one field prevents too. The same holds for a `Proclaim` that returns
+to an earlier value, and for a `ForceRelease` without a token. `Proclaim` keeps its new `sequence`, which takes a lock record from 80 to 88 bytes.

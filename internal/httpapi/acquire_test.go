@@ -19,14 +19,15 @@ func TestAbandonedWaitLeavesNoGrant(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	holder := c.connect("worker", 0)
+	session := holder.openSession("waiter")
 	for _, waiter := range []*caller{c.connect("worker", 1), c.connect("worker", 1).useJSON()} {
 		release := holder.holdLock()
-		_, err := waiter.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: holder.openSession("timed out"), Lock: lockPath, WaitMs: 20})
+		_, err := waiter.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: 20})
 		requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
 		require.Zero(t, holder.getState().WaiterCount)
 
 		ctx, cancel := context.WithCancel(t.Context())
-		waiter.startWait(ctx, holder.openSession("canceled"), 0)
+		waiter.startWait(ctx, session, 0)
 		holder.waitForWaiterCount(1)
 		cancel()
 		holder.waitForWaiterCount(0)
@@ -43,7 +44,7 @@ func TestWaitAndCancellationOutlastOutage(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	api.startWait(ctx, session, 0)
 	api.waitForWaiterCount(1)
-	awaitGrant := api.startWait(t.Context(), api.openSession("remaining"), 0)
+	awaitGrant := api.startWait(t.Context(), session, 0)
 	api.waitForWaiterCount(2)
 
 	isAvailable := func() bool {
@@ -69,9 +70,8 @@ func TestTimeoutThatRacesWithGrantHasDefiniteOutcome(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	holder, waiter := c.connect("worker", 0), c.connect("worker", 1)
-	random := rand.New(rand.NewPCG(1, 2))
+	session, random := waiter.openSession("waiter"), rand.New(rand.NewPCG(1, 2))
 	for range 50 {
-		session := waiter.openSession("waiter")
 		release, delay := holder.holdLock(), time.Duration(2000+random.IntN(5000))*time.Microsecond
 		var releaser errgroup.Group
 		releaser.Go(func() error {
@@ -157,7 +157,7 @@ func TestWaitSurvivesOtherCallsOfItsSession(t *testing.T) {
 	c := startCluster(t)
 	holder, waiter := c.connect("worker", 0), c.connect("worker", 1)
 	release, session := holder.holdLock(), waiter.openSession("first")
-	awaitGrant := waiter.startWait(t.Context(), session, 7)
+	awaitGrant := waiter.startWait(t.Context(), session, 0)
 	holder.waitForWaiterCount(1)
 	holder.startWait(t.Context(), holder.openSession("second"), 0)
 
@@ -220,9 +220,8 @@ func TestOneSessionAtSeveralGatewaysExcludesItself(t *testing.T) {
 	for i := range 9 {
 		contender := c.connect("worker", i%voterIndex)
 		contenders.Go(func() error {
-			for round := range 3 {
-				request := &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: longWaitMs, AcquireId: uint64(3*i + round + 1)}
-				grant, err := contender.Acquire(t.Context(), request)
+			for range 3 {
+				grant, err := contender.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: longWaitMs})
 				if err != nil {
 					return err
 				}

@@ -94,7 +94,6 @@ func TestJSON(t *testing.T) {
 		{"Acquire", acquire(`"lock": "orders/a", "value": "` + strings.Repeat("A", 8000) + `"`), 400, `value`},
 		{"Acquire", acquire(`"lock": "` + strings.Repeat("A", protocol.MaxFrameSize) + `"`), 429, `larger than`},
 		{"Cancel", acquire(`"lock": "orders/book"`), 400, `acquire_id`},
-		{"ForceRelease", `{"lock": "orders/book"}`, 400, `must set the holder's token`},
 		{"CloseSession", `{"session": "` + session[:len(session)-2] + `"}`, 400, `handle from OpenSession`},
 		{"RenewSessions", `{}`, 400, `number of sessions \(0\)`},
 		{"OpenSession", `{"namespace": "orders", "ttl_ms": 5}`, 400, `ttl_ms \(5\)`},
@@ -124,7 +123,7 @@ func TestRightsLimitsAndAuditLogApply(t *testing.T) {
 	}
 	requireDenial(worker.Release(ctx, release))
 	requireDenial(worker.OpenSession(ctx, &meridianv1.OpenSessionRequest{Namespace: "payroll"}))
-	requireDenial(worker.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath, Token: release.Token}))
+	requireDenial(worker.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath}))
 	requireDenial(c.connect("unlisted", 0).Get(ctx, &meridianv1.GetRequest{Lock: lockPath}))
 
 	anonymous := c.connect("operator", 0)
@@ -132,7 +131,7 @@ func TestRightsLimitsAndAuditLogApply(t *testing.T) {
 	_, err := anonymous.Get(ctx, &meridianv1.GetRequest{Lock: lockPath})
 	require.Error(t, err)
 
-	holder, err := operator.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath, Token: release.Token})
+	holder, err := operator.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath})
 	require.NoError(t, err)
 	require.Equal(t, release.Token, holder.Token)
 	audit, err := os.ReadFile(filepath.Join(c.config.Nodes[0].DataDirectory, "audit.log"))

@@ -23,9 +23,9 @@ func TestOwnerWaitsForTheHighestClockDrift(t *testing.T) {
 	c.startNode(voterIndex)
 
 	api := c.connect("worker", 0)
+	successor := api.openSession("successor")
 	// The first sessions can expire before the voter has sent the owner a message.
 	polltest.WaitUntil(t, testTimeout, func() bool {
-		successor := api.openSession("successor")
 		session, sentAt := api.openSessionWithTTL("unrenewed", clock.ToMilliseconds(ttl)), time.Now()
 		_, err := api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, AcquireId: 1})
 		require.NoError(t, err)

@@ -141,44 +141,21 @@ func TestResentAcquireReportsTheGrant(t *testing.T) {
 	}
 }
 
-func TestDelayedCopyOfAcquireWithoutIDHasNoEffect(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	first, second := c.connect("worker", 0), c.connect("worker", 1).useJSON()
-	release := first.holdLock()
-	released := &meridianv1.AcquireRequest{Session: release.Session, Lock: lockPath}
-	aborted := &meridianv1.AcquireRequest{Session: first.openSession("aborted"), Lock: lockPath}
-	timedOut := &meridianv1.AcquireRequest{Session: first.openSession("timed out"), Lock: lockPath, WaitMs: 5}
-	for _, request := range []*meridianv1.AcquireRequest{aborted, timedOut} {
-		_, err := first.Acquire(t.Context(), request)
-		requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
-	}
-	first.releaseLock(release)
-	for _, delayed := range []*meridianv1.AcquireRequest{released, aborted, timedOut} {
-		_, err := second.Acquire(t.Context(), delayed)
-		require.False(t, first.getState().Held)
-		requireStatus(t, err, connect.CodeAlreadyExists, meridianv1.Status_STATUS_ALREADY_EXISTS)
-	}
-}
-
 func TestDelayedCopyOfProclaimHasNoEffect(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	first, second := c.connect("worker", 0), c.connect("worker", 1).useJSON()
-	for _, sequences := range [][2]uint64{{0, 0}, {1, 2}} {
-		grant := first.holdLock()
-		proclaimValue := func(api *caller, index byte) error {
-			_, err := api.Proclaim(t.Context(), &meridianv1.ProclaimRequest{
-				Session: grant.Session, Lock: lockPath, Token: grant.Token, Value: []byte{index}, Sequence: sequences[index],
-			})
-			return err
-		}
-		require.NoError(t, proclaimValue(first, 0))
-		require.NoError(t, proclaimValue(first, 1))
-		require.NoError(t, proclaimValue(second, 1))
-		err := proclaimValue(second, 0)
-		require.Equal(t, []byte{1}, first.getState().Value)
-		requireStatus(t, err, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
-		first.releaseLock(grant)
+	grant := first.holdLock()
+	proclaimValue := func(api *caller, index byte) error {
+		_, err := api.Proclaim(t.Context(), &meridianv1.ProclaimRequest{
+			Session: grant.Session, Lock: lockPath, Token: grant.Token, Value: []byte{index}, Sequence: uint64(index) + 1,
+		})
+		return err
 	}
+	require.NoError(t, proclaimValue(first, 0))
+	require.NoError(t, proclaimValue(first, 1))
+	require.NoError(t, proclaimValue(second, 1))
+	err := proclaimValue(second, 0)
+	require.Equal(t, []byte{1}, first.getState().Value)
+	requireStatus(t, err, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,9 +31,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	}
 	request.AcquireId, request.Wait, request.Value = cmp.Or(call.AcquireId, generateID()), wait > 0, call.Value
 	// With the caller's ID, a call at any gateway can end the acquisition first.
-	if request.SingleUse = call.AcquireId != 0; !request.SingleUse {
-		request.Fingerprint = computeFingerprint(request)
-	}
+	request.SingleUse = call.AcquireId != 0
 
 	caller := getCaller(ctx)
 	ctx, interrupt := context.WithCancelCause(ctx)
@@ -57,10 +54,10 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	}
 	switch {
 	case call.AcquireId == 0 && errors.Is(err, errWaitElapsed):
-		return nil, newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs)
-	case call.AcquireId == 0 && errors.Is(err, errAcquisitionEnded):
-		return nil, newStatusError(meridianv1.Status_STATUS_ALREADY_EXISTS, "%s; without acquire_id it can make the same Acquire only once, "+
-			"so set acquire_id from a counter", describeEarlierCall(ctx, call.Lock, request.SessionId))
+		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId),
+			newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs))
+	case call.AcquireId == 0 && getStatus(err) == meridianv1.Status_STATUS_LOCKED:
+		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId), err)
 	case errors.Is(err, errWaitElapsed):
 		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
 			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
@@ -68,15 +65,18 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	return grant, err
 }
 
-// describeEarlierCall names the session's token for lock, if it can be read. The current
-// call may be a copy of the one that got it. It may equally be another thread's call, so
-// it must not get the grant.
-func describeEarlierCall(ctx context.Context, lock string, sessionID uint64) string {
-	response, _ := queryLock(ctx, meridianv1.Operation_OPERATION_GET, lock, 0)
+// checkNoOwnGrant fails unless it can confirm that the session does not hold lock.
+//
+// A call without acquire_id may be the copy of one whose response was lost, so its
+// caller must not conclude that the holder is someone else. It may equally be
+// another thread's call, so it must not get the grant.
+func checkNoOwnGrant(ctx context.Context, lock string, sessionID uint64) error {
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_GET, lock, 0)
 	if state := response.GetState(); state.GetHeld() && state.SessionId == sessionID {
-		return fmt.Sprintf("lock is taken by this session, with token %d", state.Token)
+		return newStatusError(meridianv1.Status_STATUS_ALREADY_EXISTS,
+			"lock is taken by this session, with token %d; set acquire_id, so that a resent Acquire returns its grant", state.Token)
 	}
-	return "this session has already requested the lock"
+	return err
 }
 
 // waiter follows one acquisition through the queue.

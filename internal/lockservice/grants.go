@@ -24,9 +24,6 @@ func (*Service) Proclaim(ctx context.Context, call *meridianv1.ProclaimRequest) 
 		return nil, err
 	}
 	request.Token, request.Value, request.ValueSequence = call.Token, call.Value, call.Sequence
-	if call.Sequence == 0 {
-		request.Fingerprint = computeFingerprint(request)
-	}
 	_, err = getCaller(ctx).sessions.execute(ctx, request)
 	return &meridianv1.ProclaimResponse{}, err
 }

@@ -21,8 +21,19 @@ func (*Service) ValidateToken(ctx context.Context, call *meridianv1.ValidateToke
 }
 
 // ForceRelease implements LockService.
-func (*Service) ForceRelease(ctx context.Context, call *meridianv1.ForceReleaseRequest) (*meridianv1.LockState, error) {
-	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock, call.Token)
+func (s *Service) ForceRelease(ctx context.Context, call *meridianv1.ForceReleaseRequest) (*meridianv1.LockState, error) {
+	token := call.Token
+	if token == 0 {
+		// Without a token, a retransmission could revoke the next holder.
+		holder, err := s.Get(ctx, &meridianv1.GetRequest{Lock: call.Lock})
+		if err != nil {
+			return nil, err
+		}
+		if token = holder.GetToken(); token == 0 {
+			return nil, newStatusError(meridianv1.Status_STATUS_NOT_HELD, "lock %q is not held", call.Lock)
+		}
+	}
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock, token)
 	return response.GetState(), err
 }
 

@@ -15,14 +15,6 @@ const idRangeSize = 16
 // LOCKED also uses its ID.
 const lockedEndsIDVersion = 3
 
-// getSingleUseID returns the ID that the request must not use twice, or 0.
-func (c *command) getSingleUseID() uint64 {
-	if c.request.SingleUse {
-		return c.getAcquireID()
-	}
-	return c.request.Fingerprint
-}
-
 func decodeIDRange(data []byte) (first, last uint64) {
 	return binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[idRangeSize/2:])
 }

@@ -128,7 +128,7 @@ func (t *rules) attachSession(c *command) sessionSlot {
 }
 
 func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
-	names, acquireID, singleUseID := c.listNames(), c.getAcquireID(), c.getSingleUseID()
+	names, acquireID := c.listNames(), c.getAcquireID()
 	if t.hasEndedSessions() {
 		t.reclaimNames(names)
 	}
@@ -157,14 +157,14 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
-	case c.request.ExistingOnly, singleUseID != 0 && t.isUsedID(sessionIndex, singleUseID):
+	case c.request.ExistingOnly, c.request.SingleUse && t.isUsedID(sessionIndex, acquireID):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait && slices.ContainsFunc(c.lockSlots, t.isTentative):
 		c.refuseTentative()
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
-		if singleUseID != 0 && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
-			t.recordUsedID(sessionIndex, singleUseID) // LOCKED is final, so a delayed copy must not get the lock.
+		if c.request.SingleUse && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
+			t.recordUsedID(sessionIndex, acquireID) // LOCKED is final, so a delayed copy must not get the lock.
 		}
 	case int(owner.lockCount+owner.waiterCount)+len(names) > protocol.MaxLocksPerSession,
 		!isFree && int(owner.waiterCount)+len(names) > protocol.MaxWaitersPerSession:
@@ -177,8 +177,8 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 
 // startAcquisition grants c.names if they are free, and queues for them if not.
 func (t *rules) startAcquisition(c *command, sessionIndex sessionSlot, isFree bool) {
-	if singleUseID := c.getSingleUseID(); singleUseID != 0 {
-		t.recordUsedID(sessionIndex, singleUseID)
+	if c.request.SingleUse {
+		t.recordUsedID(sessionIndex, c.getAcquireID())
 	}
 	revision, allNames := t.advanceRevision(), ""
 	if isFree {
@@ -267,9 +267,6 @@ func (t *rules) replaceValue(c *command, sessionIndex sessionSlot) {
 	if t.answerSuperseded(c, t.locks.get(index)) || !t.checkCapacity(c) {
 		return
 	}
-	if c.request.Fingerprint != 0 {
-		t.recordUsedID(sessionIndex, c.request.Fingerprint)
-	}
 	t.advanceRevision()
 	record := t.editLock(index)
 	record.valueSequence = max(record.valueSequence, c.request.ValueSequence)
@@ -285,9 +282,7 @@ func (t *rules) replaceValue(c *command, sessionIndex sessionSlot) {
 // has its value, so that a caller can repeat a call whose response was lost.
 func (t *rules) answerSuperseded(c *command, held *lock) (isSuperseded bool) {
 	request := c.request
-	isOutdated := request.ValueSequence != 0 && request.ValueSequence <= held.valueSequence
-	isRepeated := request.Fingerprint != 0 && t.isUsedID(held.holder, request.Fingerprint)
-	if !isOutdated && !isRepeated {
+	if request.ValueSequence == 0 || request.ValueSequence > held.valueSequence {
 		return false
 	}
 	if !bytes.Equal(appendBytes(nil, t.cells.pages, held.value), request.Value) {

@@ -9,48 +9,28 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-func TestFingerprintStartsOneAcquisitionFromVersion3(t *testing.T) {
-	for version, expected := range map[uint32]meridianv1.Status{2: statusOK, 3: statusNotHeld} {
-		for _, isHeld := range []bool{false, true} {
-			f := newFixture(t)
-			f.state.version = version
-			sendCopy := func() meridianv1.Status {
-				request := buildAcquire(1, false, "a")
-				request.Fingerprint = 1 << 63
-				return f.write(request).Status
-			}
-			if isHeld {
-				f.acquire(2, "a")
-			}
-			sendCopy()
-			f.releaseHolder("a")
-			require.Equal(t, expected, sendCopy(), "version %d, held %t", version, isHeld)
-		}
-	}
-}
-
 func TestSupersededProclaimHasNoEffect(t *testing.T) {
 	const statusSuperseded = meridianv1.Status_STATUS_FAILED_PRECONDITION
 	f := newFixture(t)
-	for grantIndex := range uint64(2) {
+	for range 2 {
 		token := f.acquire(1, "a").Token
 		for _, step := range []struct {
-			sequence, fingerprint uint64
-			value, expectedValue  string
-			expectedStatus        meridianv1.Status
+			sequence             uint64
+			value, expectedValue string
+			expectedStatus       meridianv1.Status
 		}{
-			{0, 10 + grantIndex, "first", "first", statusOK},
-			{0, 10 + grantIndex, "first", "first", statusOK},
-			{2, 0, "third", "third", statusOK},
-			{2, 0, "third", "third", statusOK},
-			{2, 0, "other", "third", statusSuperseded},
-			{1, 0, "second", "third", statusSuperseded},
-			{0, 10 + grantIndex, "first", "third", statusSuperseded},
-			{0, 0, "native", "native", statusOK},
+			{1, "first", "first", statusOK},
+			{1, "first", "first", statusOK},
+			{2, "third", "third", statusOK},
+			{2, "third", "third", statusOK},
+			{2, "other", "third", statusSuperseded},
+			{1, "second", "third", statusSuperseded},
+			{1, "first", "third", statusSuperseded},
+			{0, "native", "native", statusOK},
 		} {
 			require.Equal(t, step.expectedStatus, f.write(&meridianv1.Request{
 				Operation: meridianv1.Operation_OPERATION_PROCLAIM, SessionId: 1, Name: "a", Token: token,
-				Value: []byte(step.value), ValueSequence: step.sequence, Fingerprint: step.fingerprint,
+				Value: []byte(step.value), ValueSequence: step.sequence,
 			}).Status, step)
 			require.Equal(t, step.expectedValue, string(f.getLock("a").Value), step)
 			var err error
@@ -66,7 +46,7 @@ func TestVersion2StateIgnoresAMalformedLaterField(t *testing.T) {
 	f := newFixture(t)
 	f.state.version = 2
 	request := buildAcquire(1, false, "a")
-	number := request.ProtoReflect().Descriptor().Fields().ByName("fingerprint").Number()
+	number := request.ProtoReflect().Descriptor().Fields().ByName("value_sequence").Number()
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), nil))
 	f.write(request)
 	require.True(t, f.getLock("a").Held)

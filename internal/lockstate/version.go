@@ -20,7 +20,7 @@ const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
 	LatestVersion    = 3
 	singleUseVersion = 2
-	// valueSequenceVersion adds Request.fingerprint and both fields named value_sequence.
+	// valueSequenceVersion adds both fields named value_sequence.
 	valueSequenceVersion = 3
 )
 
@@ -69,7 +69,7 @@ func decodeRequest(request *meridianv1.Request, item []byte, version uint32) (is
 	}
 	request.SingleUse = request.SingleUse && version >= singleUseVersion
 	if version < valueSequenceVersion {
-		request.Fingerprint, request.ValueSequence = 0, 0
+		request.ValueSequence = 0
 	}
 	return true
 }

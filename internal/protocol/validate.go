@@ -141,14 +141,11 @@ func validateOperands(request *meridianv1.Request) error {
 		if err := validateText("successor", request.Successor, MaxLabelLength); err != nil {
 			return err
 		}
-		return validateToken(request.Token)
+		return validateToken(request.Token, 1)
 	case meridianv1.Operation_OPERATION_PROCLAIM, meridianv1.Operation_OPERATION_VALIDATE_TOKEN:
-		return validateToken(request.Token)
+		return validateToken(request.Token, 1)
 	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
-		if request.Token == 0 {
-			return fmt.Errorf("%s must set the holder's token, because a copy of the request could otherwise revoke the next holder", request.Operation)
-		}
-		return validateToken(request.Token)
+		return validateToken(request.Token, 0)
 	case meridianv1.Operation_OPERATION_CANCEL:
 		if request.AcquireId == 0 {
 			return fmt.Errorf("%s must set acquire_id", request.Operation)
@@ -180,9 +177,9 @@ func validateOperands(request *meridianv1.Request) error {
 	return nil
 }
 
-func validateToken(token int64) error {
-	if token < 1 {
-		return fmt.Errorf("token (%d) must be at least 1", token)
+func validateToken(token, minimum int64) error {
+	if token < minimum {
+		return fmt.Errorf("token (%d) must be at least %d", token, minimum)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func TestValidateRequestAcceptsWithoutAllocating(t *testing.T) {
 		"operation:OPERATION_CANCEL" + sessionFields + "acquire_id:1",
 		"operation:OPERATION_PROCLAIM" + sessionFields + "token:5",
 		`operation:OPERATION_CLOSE_SESSION id:9223372036854775807 namespace:"a-b_c.9" session_id:7 incarnation:1`,
-		"operation:OPERATION_FORCE_RELEASE" + lockFields + "token:5",
+		"operation:OPERATION_FORCE_RELEASE" + lockFields,
 		`operation:OPERATION_RENEW id:1 namespace:"n" session_ids:[1,2] incarnations:[1,1]`,
 		"operation:OPERATION_WATCH" + lockFields,
 		`operation:OPERATION_LIST id:1 namespace:"n" list{kind:LIST_KIND_WAITERS page_size:1000}`,

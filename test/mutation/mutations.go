@@ -41,7 +41,7 @@ var safetyMutations = []mutation{
 	{"no-renewal-while-expiring", "lockstate/presence.go", "return !known.isExpiring", "return true"},
 	{"forced-release-wait", "lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
 	{"token-floor", "lockstate/ownership.go", "max(table.revision, floor)", "max(table.revision, min(floor, 1))"},
-	{"single-use-acquire", "lockstate/commands.go", "singleUseID != 0 && t.isUsedID(sessionIndex, singleUseID)", "false"},
+	{"single-use-acquire", "lockstate/commands.go", "c.request.SingleUse && t.isUsedID(sessionIndex, acquireID)", "false"},
 	{"deadline-from-send-time", "clientcore/attachment.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
 
 	// Delegation.

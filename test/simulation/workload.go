@@ -149,22 +149,12 @@ func (c *client) forceRelease() {
 		return
 	}
 	s.getHistory(g.Namespace).hasForcedRelease = true
-	revokeToken := func(token int64) {
-		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: g.Namespace, Name: g.Name, Token: token}
-		c.sendQuery(request, func(_ *clientcore.Query, err error) {
-			if err == nil {
-				s.countEvent("forced releases")
-			}
-		})
+	request := &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: g.Namespace, Name: g.Name, Token: drawItem(s.random, 0, g.Token()),
 	}
-	if token := drawItem(s.random, 0, g.Token()); token != 0 {
-		revokeToken(token)
-		return
-	}
-	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: g.Namespace, Name: g.Name}
-	c.sendQuery(request, func(query *clientcore.Query, err error) {
-		if err == nil && query.State.GetHeld() {
-			revokeToken(query.State.Token)
+	c.sendQuery(request, func(_ *clientcore.Query, err error) {
+		if err == nil {
+			s.countEvent("forced releases")
 		}
 	})
 }

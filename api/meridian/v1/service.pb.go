@@ -392,9 +392,9 @@ type AcquireRequest struct {
 	// acquisition was aborted, canceled or released, a call with its ID fails with
 	// CANCELED.
 	//
-	// With 0, a copy is indistinguishable from a new call, so a session may make the call
-	// only once for the same locks and value. Any further one fails with ALREADY_EXISTS.
-	// The gateway cancels such an acquisition if the call fails, times out or is abandoned.
+	// 0 is deprecated, because each copy of the request is then a new acquisition.
+	// The gateway chooses an ID, and cancels the acquisition if the call fails, times
+	// out or is abandoned.
 	AcquireId     uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -760,8 +760,7 @@ type ProclaimRequest struct {
 	Value   []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	// Orders the calls of one grant. Always set it, from a counter. A call whose sequence
 	// does not exceed all earlier ones has no effect, and fails with FAILED_PRECONDITION
-	// if the lock has another value. With 0, the same applies to a value that an earlier
-	// call with 0 has set.
+	// if the lock has another value. 0 is deprecated, and always takes effect.
 	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1090,7 +1089,7 @@ func (x *ListRequest) GetPageToken() string {
 type ForceReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	// The holder's, from Get. It is required, so that a copy cannot revoke the next holder.
+	// The holder's, from Get. 0 selects the current holder, and is deprecated.
 	Token         int64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

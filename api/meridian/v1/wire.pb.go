@@ -43,8 +43,9 @@ const (
 	Operation_OPERATION_OPEN_SESSION Operation = 5
 	// Ends the attachment and releases its locks without an expiry wait.
 	Operation_OPERATION_CLOSE_SESSION Operation = 6
-	// Stops the renewals of the session that holds name under token. The lock is
-	// free once that session expires. Answers OK with the holder in state, or NOT_HELD.
+	// Stops the renewals of the session that holds name (under token, if that is
+	// not 0). The lock is free once that session expires. Answers OK with the
+	// holder in state, or NOT_HELD.
 	Operation_OPERATION_FORCE_RELEASE Operation = 7
 	// Sent only by gateways: the connection of session_id has closed, so its
 	// waiters are passed over until its next command. Has no response.
@@ -603,10 +604,6 @@ type Request struct {
 	// 1,024 most recently recorded ranges of consecutive IDs. Such a CANCEL also
 	// increments notification_count.
 	SingleUse bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
-	// ACQUIRE and PROCLAIM: identifies the copies of a call that has no ID. The attachment
-	// records it among the used IDs. With a used fingerprint, an ACQUIRE acts as with
-	// existing_only, and a PROCLAIM is superseded. single_use overrides it in an ACQUIRE.
-	Fingerprint uint64 `protobuf:"fixed64,22,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// PROCLAIM: if not 0, the command is superseded unless this exceeds the grant's
 	// earlier ones. A superseded PROCLAIM has no effect. It answers OK if the lock
 	// has its value, else FAILED_PRECONDITION.
@@ -796,13 +793,6 @@ func (x *Request) GetSingleUse() bool {
 		return x.SingleUse
 	}
 	return false
-}
-
-func (x *Request) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
 }
 
 func (x *Request) GetValueSequence() uint64 {
@@ -1742,7 +1732,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rpid_namespace\x18\x02 \x01(\x04R\fpidNamespace\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\rR\x03pid\x12\x1f\n" +
 	"\vpidfd_inode\x18\x04 \x01(\x04R\n" +
-	"pidfdInode\"\xa0\b\n" +
+	"pidfdInode\"\xfe\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1770,8 +1760,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"prefixPoll\x12#\n" +
 	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnly\x12\x1d\n" +
 	"\n" +
-	"single_use\x18\x15 \x01(\bR\tsingleUse\x12 \n" +
-	"\vfingerprint\x18\x16 \x01(\x06R\vfingerprint\x12%\n" +
+	"single_use\x18\x15 \x01(\bR\tsingleUse\x12%\n" +
 	"\x0evalue_sequence\x18\x17 \x01(\x04R\rvalueSequence\x12+\n" +
 	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilities\x12?\n" +
 	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSet\x12\x1b\n" +

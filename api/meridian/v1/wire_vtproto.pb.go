@@ -109,7 +109,6 @@ func (m *Request) CloneVT() *Request {
 	r.PrefixPoll = m.PrefixPoll.CloneVT()
 	r.ExistingOnly = m.ExistingOnly
 	r.SingleUse = m.SingleUse
-	r.Fingerprint = m.Fingerprint
 	r.ValueSequence = m.ValueSequence
 	r.ListCapabilities = m.ListCapabilities
 	r.ElectionSet = m.ElectionSet.CloneVT()
@@ -567,9 +566,6 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SingleUse != that.SingleUse {
-		return false
-	}
-	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
 	if this.ValueSequence != that.ValueSequence {
@@ -1250,14 +1246,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xb8
-	}
-	if m.Fingerprint != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb1
 	}
 	if m.SingleUse {
 		i--
@@ -2352,9 +2340,6 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.SingleUse {
 		n += 3
-	}
-	if m.Fingerprint != 0 {
-		n += 10
 	}
 	if m.ValueSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueSequence))
@@ -3627,16 +3612,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SingleUse = bool(v != 0)
-		case 22:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
-			}
-			m.Fingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequence", wireType)
@@ -6845,16 +6820,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SingleUse = bool(v != 0)
-		case 22:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
-			}
-			m.Fingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequence", wireType)
