@@ -50,8 +50,8 @@ func (s *Stream) updateBinding(request *meridianv1.Request) (meridianv1.Status, 
 }
 
 func validateBinding(request *meridianv1.Request) error {
-	if request.Id == 0 || request.SessionId == 0 || (request.Process == nil) != (request.Attach == nil) {
-		return errors.New("OPERATION_BIND_SESSION must set id and session_id, and both or neither of attach and process")
+	if request.SessionId == 0 || (request.Process == nil) != (request.Attach == nil) {
+		return errors.New("OPERATION_BIND_SESSION must set session_id, and both or neither of attach and process")
 	}
 	return cmp.Or(protocol.ValidateNamespace(request.Namespace), protocol.ValidateRequestFields(request))
 }

@@ -148,6 +148,7 @@ func TestFloodStopsAtItsOwnWindow(t *testing.T) {
 func TestFailureOfOneStreamSparesTheOthers(t *testing.T) {
 	for expected, inject := range map[string]func(*Multiplexer, *Stream){
 		"cannot be decoded": func(_ *Multiplexer, s *Stream) { s.Forward([]byte{0x0a, 0x01, 0x08}) },
+		"id must not be 0":  func(_ *Multiplexer, s *Stream) { s.Forward(encodeItems(&meridianv1.Request{})) },
 		"must be sent to a gateway": func(_ *Multiplexer, s *Stream) {
 			s.Forward(encodeItems(&meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_SELECT_STREAM, StreamId: s.id + 1}))
 		},

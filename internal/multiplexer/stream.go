@@ -79,6 +79,8 @@ func (s *Stream) Forward(items []byte) (rest []byte) {
 		switch {
 		case err != nil:
 			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, "a request cannot be decoded: "+err.Error())
+		case m.request.Id == 0: // The gateway's rejection would have ID 0, which ends the shared connection.
+			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, "a request's id must not be 0")
 		case m.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:
 			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, fmt.Sprintf("%s must be sent to a gateway", m.request.Operation))
 		case m.request.Operation == meridianv1.Operation_OPERATION_BIND_SESSION:
