@@ -23,6 +23,9 @@ const (
 	// cooldownPerItem is the delay between an identity's passes, for each member and for
 	// each election of each catalog. It is several times the cost of a pass.
 	cooldownPerItem = time.Microsecond
+	// maxHandovers keeps an assignment within one frame, even with the longest labels.
+	// Further handovers start as earlier ones finish.
+	maxHandovers = protocol.MaxFrameSize * 3 / 4 / protocol.MaxLabelLength
 )
 
 func (s *set) getInterval(now clock.Instant, isInHandover bool) time.Duration {
@@ -113,7 +116,7 @@ func (p *pass) addHandover(e *election) {
 			p.requestPoll(e.target)
 		}
 	}
-	if e.holder == nil {
+	if e.holder == nil || len(e.holder.nextAssignment.Handovers) == maxHandovers {
 		return
 	}
 	e.holder.isInHandover = true

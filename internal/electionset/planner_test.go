@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,4 +227,15 @@ func BenchmarkPassOverSettledSet(b *testing.B) {
 	for b.Loop() {
 		f.registry.sets[setKey{"orders", "set"}].runPass(f.now, f)
 	}
+}
+
+func TestLargestHandoverFitsInAFrame(t *testing.T) {
+	f, elections := startFleet(t, 1, protocol.MaxElectionsPerMember)
+	successor := f.addInstances(1, elections)
+	successor.poll.Priority, successor.poll.Label = 1, strings.Repeat("x", protocol.MaxLabelLength)
+	for range 200 {
+		f.runFor(10 * time.Millisecond)
+		require.Less(t, f.instances[0].assignment.SizeVT(), protocol.MaxFrameSize-1024)
+	}
+	require.Equal(t, []int{0, len(elections)}, f.listLoads())
 }
