@@ -56,6 +56,7 @@ func (t *Table) applySessionCommand(c *call) {
 		t.resetPresence(index, t.getFirstCheckTime(c.Now, t.getTTL(index)))
 	}
 	c.response.ValidityMs = min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)
+	t.presences[index].withdrawalTime = 0
 	isRenewed := t.renewPresence(index, c)
 	// isRenewed is local knowledge, so it replaces only the response.
 	t.executeCommand(&c.command, index)

@@ -35,6 +35,8 @@ type presence struct {
 	hasProbedWaiters bool
 	// probeDeadline is 0 unless the session has an unanswered probe.
 	probeDeadline clock.Instant
+	// withdrawalTime is 0 until a scan finds a tentative grant, and again after the session's next command.
+	withdrawalTime clock.Instant
 	// earliestStaleTime is clock.Never while the client may be too slow for probes.
 	earliestStaleTime clock.Instant
 	// retestDeadline is clock.Never from a missed probe until the client queues again.
@@ -126,7 +128,7 @@ func (t *Table) getExpiryTime(index sessionSlot, drift clock.Drift) clock.Instan
 // getSilenceTime returns when a session's waiters stop being eligible, unless it is renewed.
 func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
 	known := &t.presences[index]
-	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never))
+	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
 }
 
 // appendTimeoutCommands appends the commands that expire the sessions whose TTL
@@ -200,6 +202,8 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	}
 	if t.sessions.get(index).firstTentativeToken != 0 {
 		t.startProbeTimeout(index, context.Now) // A renewal or a new term has stopped it.
+		known := &t.presences[index]
+		known.withdrawalTime = cmp.Or(known.withdrawalTime, context.Now.Add(withdrawalTimeout))
 	}
 	silenceTime := t.getSilenceTime(index)
 	if context.Now < silenceTime {

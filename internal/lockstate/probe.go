@@ -18,6 +18,9 @@ const (
 	// probeTimeout covers the longest WAN round trip, and the ticks that a renewal
 	// waits for at the gateway and the leader.
 	probeTimeout = 440 * time.Millisecond
+	// withdrawalTimeout limits how long renewals can keep a grant tentative. It covers the two
+	// round trips of a client that answers a probe with a renewal first.
+	withdrawalTimeout = 2 * probeTimeout
 	// probeLeadTime lets a probe time out no later than the holder expires, even if
 	// it is sent a few ticks late.
 	probeLeadTime = 500 * time.Millisecond

@@ -115,3 +115,14 @@ func TestPrefixPollShowsNoHolderDuringATentativeGrant(t *testing.T) {
 	f.repeatAcquire(2)
 	require.Equal(t, 1, countHeldLocks())
 }
+
+func TestRenewalsDoNotKeepAGrantTentative(t *testing.T) {
+	f := newTentativeGrant(t, 2)
+	incarnation := f.getTable().sessions.get(f.getTable().findSession(2)).incarnation
+	for range 8 {
+		require.NotZero(t, f.read(buildRenewal(2, incarnation)).Renewals[0])
+		f.apply(f.advanceClock(probeTimeout / 2)...)
+	}
+	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "a")).Status)
+	require.EqualValues(t, 2, f.getLock("final").SessionId)
+}
