@@ -83,7 +83,8 @@ func (c *Client) Region() string {
 
 // Close closes every session, which frees its locks at once, and then the
 // connection. It waits at most 2 s. After an error, the locks that were not freed
-// expire with their sessions. Calls in progress fail with ErrClosed.
+// expire with their sessions. Calls in progress fail with ErrClosed. An election of
+// [Client.RunElector] is freed only after its call of Lead has returned.
 func (c *Client) Close() error { return c.closeOnce() }
 
 func (c *Client) shutDown() error {

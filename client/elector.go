@@ -122,4 +122,10 @@ func (t *term) StartWork(finish func()) {
 	}()
 }
 
-func (t *term) StopWork() { t.cancel(ErrHandover) }
+func (t *term) StopWork() {
+	if t.grant.client.core.IsClosed() {
+		t.cancel(ErrClosed)
+	} else {
+		t.cancel(ErrHandover)
+	}
+}

@@ -13,10 +13,11 @@ import (
 // closes its attachments. done receives the first error once all have ended.
 func (s *Session) Close(done Handler) {
 	s.isClosed = true
-	s.core.closeAttachments(s.attachments, done)
+	s.core.closeAttachments(s.attachments, newCloseGroup(done))
 }
 
 // Close fails all queries and watches with ErrClosed, and closes all sessions.
+// An elector closes its own session, once its work has stopped.
 func (c *Core) Close(done Handler) {
 	c.isClosed = true
 	for _, call := range c.listCalls() {
@@ -24,8 +25,18 @@ func (c *Core) Close(done Handler) {
 			call.finish(ErrClosed)
 		}
 	}
-	c.closeAttachments(c.attachments, done)
+	group, attachments := newCloseGroup(done), slices.Clone(c.attachments)
+	for _, e := range c.electors {
+		group.remainingCount++
+		e.closeGroups = append(e.closeGroups, group)
+		e.Stop(ErrClosed)
+		attachments = slices.DeleteFunc(attachments, func(a *attachment) bool { return a.session == e.session })
+	}
+	c.closeAttachments(attachments, group)
 }
+
+// IsClosed reports whether Close was called.
+func (c *Core) IsClosed() bool { return c.isClosed }
 
 // Abort follows Close, and completes the calls that are still unanswered.
 func (c *Core) Abort() {
@@ -43,6 +54,9 @@ type closeGroup struct {
 	done           Handler
 }
 
+// newCloseGroup counts one result, which closeAttachments adds last.
+func newCloseGroup(done Handler) *closeGroup { return &closeGroup{remainingCount: 1, done: done} }
+
 func (g *closeGroup) addResult(c *Core, err error) {
 	g.err = cmp.Or(g.err, err)
 	if g.remainingCount--; g.remainingCount == 0 {
@@ -50,8 +64,7 @@ func (g *closeGroup) addResult(c *Core, err error) {
 	}
 }
 
-func (c *Core) closeAttachments(attachments []*attachment, done Handler) {
-	group := &closeGroup{remainingCount: 1, done: done}
+func (c *Core) closeAttachments(attachments []*attachment, group *closeGroup) {
 	for _, a := range slices.Clone(attachments) {
 		if !a.isEnded && a.closure == nil {
 			c.startClosure(a)

@@ -65,7 +65,7 @@ type Core struct {
 	lastCommandAt clock.Instant
 	// renewals has the unanswered RENEW requests, by ID.
 	renewals map[uint64]renewal
-	// electors has those that have not stopped polling.
+	// electors has those that have started polling, until their sessions are closed.
 	electors []*Elector
 }
 

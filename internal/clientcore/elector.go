@@ -55,6 +55,8 @@ type Elector struct {
 	state     electorState
 	err       error
 	done      Handler
+	// closeGroups has the calls of Core.Close that wait for the session.
+	closeGroups []*closeGroup
 }
 
 type electorState uint8
@@ -116,7 +118,16 @@ func (e *Elector) Stop(cause error) {
 func (e *Elector) closeIfIdle() {
 	if e.state == electorStopping && e.workCount == 0 {
 		e.state = electorClosed
-		e.session.Close(e.newHandler(func(err error) { e.session.core.QueueCompletion(e.done, cmp.Or(e.err, err)) }))
+		e.session.Close(e.newHandler(e.handleSessionClosed))
+	}
+}
+
+func (e *Elector) handleSessionClosed(err error) {
+	core := e.session.core
+	core.electors = slices.DeleteFunc(core.electors, func(other *Elector) bool { return other == e })
+	core.QueueCompletion(e.done, cmp.Or(e.err, err))
+	for _, group := range e.closeGroups {
+		group.addResult(core, err)
 	}
 }
 

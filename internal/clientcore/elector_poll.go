@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"container/heap"
-	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -56,7 +55,6 @@ func (p *electorPoll) start() {
 func (p *electorPoll) stop() {
 	p.done = nil
 	p.unschedule()
-	p.core.electors = slices.DeleteFunc(p.core.electors, func(e *Elector) bool { return e == p.elector })
 }
 
 // Cancel stops the elector with cause. Core.CancelCalls calls it.

@@ -95,3 +95,34 @@ func TestElectorCampaignsAgainAfterResignationDelay(t *testing.T) {
 	h.answerPoll(nil)
 	h.Equal("books/a", h.expectRequest(operationAcquire).Name)
 }
+
+func TestClosedCoreFreesElectionsOnlyAfterWorkStops(t *testing.T) {
+	h, closed := newElectorHarness(t), newResult()
+	h.expectRequest(operationPoll)
+	h.core.Close(closed)
+	h.drainCore()
+	h.True(h.term.isStopping)
+	h.Empty(h.takeRequests())
+	h.Equal(newResult(), closed)
+
+	h.term.finish()
+	requests := h.takeRequests()
+	h.Len(requests, 2)
+	h.Equal(operationClose, requests[1].Operation)
+	h.answerRequest(requests[1], statusOK)
+	h.drainCore()
+	h.NoError(closed.err)
+	h.ErrorIs(h.done.err, ErrClosed)
+}
+
+func TestAbortedCoreLeavesRunningElectionsToExpire(t *testing.T) {
+	h := newElectorHarness(t)
+	h.expectRequest(operationPoll)
+	h.core.Close(newResult())
+	h.core.Abort()
+	h.Zero(h.term.acquisition.Deadline())
+	h.term.finish()
+	h.Empty(h.takeRequests())
+	h.drainCore()
+	h.ErrorIs(h.done.err, ErrClosed)
+}

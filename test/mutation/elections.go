@@ -5,5 +5,6 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"elector-close-after-work", "clientcore/elector.go", "e.state == electorStopping && e.workCount == 0", "e.state == electorStopping"},
 		{"elector-withdraws-no-work", "clientcore/elector.go", "!isAssigned[index] && !c.isWorking", "!isAssigned[index]"},
+		{"core-close-spares-electors", "clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)
 }
