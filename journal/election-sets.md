@@ -37,8 +37,26 @@ The plain acquires were added after the trial, to separate the machine's noise f
 A pass over the settled set first rebuilt every assignment: 1.4, 2.9 and 3.3 ms in `BenchmarkPassOverSettledSet`. It now ends once it has seen that
 no holder or member changed: 1.4, 1.4 and 1.7 ms, measured alternately. The runs above precede that change.
 
+### On an overloaded machine
+
+| Planner timeouts | Load average at the start | Even after, s | Handover p99, ms | Plain acquire p99, ms |
+|---|---|---|---|---|
+| Fixed | 301 | 7.1 | 74 | 75 |
+| Fixed | 533, rising to 1,151 | 51.6 | 233 | 208 |
+| Fixed | 1,151 | 21.5 | 94 | 160 |
+| Fixed | 564 | 2.4 | 76 | 118 |
+| With a grace period | 149 | 3.1 | 141 | 299 |
+| With a grace period | 487 | 12.4 | 146 | 227 |
+| With a grace period | 758 | 8.3 | 143 | 259 |
+
+The second run lost 11,635 grants, for a cause that was not established, and was stopped after 90 s. The others lost none and made 1.97 handovers
+per election. None had a safety violation. These runs are too noisy to compare the two variants; the deterministic test below does.
+
 ## Wrong guesses
 
+- A fixed timeout of 500 ms for a successor livelocks when every poll is late, because each replacement adds campaigns. With 20 members that each poll
+  every 1.2 s, 24 s brought 14,776 campaigns and 51 of the 950 handovers. With a grace period of twice the lower quartile of the members'
+  delays, they bring 3,849 campaigns and 949 handovers (`TestDelayOfAllPollsCausesNoFurtherCampaigns`).
 - A member was asked to poll only when its assignment changed. A standby that becomes the target has the same assignment, so it did not confirm
   for up to 1 s, and replacing a frozen successor took that much longer. The planner now asks each new target.
 - Identifying a member by its session does not work: an instance with no campaign has no attachment, and an attachment can expire while its instance lives.
