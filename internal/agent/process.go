@@ -48,7 +48,7 @@ func (a *Agent) serveConnection(ctx context.Context, socket *net.UnixConn) {
 		a.logWarning(unboundWarning, peerErr.Error())
 	}
 	a.endUpdate()
-	defer a.removeConnection(key)
+	defer a.removeConnection(c, key)
 	if peerErr != nil {
 		c.serve()
 		return
@@ -92,9 +92,10 @@ func (a *Agent) handleExit(c *connection, name *meridianv1.ProcessName) {
 	}
 }
 
-func (a *Agent) removeConnection(key processKey) {
+func (a *Agent) removeConnection(c *connection, key processKey) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	c.stream.Discard()
 	if a.connectionCounts[key]--; a.connectionCounts[key] == 0 {
 		delete(a.connectionCounts, key)
 	}

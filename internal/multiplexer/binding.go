@@ -26,6 +26,7 @@ func (s *Stream) handleBinding(request *meridianv1.Request) {
 		response.Status, response.Message = status, err.Error()
 		s.hooks.ReportRejectedBinding(response.Message)
 	}
+	s.updateSize()
 	s.deliver(protocol.AppendItem(nil, response))
 }
 
@@ -41,6 +42,8 @@ func (s *Stream) updateBinding(request *meridianv1.Request) (meridianv1.Status, 
 			fmt.Errorf("process (pid %d) cannot be identified as the socket's peer (pid %d)", request.Process.Pid, s.peer.GetPid())
 	case len(s.bindings) >= maxBindingsPerStream:
 		return meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Errorf("a connection must not bind more than %d attachments", maxBindingsPerStream)
+	case !s.canGrow(len(s.bindings) * bindingSize):
+		return meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Errorf("the bindings and unread responses of all clients must not exceed %d bytes", maxTotalSize)
 	default:
 		// The label is not needed to close an attachment.
 		s.bindings[attachmentKey{strings.Clone(request.Namespace), request.SessionId}] = &meridianv1.Attach{Nonce: request.Attach.Nonce, TtlMs: request.Attach.TtlMs}
@@ -83,6 +86,7 @@ func (s *Stream) HandleExit() (attachmentCount int) {
 	attachmentCount = len(s.bindings)
 	s.multiplexer.closer.addExit(s.multiplexer.now, s.bindings)
 	s.bindings = nil
+	s.updateSize()
 	s.multiplexer.sendCloses()
 	return attachmentCount
 }

@@ -41,6 +41,8 @@ type Multiplexer struct {
 	requestStreamID, responseStreamID uint64
 	output                            []byte
 	closer                            closer
+	// totalSize is the memory of all streams' output and bindings (memory.go).
+	totalSize int
 	// request and marker are scratch space for decoding and encoding.
 	request, marker meridianv1.Request
 }

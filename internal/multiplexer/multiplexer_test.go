@@ -181,3 +181,27 @@ func TestDrainOfAStreamReplacesTheConnection(t *testing.T) {
 	notice := &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "stopping"}
 	require.ErrorContains(t, m.Receive(0, encodeItems(&meridianv1.Response{StreamId: openStream(m, nil).id}, notice)), "stopping")
 }
+
+func TestOnlySmallStreamsGrowAtTheTotalLimit(t *testing.T) {
+	m := newConnectedMultiplexer()
+	m.totalSize = maxTotalSize // Other streams use it.
+	binder, slowReader, neighbor := openStream(m, testProcess), openStream(m, nil), openStream(m, testProcess)
+	for sessionID := range uint64(2 * guaranteedSize / bindingSize) {
+		bindSession(binder, sessionID+1, testProcess)
+	}
+	for range 2 {
+		sendResponse(t, m, slowReader.id, &meridianv1.Response{Id: 2, State: &meridianv1.LockState{Value: make([]byte, guaranteedSize)}})
+	}
+	bindSession(neighbor, 1, testProcess)
+	require.Len(t, binder.bindings, guaranteedSize/bindingSize)
+	require.Equal(t, []bool{false, true, false}, []bool{binder.isClosed, slowReader.isClosed, neighbor.isClosed})
+	require.Equal(t, 1, neighbor.HandleExit())
+	require.Greater(t, m.totalSize, maxTotalSize+guaranteedSize)
+
+	for _, stream := range []*Stream{binder, slowReader, neighbor} {
+		stream.Close()
+		stream.TakeOutput(nil)
+		stream.Discard()
+	}
+	require.Equal(t, maxTotalSize, m.totalSize)
+}

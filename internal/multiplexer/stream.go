@@ -31,6 +31,9 @@ type Stream struct {
 	// bindings outlive the connection, because a closed socket is no proof of an exit.
 	bindings   map[attachmentKey]*meridianv1.Attach
 	longestTTL time.Duration
+	// takenSize is that of the last result of TakeOutput, which the driver may still be writing.
+	// size is the stream's part of Multiplexer.totalSize.
+	takenSize, size int
 }
 
 // StreamHooks are a stream's calls to its driver. They must not call the multiplexer.
@@ -109,14 +112,15 @@ func (s *Stream) handleMarker(marker *meridianv1.Response) {
 func (s *Stream) deliver(item []byte) {
 	switch {
 	case s.isClosed:
-	case len(s.output)+len(item) > maxOutputSize:
+	case len(s.output)+len(item) > maxOutputSize || !s.canGrow(len(s.output)):
 		s.output = nil
-		s.Fail(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Sprintf("unread responses must not exceed %d bytes", maxOutputSize))
+		s.Fail(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Sprintf("unread responses must not exceed %d bytes, or %d for all clients", maxOutputSize, maxTotalSize))
 	default:
 		s.window.responseSize += len(item)
 		if s.output = append(s.output, item...); len(s.output) == len(item) {
 			s.hooks.NotifyOutput()
 		}
+		s.updateSize()
 	}
 }
 
@@ -126,6 +130,8 @@ func (s *Stream) TakeOutput(spare []byte) (items []byte, isLast bool) {
 	if items, s.output = s.output, spare[:0]; len(items) >= congestedOutputSize {
 		s.hooks.NotifyWindow()
 	}
+	s.takenSize = len(items)
+	s.updateSize()
 	return items, s.isClosed
 }
 
@@ -133,6 +139,7 @@ func (s *Stream) TakeOutput(spare []byte) (items []byte, isLast bool) {
 func (s *Stream) Fail(status meridianv1.Status, message string) {
 	if !s.isClosed {
 		s.output = protocol.AppendItem(s.output, &meridianv1.Response{Status: status, Message: message})
+		s.updateSize()
 		s.Close()
 	}
 }
