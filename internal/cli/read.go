@@ -12,6 +12,7 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func newGetCommand() *cobra.Command {
@@ -35,10 +36,20 @@ func newWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch NAMESPACE/NAME",
 		Short: "Print the state of a lock or election, and then each change",
-		Args:  requirePathArguments(1),
 	}
 	asJSON := addJSONFlag(command)
+	isPrefix := command.Flags().Bool("prefix", false, "follow every lock whose name starts with NAME, which may be empty")
+	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, args []string) error {
+		if *isPrefix {
+			_, _, err := protocol.SplitPrefixPath(args[0])
+			return err
+		}
+		return validatePaths(args[0])
+	})
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
+		if *isPrefix {
+			return watchPrefix(ctx, call, *asJSON)
+		}
 		for state, err := range call.Watch(ctx, call.args[0]) {
 			if err == nil {
 				err = printLockState(call.stdout, call.args[0], state, *asJSON)
@@ -90,6 +101,10 @@ func printLockState(output io.Writer, path string, state *client.LockState, asJS
 }
 
 func formatLock(lock clusterstatus.Lock) string {
+	return fmt.Sprintf("%s waiters=%d region=%s", formatLockHolder(lock), lock.WaiterCount, escapeText(lock.Region))
+}
+
+func formatLockHolder(lock clusterstatus.Lock) string {
 	state := "free"
 	if lock.Held {
 		state = fmt.Sprintf("held token=%d session=%s label=%q", lock.Token, lock.SessionID, lock.Label)
@@ -97,7 +112,7 @@ func formatLock(lock clusterstatus.Lock) string {
 	if value := getLockValue(lock); value != "" {
 		state += fmt.Sprintf(" value=%q", value)
 	}
-	return fmt.Sprintf("%s %s waiters=%d region=%s", escapeText(lock.Path), state, lock.WaiterCount, escapeText(lock.Region))
+	return escapeText(lock.Path) + " " + state
 }
 
 func getLockValue(lock clusterstatus.Lock) string { return lock.Value + string(lock.ValueBase64) }

@@ -47,13 +47,26 @@ func (s *Server) writeError(writer http.ResponseWriter, request *http.Request, e
 	_ = s.errorWriter.Write(writer, request, err) // It fails only if the caller has disconnected.
 }
 
-// serveWatch is the Watch call as one JSON object per line, for callers that
-// cannot decode the binary envelopes of a stream.
 func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
+	serveStream(s, writer, request, func(sendState func(*meridianv1.LockState) error) error {
+		return s.service.WatchLock(request.Context(), request.URL.Query().Get("lock"), sendState)
+	})
+}
+
+func (s *Server) servePrefixWatch(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
+	serveStream(s, writer, request, func(sendUpdate func(*meridianv1.PrefixUpdate) error) error {
+		return s.service.FollowPrefix(request.Context(), &meridianv1.WatchPrefixRequest{Prefix: query.Get("prefix"), Cursor: query.Get("cursor")}, sendUpdate)
+	})
+}
+
+// serveStream writes the messages of runCall as one JSON object per line, for callers that
+// cannot decode the binary envelopes of a stream.
+func serveStream[Message proto.Message](s *Server, writer http.ResponseWriter, request *http.Request, runCall func(sendMessage func(Message) error) error) {
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	encoder, hasStarted := json.NewEncoder(writer), false
-	err := s.service.WatchLock(request.Context(), request.URL.Query().Get("lock"), func(state *meridianv1.LockState) error {
-		line, err := jsonFormat.Marshal(state)
+	err := runCall(func(message Message) error {
+		line, err := jsonFormat.Marshal(message)
 		if err != nil {
 			return err
 		}

@@ -34,6 +34,7 @@ func (s *Server) buildRoutes() http.Handler {
 		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{}))
 		routes.Handle(path, s.rejectForms(s.bindCaller(handler)))
 		routes.Handle("GET /v1/watch", s.bindCaller(http.HandlerFunc(s.serveWatch)))
+		routes.Handle("GET /v1/watch-prefix", s.bindCaller(http.HandlerFunc(s.servePrefixWatch)))
 		routes.Handle("GET /{$}", s.bindCaller(webui.NewPage(s.service, s.options.TakeSample)))
 		routes.Handle("GET /static/{file}", webui.NewAssetHandler())
 	}

@@ -78,7 +78,8 @@ func (t *Table) answerPrefixPoll(c *call) {
 	}
 }
 
-// ensurePrefixFeed returns nil if it has refused c.
+// ensurePrefixFeed returns nil if it has refused c. No limit gives RESOURCE_EXHAUSTED, which
+// a running watch would retry forever with a stale table.
 func (t *Table) ensurePrefixFeed(c *call) *prefixFeed {
 	if c.request.PrefixPoll == nil {
 		c.refuse(meridianv1.Status_STATUS_RETRY, "the group has not yet upgraded from format version %d", c.version)
@@ -95,7 +96,7 @@ func (t *Table) ensurePrefixFeed(c *call) *prefixFeed {
 		}
 	}
 	if feedCount >= protocol.MaxPrefixesPerIdentity {
-		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"the identity has reached the limit of %d watched prefixes in namespace %s", protocol.MaxPrefixesPerIdentity, t.namespace.Name)
 		return nil
 	}
@@ -108,8 +109,8 @@ func (t *Table) ensurePrefixFeed(c *call) *prefixFeed {
 }
 
 func (t *Table) scanPrefix(source *prefixFeed) {
-	if t.locks.getCount() > protocol.MaxPrefixLocks && source.countSlot < t.locks.pages.getCapacity() {
-		for index, record := range t.locks.pages.iterate(source.countSlot, source.countSlot+protocol.MaxScannedRecords) {
+	if t.locks.getCount() > protocol.MaxPrefixLocks && source.countSlot < t.locks.getCapacity() {
+		for index, record := range t.locks.iterate(source.countSlot, source.countSlot+protocol.MaxScannedRecords) {
 			if source.matchesName(t.getLockName(index)) && record.holder != 0 && !t.sessions.get(record.holder).hasEnded {
 				source.matchCount++
 			}
@@ -142,7 +143,7 @@ func (t *Table) checkPrefixSize(c *call, source *prefixFeed) bool {
 		}
 	}
 	if count > maxCount || size > maxSize {
-		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"the prefixes that one identity watches in namespace %s must together match at most %d held locks, of %d bytes in all", t.namespace.Name, maxCount, maxSize)
 		return false
 	}

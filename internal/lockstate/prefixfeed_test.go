@@ -91,6 +91,7 @@ func TestPrefixCountIsLimitedForEachIdentityUntilFeedsExpire(t *testing.T) {
 		require.Equal(t, statusOK, f.pollPrefix(fmt.Sprintf("%d/", index), "").Status)
 	}
 	require.Contains(t, f.pollPrefix("excess/", "").Message, "limit of 64 watched prefixes")
+	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.response.Status)
 	f.identity++
 	require.Equal(t, statusOK, f.pollPrefix("excess/", "").Status)
 	f.getTable().ExpireWatchers(f.context.Now.Add(protocol.WatchSubscriptionTTL))

@@ -42,6 +42,7 @@ var scenarios = map[string]func(*fixture){
 	"LostSessionsEndCalls":          checkLostSessionsEndCalls,
 	"EarlierIncarnationIsIgnored":   checkEarlierIncarnationIsIgnored,
 	"ReconnectKeepsState":           checkReconnectKeepsState,
+	"PrefixWatchResumes":            checkPrefixWatchResumes,
 	"FailoverKeepsLocks":            checkFailoverKeepsLocks,
 	"StalledSocketIsReplaced":       checkStalledSocketIsReplaced,
 	"EveryAddressIsDialed":          checkEveryAddressIsDialed,

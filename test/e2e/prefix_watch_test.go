@@ -143,4 +143,17 @@ func TestPrefixWatch(t *testing.T) {
 
 	require.NoError(t, session.Close(c.ctx))
 	waitForPrefixTables(t, "session close", followers, nil)
+	c.runStep("command line and HTTP", testPrefixWatchCommandAndHTTP)
+}
+
+func testPrefixWatchCommandAndHTTP(t *testing.T, c *testCluster) {
+	grant, cli := c.acquireLock(usEast, "us-east/jobs/a"), c.newCLI(usEast)
+	text, lines := cli.startCommand("watch", "--prefix", "us-east/jobs/"), cli.startCommand("watch", "--prefix", "--json", "us-east/")
+	text.waitForLine(fmt.Sprintf("us-east/jobs/a held token=%d .*", grant.Token()))
+	text.waitForLine(`complete revision=\d+`)
+	lines.waitForLine(`{"restart":true,.*"us-east/jobs/a".*"complete":true.*`)
+	_, err := startHTTPStream(t, c.getSettings(usEast), false, "/v1/watch-prefix?prefix=us-east/jobs/", `"name":"jobs/a"`)
+	require.NoError(t, err)
+	require.NoError(t, grant.Release(c.ctx))
+	text.waitForLine("us-east/jobs/a free")
 }

@@ -27,9 +27,14 @@ func (c *testCluster) copyCredentials(name string) devcluster.ClientSettings {
 
 // startHTTPWatch returns a channel that closes when the watch ends.
 func startHTTPWatch(t *testing.T, settings devcluster.ClientSettings, usesHTTP2 bool) (<-chan struct{}, error) {
+	return startHTTPStream(t, settings, usesHTTP2, "/v1/watch?lock=us-east/watched", "region")
+}
+
+// startHTTPStream requires expectedText in the first line from path. The channel closes when the stream ends.
+func startHTTPStream(t *testing.T, settings devcluster.ClientSettings, usesHTTP2 bool, path, expectedText string) (<-chan struct{}, error) {
 	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, settings.HTTPURL+"/v1/watch?lock=us-east/watched", nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, settings.HTTPURL+path, nil)
 	require.NoError(t, err)
 	response, err := (&http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: usesHTTP2}).RoundTrip(request)
 	if err != nil {
@@ -39,7 +44,7 @@ func startHTTPWatch(t *testing.T, settings devcluster.ClientSettings, usesHTTP2 
 	require.Equal(t, usesHTTP2, response.ProtoMajor == 2)
 	firstLine, err := bufio.NewReader(response.Body).ReadString('\n')
 	require.NoError(t, err)
-	require.Contains(t, firstLine, "region")
+	require.Contains(t, firstLine, expectedText)
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)

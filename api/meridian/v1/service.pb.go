@@ -1183,6 +1183,60 @@ func (x *WatchRequest) GetLock() string {
 	return ""
 }
 
+type WatchPrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NAMESPACE/PREFIX, where PREFIX may be empty.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Empty, or that of the last applied update of an earlier watch of prefix.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPrefixRequest) Reset() {
+	*x = WatchPrefixRequest{}
+	mi := &file_api_meridian_v1_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPrefixRequest) ProtoMessage() {}
+
+func (x *WatchPrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPrefixRequest.ProtoReflect.Descriptor instead.
+func (*WatchPrefixRequest) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WatchPrefixRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchPrefixRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 var File_api_meridian_v1_service_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_service_proto_rawDesc = "" +
@@ -1264,7 +1318,10 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"\"\n" +
 	"\fWatchRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\tR\x04lock2\xb5\a\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\"D\n" +
+	"\x12WatchPrefixRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\x82\b\n" +
 	"\vLockService\x12P\n" +
 	"\vOpenSession\x12\x1f.meridian.v1.OpenSessionRequest\x1a .meridian.v1.OpenSessionResponse\x12V\n" +
 	"\rRenewSessions\x12!.meridian.v1.RenewSessionsRequest\x1a\".meridian.v1.RenewSessionsResponse\x12S\n" +
@@ -1277,7 +1334,8 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\rValidateToken\x12!.meridian.v1.ValidateTokenRequest\x1a\".meridian.v1.ValidateTokenResponse\x127\n" +
 	"\x04List\x12\x18.meridian.v1.ListRequest\x1a\x15.meridian.v1.ListPage\x12H\n" +
 	"\fForceRelease\x12 .meridian.v1.ForceReleaseRequest\x1a\x16.meridian.v1.LockState\x12<\n" +
-	"\x05Watch\x12\x19.meridian.v1.WatchRequest\x1a\x16.meridian.v1.LockState0\x01\x12>\n" +
+	"\x05Watch\x12\x19.meridian.v1.WatchRequest\x1a\x16.meridian.v1.LockState0\x01\x12K\n" +
+	"\vWatchPrefix\x12\x1f.meridian.v1.WatchPrefixRequest\x1a\x19.meridian.v1.PrefixUpdate0\x01\x12>\n" +
 	"\x05Admin\x12\x19.meridian.v1.AdminRequest\x1a\x1a.meridian.v1.AdminResponseB;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
@@ -1292,7 +1350,7 @@ func file_api_meridian_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_meridian_v1_service_proto_rawDescData
 }
 
-var file_api_meridian_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_meridian_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_meridian_v1_service_proto_goTypes = []any{
 	(*OpenSessionRequest)(nil),    // 0: meridian.v1.OpenSessionRequest
 	(*OpenSessionResponse)(nil),   // 1: meridian.v1.OpenSessionResponse
@@ -1315,15 +1373,17 @@ var file_api_meridian_v1_service_proto_goTypes = []any{
 	(*ListRequest)(nil),           // 18: meridian.v1.ListRequest
 	(*ForceReleaseRequest)(nil),   // 19: meridian.v1.ForceReleaseRequest
 	(*WatchRequest)(nil),          // 20: meridian.v1.WatchRequest
-	(ListKind)(0),                 // 21: meridian.v1.ListKind
-	(*AdminRequest)(nil),          // 22: meridian.v1.AdminRequest
-	(*LockState)(nil),             // 23: meridian.v1.LockState
-	(*ListPage)(nil),              // 24: meridian.v1.ListPage
-	(*AdminResponse)(nil),         // 25: meridian.v1.AdminResponse
+	(*WatchPrefixRequest)(nil),    // 21: meridian.v1.WatchPrefixRequest
+	(ListKind)(0),                 // 22: meridian.v1.ListKind
+	(*AdminRequest)(nil),          // 23: meridian.v1.AdminRequest
+	(*LockState)(nil),             // 24: meridian.v1.LockState
+	(*ListPage)(nil),              // 25: meridian.v1.ListPage
+	(*PrefixUpdate)(nil),          // 26: meridian.v1.PrefixUpdate
+	(*AdminResponse)(nil),         // 27: meridian.v1.AdminResponse
 }
 var file_api_meridian_v1_service_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.RenewSessionsResponse.renewals:type_name -> meridian.v1.SessionRenewal
-	21, // 1: meridian.v1.ListRequest.kind:type_name -> meridian.v1.ListKind
+	22, // 1: meridian.v1.ListRequest.kind:type_name -> meridian.v1.ListKind
 	0,  // 2: meridian.v1.LockService.OpenSession:input_type -> meridian.v1.OpenSessionRequest
 	2,  // 3: meridian.v1.LockService.RenewSessions:input_type -> meridian.v1.RenewSessionsRequest
 	5,  // 4: meridian.v1.LockService.CloseSession:input_type -> meridian.v1.CloseSessionRequest
@@ -1336,22 +1396,24 @@ var file_api_meridian_v1_service_proto_depIdxs = []int32{
 	18, // 11: meridian.v1.LockService.List:input_type -> meridian.v1.ListRequest
 	19, // 12: meridian.v1.LockService.ForceRelease:input_type -> meridian.v1.ForceReleaseRequest
 	20, // 13: meridian.v1.LockService.Watch:input_type -> meridian.v1.WatchRequest
-	22, // 14: meridian.v1.LockService.Admin:input_type -> meridian.v1.AdminRequest
-	1,  // 15: meridian.v1.LockService.OpenSession:output_type -> meridian.v1.OpenSessionResponse
-	3,  // 16: meridian.v1.LockService.RenewSessions:output_type -> meridian.v1.RenewSessionsResponse
-	6,  // 17: meridian.v1.LockService.CloseSession:output_type -> meridian.v1.CloseSessionResponse
-	8,  // 18: meridian.v1.LockService.Acquire:output_type -> meridian.v1.AcquireResponse
-	10, // 19: meridian.v1.LockService.Cancel:output_type -> meridian.v1.CancelResponse
-	12, // 20: meridian.v1.LockService.Release:output_type -> meridian.v1.ReleaseResponse
-	14, // 21: meridian.v1.LockService.Proclaim:output_type -> meridian.v1.ProclaimResponse
-	23, // 22: meridian.v1.LockService.Get:output_type -> meridian.v1.LockState
-	17, // 23: meridian.v1.LockService.ValidateToken:output_type -> meridian.v1.ValidateTokenResponse
-	24, // 24: meridian.v1.LockService.List:output_type -> meridian.v1.ListPage
-	23, // 25: meridian.v1.LockService.ForceRelease:output_type -> meridian.v1.LockState
-	23, // 26: meridian.v1.LockService.Watch:output_type -> meridian.v1.LockState
-	25, // 27: meridian.v1.LockService.Admin:output_type -> meridian.v1.AdminResponse
-	15, // [15:28] is the sub-list for method output_type
-	2,  // [2:15] is the sub-list for method input_type
+	21, // 14: meridian.v1.LockService.WatchPrefix:input_type -> meridian.v1.WatchPrefixRequest
+	23, // 15: meridian.v1.LockService.Admin:input_type -> meridian.v1.AdminRequest
+	1,  // 16: meridian.v1.LockService.OpenSession:output_type -> meridian.v1.OpenSessionResponse
+	3,  // 17: meridian.v1.LockService.RenewSessions:output_type -> meridian.v1.RenewSessionsResponse
+	6,  // 18: meridian.v1.LockService.CloseSession:output_type -> meridian.v1.CloseSessionResponse
+	8,  // 19: meridian.v1.LockService.Acquire:output_type -> meridian.v1.AcquireResponse
+	10, // 20: meridian.v1.LockService.Cancel:output_type -> meridian.v1.CancelResponse
+	12, // 21: meridian.v1.LockService.Release:output_type -> meridian.v1.ReleaseResponse
+	14, // 22: meridian.v1.LockService.Proclaim:output_type -> meridian.v1.ProclaimResponse
+	24, // 23: meridian.v1.LockService.Get:output_type -> meridian.v1.LockState
+	17, // 24: meridian.v1.LockService.ValidateToken:output_type -> meridian.v1.ValidateTokenResponse
+	25, // 25: meridian.v1.LockService.List:output_type -> meridian.v1.ListPage
+	24, // 26: meridian.v1.LockService.ForceRelease:output_type -> meridian.v1.LockState
+	24, // 27: meridian.v1.LockService.Watch:output_type -> meridian.v1.LockState
+	26, // 28: meridian.v1.LockService.WatchPrefix:output_type -> meridian.v1.PrefixUpdate
+	27, // 29: meridian.v1.LockService.Admin:output_type -> meridian.v1.AdminResponse
+	16, // [16:30] is the sub-list for method output_type
+	2,  // [2:16] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -1370,7 +1432,7 @@ func file_api_meridian_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_service_proto_rawDesc), len(file_api_meridian_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

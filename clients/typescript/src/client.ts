@@ -8,7 +8,7 @@ import { Query, type Reply } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { Session, type SessionOptions, waitForAll } from "./session.js";
 import { checkRange, parsePath } from "./validate.js";
-import { type LockState, LockStateSchema, Operation, type RequestFields } from "./wire.js";
+import { type LockState, LockStateSchema, Operation, type PrefixUpdate, type RequestFields } from "./wire.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
 const MAX_TOKEN = 2n ** 63n - 1n;
@@ -68,6 +68,22 @@ export class Client {
       }
     } finally {
       query.finish();
+    }
+  }
+
+  /**
+   * Yields the held locks whose paths start with pathPrefix, in pages, and then their changes. For each update, clear
+   * your table if it has restart, store its held locks and delete the others. With complete, the table then equals the
+   * namespace's state at revision. A slow consumer skips to each lock's latest state.
+   */
+  async *watchPrefix(pathPrefix: string, options: CallOptions = {}): AsyncGenerator<PrefixUpdate, never> {
+    const { namespace, name: prefix } = parsePath(pathPrefix);
+    for (let cursor = ""; ;) {
+      const request = { operation: Operation.POLL_PREFIX, namespace, prefixPoll: { prefix, cursor } };
+      const update = (await this.#runRead(request, options)).response.prefixUpdate;
+      if (!update) continue;
+      cursor = update.cursor;
+      yield update;
     }
   }
 

@@ -4,4 +4,4 @@ export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.
 export { type ErrorCode, MeridianError } from "./errors.js";
 export type { Grant } from "./grant.js";
 export type { Session, SessionOptions } from "./session.js";
-export type { LockState } from "./wire.js";
+export type { LockState, PrefixUpdate } from "./wire.js";

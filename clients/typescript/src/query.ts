@@ -13,7 +13,7 @@ export interface Reply {
 export class Query {
   readonly #call: Call;
   readonly #handleAbort = () => this.fail(this.options.signal?.reason);
-  #isEstablished = false;
+  #isEstablished: boolean;
   #revision = 0n;
   #latest: Reply | undefined;
   #failure: { reason: unknown } | undefined;
@@ -28,6 +28,7 @@ export class Query {
   ) {
     options.signal?.throwIfAborted();
     channel.checkCapacity();
+    this.#isEstablished = Boolean(request.prefixPoll?.cursor);
     activeQueries.add(this);
     options.signal?.addEventListener("abort", this.#handleAbort);
     this.#call = new Call(channel, {

@@ -30,6 +30,7 @@ const objects = new Map<number, unknown>();
 const getSession = ({ target }: Command) => objects.get(target) as Session;
 const getGrant = ({ target }: Command) => objects.get(target) as Grant;
 const getWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watch"]>;
+const getPrefixWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watchPrefix"]>;
 const describeState = ({ token, value, label }: LockState) => ({
   token: String(token),
   text: Buffer.from(value).toString(),
@@ -66,6 +67,13 @@ const operations = {
   }),
   watch: ({ id, paths }: Command, signal: AbortSignal) => void objects.set(id, client.watch(paths[0], { signal })),
   readWatch: async (command: Command) => describeState((await getWatch(command).next()).value),
+  watchPrefix: ({ id, paths }: Command, signal: AbortSignal) =>
+    void objects.set(id, client.watchPrefix(paths[0], { signal })),
+  readPrefix: async (command: Command) => {
+    const { restart, locks, complete } = (await getPrefixWatch(command).next()).value;
+    const states = locks.map(({ name, token }) => `${name}=${token}`);
+    return { text: [restart && "restart", ...states, complete && "complete"].filter(Boolean).join() };
+  },
 };
 
 async function executeCommand(command: Command): Promise<void> {

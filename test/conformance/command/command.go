@@ -30,6 +30,8 @@ const (
 	ValidateToken Operation = "validateToken" // Paths, Token; DurationMs
 	Watch         Operation = "watch"         // Paths
 	ReadWatch     Operation = "readWatch"     // Target (watch); Token, Text (value)
+	WatchPrefix   Operation = "watchPrefix"   // Paths
+	ReadPrefix    Operation = "readPrefix"    // Target (prefix watch); Text ("restart", each "NAME=TOKEN" and "complete", as they apply, with commas)
 )
 
 // Command is one call.

@@ -129,6 +129,10 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 		output, _ = iter.Pull2(d.client.Watch(ctx, input.Paths[0]))
 	case command.ReadWatch:
 		output, err, _ = target.(watchReader)()
+	case command.WatchPrefix:
+		output, _ = iter.Pull2(d.client.WatchPrefix(ctx, input.Paths[0]))
+	case command.ReadPrefix:
+		output, err, _ = target.(func() (*client.PrefixUpdate, error, bool))()
 	default:
 		return fmt.Errorf("unknown operation %q", input.Operation)
 	}
@@ -141,8 +145,24 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 		result.Token = output.Token()
 	case *client.LockState:
 		result.Token, result.Text, result.Label = output.Token, string(output.Value), output.Label
+	case *client.PrefixUpdate:
+		result.Text = formatPrefixUpdate(output)
 	case time.Duration:
 		result.DurationMs = output.Milliseconds()
 	}
 	return nil
+}
+
+func formatPrefixUpdate(update *client.PrefixUpdate) string {
+	var parts []string
+	if update.Restart {
+		parts = append(parts, "restart")
+	}
+	for _, state := range update.Locks {
+		parts = append(parts, fmt.Sprintf("%s=%d", state.Name, state.Token))
+	}
+	if update.Complete {
+		parts = append(parts, "complete")
+	}
+	return strings.Join(parts, ",")
 }

@@ -67,6 +67,8 @@ const (
 	LockServiceForceReleaseProcedure = "/meridian.v1.LockService/ForceRelease"
 	// LockServiceWatchProcedure is the fully-qualified name of the LockService's Watch RPC.
 	LockServiceWatchProcedure = "/meridian.v1.LockService/Watch"
+	// LockServiceWatchPrefixProcedure is the fully-qualified name of the LockService's WatchPrefix RPC.
+	LockServiceWatchPrefixProcedure = "/meridian.v1.LockService/WatchPrefix"
 	// LockServiceAdminProcedure is the fully-qualified name of the LockService's Admin RPC.
 	LockServiceAdminProcedure = "/meridian.v1.LockService/Admin"
 )
@@ -100,6 +102,8 @@ type LockServiceClient interface {
 	// Streams the current state, then each change of holder or value. A slow
 	// reader skips to the latest state.
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.LockState], error)
+	// Streams all held locks under a prefix, then their changes.
+	WatchPrefix(context.Context, *v1.WatchPrefixRequest) (*connect.ServerStreamForClient[v1.PrefixUpdate], error)
 	// Performs an operator's action.
 	Admin(context.Context, *v1.AdminRequest) (*v1.AdminResponse, error)
 }
@@ -187,6 +191,12 @@ func NewLockServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(lockServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		watchPrefix: connect.NewClient[v1.WatchPrefixRequest, v1.PrefixUpdate](
+			httpClient,
+			baseURL+LockServiceWatchPrefixProcedure,
+			connect.WithSchema(lockServiceMethods.ByName("WatchPrefix")),
+			connect.WithClientOptions(opts...),
+		),
 		admin: connect.NewClient[v1.AdminRequest, v1.AdminResponse](
 			httpClient,
 			baseURL+LockServiceAdminProcedure,
@@ -210,6 +220,7 @@ type lockServiceClient struct {
 	list          *connect.Client[v1.ListRequest, v1.ListPage]
 	forceRelease  *connect.Client[v1.ForceReleaseRequest, v1.LockState]
 	watch         *connect.Client[v1.WatchRequest, v1.LockState]
+	watchPrefix   *connect.Client[v1.WatchPrefixRequest, v1.PrefixUpdate]
 	admin         *connect.Client[v1.AdminRequest, v1.AdminResponse]
 }
 
@@ -317,6 +328,11 @@ func (c *lockServiceClient) Watch(ctx context.Context, req *v1.WatchRequest) (*c
 	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// WatchPrefix calls meridian.v1.LockService.WatchPrefix.
+func (c *lockServiceClient) WatchPrefix(ctx context.Context, req *v1.WatchPrefixRequest) (*connect.ServerStreamForClient[v1.PrefixUpdate], error) {
+	return c.watchPrefix.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Admin calls meridian.v1.LockService.Admin.
 func (c *lockServiceClient) Admin(ctx context.Context, req *v1.AdminRequest) (*v1.AdminResponse, error) {
 	response, err := c.admin.CallUnary(ctx, connect.NewRequest(req))
@@ -355,6 +371,8 @@ type LockServiceHandler interface {
 	// Streams the current state, then each change of holder or value. A slow
 	// reader skips to the latest state.
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.LockState]) error
+	// Streams all held locks under a prefix, then their changes.
+	WatchPrefix(context.Context, *v1.WatchPrefixRequest, *connect.ServerStream[v1.PrefixUpdate]) error
 	// Performs an operator's action.
 	Admin(context.Context, *v1.AdminRequest) (*v1.AdminResponse, error)
 }
@@ -438,6 +456,12 @@ func NewLockServiceHandler(svc LockServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(lockServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	lockServiceWatchPrefixHandler := connect.NewServerStreamHandlerSimple(
+		LockServiceWatchPrefixProcedure,
+		svc.WatchPrefix,
+		connect.WithSchema(lockServiceMethods.ByName("WatchPrefix")),
+		connect.WithHandlerOptions(opts...),
+	)
 	lockServiceAdminHandler := connect.NewUnaryHandlerSimple(
 		LockServiceAdminProcedure,
 		svc.Admin,
@@ -470,6 +494,8 @@ func NewLockServiceHandler(svc LockServiceHandler, opts ...connect.HandlerOption
 			lockServiceForceReleaseHandler.ServeHTTP(w, r)
 		case LockServiceWatchProcedure:
 			lockServiceWatchHandler.ServeHTTP(w, r)
+		case LockServiceWatchPrefixProcedure:
+			lockServiceWatchPrefixHandler.ServeHTTP(w, r)
 		case LockServiceAdminProcedure:
 			lockServiceAdminHandler.ServeHTTP(w, r)
 		default:
@@ -527,6 +553,10 @@ func (UnimplementedLockServiceHandler) ForceRelease(context.Context, *v1.ForceRe
 
 func (UnimplementedLockServiceHandler) Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.LockState]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.LockService.Watch is not implemented"))
+}
+
+func (UnimplementedLockServiceHandler) WatchPrefix(context.Context, *v1.WatchPrefixRequest, *connect.ServerStream[v1.PrefixUpdate]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.LockService.WatchPrefix is not implemented"))
 }
 
 func (UnimplementedLockServiceHandler) Admin(context.Context, *v1.AdminRequest) (*v1.AdminResponse, error) {
