@@ -29,6 +29,10 @@ type localRun struct {
 	duration           time.Duration
 	delegationDuration time.Duration
 	replicaCount       int
+	voterCount         int
+	hasReboots         bool
+	hasClusterRollback bool
+	isPlannedRestart   bool
 	binary             string
 	previousBinary     string
 	jumpsWallClock     bool
@@ -42,14 +46,25 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&run.duration, "duration", 3*time.Minute, "time during which faults start")
 	flags.DurationVar(&run.delegationDuration, "delegation-duration", 5*time.Second, "the cluster's delegation duration, which scales TTLs and outages")
 	flags.IntVar(&run.replicaCount, "replicas", 3, "replicas in each region: 3 or 5")
+	flags.IntVar(&run.voterCount, "voters", 1, "voters in each region: 1 separate process, or 3 inside its replicas")
+	flags.BoolVar(&run.hasReboots, "reboots", true, "also reboot machines, and roll back all disks of a regional group")
+	flags.BoolVar(&run.hasClusterRollback, "cluster-rollback", false, "end with a rollback of every disk, which adds about 90 s")
+	flags.BoolVar(&run.isPlannedRestart, "planned-restart", false, "replace the faults with one rolling restart, which must lose no lock; uses the default timing")
 	flags.StringVar(&run.binary, "binary", "", "meridian executable (default: build it)")
 	flags.StringVar(&run.previousBinary, "upgrade-from", "", "meridian executable that the cluster starts with, and that a rolling restart replaces")
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
+	command.MarkFlagsMutuallyExclusive("cluster-rollback", "wall-clock-jumps") // Tokens then come from the wall clocks.
+	for _, name := range []string{"duration", "delegation-duration", "reboots", "cluster-rollback"} {
+		command.MarkFlagsMutuallyExclusive("planned-restart", name)
+	}
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if run.directory, err = os.MkdirTemp("", "meridian-faults-"); err != nil {
 			return err
+		}
+		if run.isPlannedRestart {
+			run.delegationDuration = config.DefaultTiming().DelegationDuration
 		}
 		run.output = command.OutOrStdout()
 		fmt.Fprintf(run.output, "seed %d, files in %s\n", run.workload.Seed, run.directory)
@@ -72,22 +87,26 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	if err := r.configureWorkload(cluster); err != nil {
 		return err
 	}
+	runSchedule, minCounts := schedule.Run, map[string]int{history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1, history.CountEpochChanges: 1}
+	if r.isPlannedRestart {
+		runSchedule, minCounts = schedule.RunPlannedRestart, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
+	}
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	err = recordHistory(ctx, *r.workload, historyPath, "", func(clients *workload.Workload, writer *history.Writer) error {
-		return schedule.Run(ctx, schedule.Config{
+		return runSchedule(ctx, schedule.Config{
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "",
+			HasReboots: r.hasReboots, HasClusterRollback: r.hasClusterRollback,
 		})
 	})
 	if err == nil {
 		err = cluster.WaitUntilReady(ctx) // Every node must rejoin by itself.
 	}
+	if err == nil && r.previousBinary != "" {
+		err = schedule.WaitUntilUpgraded(ctx, cluster)
+	}
 	cluster.Stop()
-	options := history.Options{MinCounts: map[string]int{
-		history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1,
-		history.CountEpochChanges: 1,
-	}}
-	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, options, historyPath))
+	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, history.Options{MinCounts: minCounts}, historyPath))
 }
 
 func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
@@ -102,10 +121,11 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 		return nil, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Binary:        linkPath,
-		DataDirectory: filepath.Join(r.directory, "cluster"),
-		ReplicaCount:  r.replicaCount,
-		Timing:        config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
+		Binary:          linkPath,
+		DataDirectory:   filepath.Join(r.directory, "cluster"),
+		ReplicaCount:    r.replicaCount,
+		VotersPerRegion: r.voterCount,
+		Timing:          config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
 		EditConfig: func(cfg *config.Config) {
 			localNetwork.RouteReplicas(cfg)
 			for index := range cfg.Namespaces {
@@ -140,6 +160,7 @@ func (r *localRun) buildBinary(ctx context.Context) (string, error) {
 func (r *localRun) configureWorkload(cluster *devcluster.Cluster) error {
 	w := r.workload
 	w.Name, w.RunID, w.MaxTTL, w.Namespaces = "local", "run", r.delegationDuration, cluster.ListRegions()
+	w.MayLoseSessions = !r.isPlannedRestart && (r.hasReboots || r.hasClusterRollback)
 	for _, region := range cluster.ListRegions() {
 		settings, err := cluster.GetClientSettings(region)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
@@ -31,14 +32,19 @@ func (i *injection) changePolicy(ctx context.Context) error {
 }
 
 func (i *injection) startMove(ctx context.Context, move *meridianv1.MoveNamespace) error {
-	_, err := i.sendAdminRequest(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}})
+	_, err := sendAdminRequest(ctx, i.Cluster, i.drawRegion(), &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}})
 	return wrapSkipped(err)
 }
 
-func (i *injection) sendAdminRequest(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+func getDirectory(ctx context.Context, cluster *devcluster.Cluster, region string, request *meridianv1.GetDirectory) (*meridianv1.Directory, error) {
+	response, err := sendAdminRequest(ctx, cluster, region, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: request}})
+	return response.GetDirectory(), err
+}
+
+func sendAdminRequest(ctx context.Context, cluster *devcluster.Cluster, region string, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	connection, err := i.Cluster.Connect(ctx, i.drawRegion())
+	connection, err := cluster.Connect(ctx, region)
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,17 @@ var processFaults = []fault{
 	combineFault((*injection).restoreOldDisks, (*injection).listVoters),
 }
 
+// rebootFaults can leave a group without proof that its log is complete.
+var rebootFaults = []fault{
+	combineFault((*injection).rebootNodes, (*injection).findRegionalLeader),
+	combineFault((*injection).rebootNodes, (*injection).drawReplicas),
+	combineFault((*injection).rebootNodes, (*injection).drawVoters),
+	combineFault((*injection).rebootNodes, (*injection).drawWholeRegion),
+	combineFault((*injection).restoreAllDisks, (*injection).drawGroup),
+	combineFault((*injection).restoreAllDisks, (*injection).drawGroup),
+	combineFault((*injection).restoreAllDisks, (*injection).drawWholeRegion),
+}
+
 // combineFault returns the fault that applies action to the result of selectTargets.
 func combineFault(action func(*injection, context.Context, []string) error, selectTargets func(*injection, context.Context) ([]string, error)) fault {
 	return func(i *injection, ctx context.Context) error {
@@ -64,6 +75,15 @@ func (i *injection) killNodesFor(ctx context.Context, targets []string, outage t
 
 func (i *injection) killNodes(ctx context.Context, targets []string) error {
 	return i.killNodesFor(ctx, targets, i.drawOutage())
+}
+
+func (i *injection) rebootNodes(ctx context.Context, targets []string) error {
+	outage := i.drawOutage()
+	i.logFault("reboot %v for %s", targets, outage)
+	return i.crashNodes(ctx, targets, func() error {
+		poll.Sleep(ctx, outage)
+		return i.Cluster.EmulateReboot(targets...)
+	})
 }
 
 // killEveryNode restarts at once, so that grants outlive the crash.

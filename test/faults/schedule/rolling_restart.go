@@ -4,26 +4,73 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
-// restartTimeout bounds one node's recovery, which network faults can delay.
-const restartTimeout = 2 * time.Minute
+const (
+	// restartTimeout bounds one node's recovery, which network faults can delay.
+	restartTimeout = 2 * time.Minute
+	// upgradeTimeout bounds the format upgrades and the changes that follow them.
+	upgradeTimeout = 2 * time.Minute
+	// maxPlannedInterval is short, like that of a script that waits only for readiness.
+	maxPlannedInterval = time.Second
+)
+
+// RunPlannedRestart runs a rolling restart and no fault. It records a violation if a
+// lock is lost from before the first restart until the leases of the upgraded cluster
+// have replaced all earlier ones. It ignores Duration and the Has fields.
+func RunPlannedRestart(ctx context.Context, config Config) error {
+	return config.Workload.HoldLocksDuring(ctx, func() error {
+		if err := config.runRollingRestart(ctx, rand.New(rand.NewPCG(config.Seed, 0)), maxPlannedInterval); err != nil {
+			return err
+		}
+		if err := WaitUntilUpgraded(ctx, config.Cluster); err != nil {
+			return err
+		}
+		(&injection{Config: config}).logFault("the cluster has the latest format")
+		poll.Sleep(ctx, 2*config.getDelegationDuration())
+		return WaitUntilUpgraded(ctx, config.Cluster) // A change of terms may have started meanwhile.
+	})
+}
+
+// WaitUntilUpgraded waits until the global log has the latest format, which it adopts
+// after every group, and has no verification or change of terms in progress.
+func WaitUntilUpgraded(ctx context.Context, cluster *devcluster.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
+	defer cancel()
+	return workload.RetryUntilSuccess(ctx, func() error {
+		current, err := getDirectory(ctx, cluster, cluster.ListRegions()[0], &meridianv1.GetDirectory{})
+		if err != nil {
+			return err
+		}
+		if current.GetVersion() != directory.LatestVersion || current.GetRecovery() != nil {
+			return fmt.Errorf("the directory has version %d and recovery %v, expected version %d and none", current.GetVersion(), current.GetRecovery(), directory.LatestVersion)
+		}
+		for _, group := range current.GetGroups() {
+			if slices.ContainsFunc(group.Leases, func(lease *meridianv1.Lease) bool { return lease.PreviousTerms != nil }) {
+				return fmt.Errorf("a lease of group %s has not completed its change of terms", group.Name)
+			}
+		}
+		return nil
+	})
+}
 
 // runRollingRestart restarts every node once, one at a time and in random order.
-func (c Config) runRollingRestart(ctx context.Context, random *rand.Rand) error {
+func (c Config) runRollingRestart(ctx context.Context, random *rand.Rand, maxInterval time.Duration) error {
 	nodes := c.Cluster.ListNodes()
 	for _, index := range random.Perm(len(nodes)) {
 		restart := func(i *injection, ctx context.Context) error { return i.restartUntilVoting(ctx, nodes[index]) }
 		if err := c.injectFault(ctx, restart, random); err != nil {
 			return fmt.Errorf("rolling restart of node %s: %w", nodes[index].Name, err)
 		}
-		poll.Sleep(ctx, workload.DrawDuration(random, 0, c.getDelegationDuration()))
+		poll.Sleep(ctx, workload.DrawDuration(random, 0, maxInterval))
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,10 @@ type Config struct {
 	// HasRollingRestart makes a rolling restart precede the process faults. It
 	// overlaps the other sequences, and completes even after Duration.
 	HasRollingRestart bool
+	// HasReboots adds rebootFaults to the process faults.
+	HasReboots bool
+	// HasClusterRollback ends the schedule with a rollback of every disk.
+	HasClusterRollback bool
 	// Log receives a line for each fault, from several goroutines.
 	Log io.Writer
 }
@@ -75,18 +80,25 @@ func Run(ctx context.Context, config Config) error {
 	if err := workload.RetryUntilSuccess(retryCtx, func() error { return config.injectFault(ctx, (*injection).pauseLeader, random) }); err != nil {
 		return fmt.Errorf("pause a leader of the healthy cluster: %w", err)
 	}
-	sequences, ctx := errgroup.WithContext(ctx)
-	for index, faults := range [][]fault{processFaults, networkFaults, operatorActions} {
+	nodeFaults := processFaults
+	if config.HasReboots {
+		nodeFaults = slices.Concat(processFaults, rebootFaults)
+	}
+	sequences, sequenceCtx := errgroup.WithContext(ctx)
+	for index, faults := range [][]fault{nodeFaults, networkFaults, operatorActions} {
 		sequences.Go(func() error {
 			if index == 0 && config.HasRollingRestart {
-				if err := config.runRollingRestart(ctx, random); err != nil {
+				if err := config.runRollingRestart(sequenceCtx, random, config.getDelegationDuration()); err != nil {
 					return err
 				}
 			}
-			return config.runSequence(ctx, faults, rand.New(rand.NewPCG(config.Seed, uint64(index+1))), deadline)
+			return config.runSequence(sequenceCtx, faults, rand.New(rand.NewPCG(config.Seed, uint64(index+1))), deadline)
 		})
 	}
-	return sequences.Wait()
+	if err := sequences.Wait(); err != nil || !config.HasClusterRollback {
+		return err
+	}
+	return config.injectFault(ctx, (*injection).restoreEveryDisk, random)
 }
 
 // runSequence injects every one of faults once before it repeats any.

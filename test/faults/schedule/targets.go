@@ -52,13 +52,11 @@ func (i *injection) drawWholeRegion(context.Context) ([]string, error) {
 func (i *injection) findOwnerLeader(ctx context.Context, namespace string) (devcluster.NodeInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	response, err := i.sendAdminRequest(ctx, &meridianv1.AdminRequest{
-		Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}},
-	})
+	current, err := getDirectory(ctx, i.Cluster, i.drawRegion(), &meridianv1.GetDirectory{Cached: true})
 	if err != nil {
 		return devcluster.NodeInfo{}, err
 	}
-	leader, err := i.Cluster.FindLeader(ctx, directory.FindNamespace(response.GetDirectory(), namespace).GetGroup())
+	leader, err := i.Cluster.FindLeader(ctx, directory.FindNamespace(current, namespace).GetGroup())
 	if err != nil {
 		return devcluster.NodeInfo{}, err
 	}

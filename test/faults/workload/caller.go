@@ -116,12 +116,16 @@ func (w *callerWorker) runAction(ctx context.Context) error {
 	return err
 }
 
+func (w *callerWorker) acquireLock(ctx context.Context, path string, wait bool, timeout time.Duration) (*holding, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return w.recordAcquisition([]string{path}, wait, w.ttl, w.caller.mayRestart,
+		func(value string) (grant, error) { return w.caller.acquireLock(ctx, path, value, wait) })
+}
+
 // holdLock acquires path and releases it, sometimes after several renewals.
 func (w *callerWorker) holdLock(ctx context.Context, path string, wait bool, timeout time.Duration) error {
-	acquireCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	held, err := w.recordAcquisition([]string{path}, wait, w.ttl, w.caller.mayRestart,
-		func(value string) (grant, error) { return w.caller.acquireLock(acquireCtx, path, value, wait) })
+	held, err := w.acquireLock(ctx, path, wait, timeout)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/poll"
 )
 
 const livenessScenario = "liveness"
@@ -13,6 +16,17 @@ const livenessScenario = "liveness"
 var errViolation = errors.New("promise violated")
 
 func (w *worker) formatProbePath() string { return w.formatPath("probe-" + w.label) }
+
+// watchProbe keeps one watch open for the whole run, and checkLiveness detects its
+// failure. Only the documented end after a recovery of the global log starts another.
+func (w *worker) watchProbe(ctx context.Context) {
+	for ; ctx.Err() == nil; poll.Sleep(ctx, retryInterval) {
+		err := w.watchLock(ctx, w.formatProbePath(), w.watchedToken.Store)
+		if !w.config.MayLoseSessions || !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "has lost its sessions") {
+			return
+		}
+	}
+}
 
 // checkLiveness runs after the faults. Before ctx ends, the worker's session must
 // get a lock again, its oldest watch must report that grant, and every lock that

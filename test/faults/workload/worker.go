@@ -51,7 +51,7 @@ func (w *Workload) newWorker(region, namespace string, index int) *worker {
 func (w *worker) run(ctx, loadCtx context.Context) {
 	watchCtx, stopWatches := context.WithCancel(ctx)
 	var watches sync.WaitGroup
-	watches.Go(func() { _ = w.watchLock(watchCtx, w.formatProbePath(), w.watchedToken.Store) }) // checkLiveness detects a failure.
+	watches.Go(func() { w.watchProbe(watchCtx) })
 	watches.Go(func() { w.watchElections(loadCtx) })
 	for loadCtx.Err() == nil {
 		if err := w.runAction(loadCtx); errors.Is(err, client.ErrUnavailable) {

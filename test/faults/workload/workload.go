@@ -49,6 +49,8 @@ type Config struct {
 	RecoveryTimeout time.Duration
 	Seed            uint64
 	Clock           history.Clock
+	// MayLoseSessions is set if a majority of the voters may reboot or be rolled back.
+	MayLoseSessions bool
 	// HolderCommand starts a process that calls RunHolderProcess.
 	HolderCommand []string
 }
