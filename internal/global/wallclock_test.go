@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/delegation"
 )
 
 func TestMinorityOfWallClocksDoesNotSetTokens(t *testing.T) {
@@ -15,6 +17,11 @@ func TestMinorityOfWallClocksDoesNotSetTokens(t *testing.T) {
 		}
 		c.runFor(2 * wallClockQueryInterval)
 		require.WithinDuration(t, c.nodes["a"].WallTime(), time.Unix(0, c.findLeader().voter.leader.getWallClock()), maxWallClockAge)
+
+		// The reading reaches the token ranges through the command.
+		command := &delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}}
+		c.findLeader().voter.leader.proposeCommand(command)
+		require.WithinDuration(t, c.nodes["a"].WallTime(), time.Unix(0, command.WallClock), maxWallClockAge)
 	}
 }
 
