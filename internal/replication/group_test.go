@@ -49,7 +49,9 @@ type testNode struct {
 	state                     string
 	diskWork                  []func()
 	isDiskStalled, isIsolated bool
-	handleFailure             func(error)
+	// isPaused stops the ticks. A test sets isIsolated with it.
+	isPaused      bool
+	handleFailure func(error)
 }
 
 func (g *testGroup) Config() *config.Config { return &g.config }
@@ -145,6 +147,9 @@ func (g *testGroup) runFor(duration time.Duration) {
 		}
 		for _, entry := range g.config.Nodes {
 			node := g.nodes[entry.Name]
+			if node.isPaused {
+				continue
+			}
 			for ; !node.isDiskStalled && len(node.diskWork) > 0; node.diskWork = node.diskWork[1:] {
 				node.diskWork[0]()
 			}

@@ -96,7 +96,7 @@ func (m *Member) admitRaftMessage(from string, message *peerpb.RaftMessage) bool
 	candidate := raftlog.NewPosition(message.LogTerm, message.Index)
 	switch raftadapter.MessageType(message.Type) {
 	case raftadapter.MessageVote:
-		return m.recovery.RecordCampaign(from, raftlog.Term(message.Term), message.CandidateStartId) &&
+		return m.recovery.RecordCampaign(from, raftlog.Term(message.Term), message.CandidateStartId, candidate) &&
 			m.recovery.MaySupport(m.describeLocal(), candidate)
 	case raftadapter.MessagePreVote:
 		return m.recovery.MaySupport(m.describeLocal(), candidate)
@@ -146,6 +146,7 @@ func (m *Member) addRecoveryFields(to string, message *peerpb.RaftMessage) {
 		message.CandidateStartId = m.recovery.StartID()
 	case raftadapter.MessageVoteResponse:
 		message.CandidateStartId = m.recovery.GetCandidateStartID(to)
+		message.IsHistoryUnproven = !m.recovery.IsVoteProven(m.describeLocal(), to)
 	}
 	// A leader thus knows the incarnations that its voters know, and a member that has
 	// a rejoin entry knows the incarnation that asked for it.

@@ -2,11 +2,14 @@ package replication
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -60,5 +63,79 @@ func TestDiskFromALaterTimelineLosesNoEntryOfAProvenHistory(t *testing.T) {
 	require.True(t, leader.state == "new" || !leader.member.IsHistoryProven(), "proven with the state %q", leader.state)
 	for _, node := range g.nodes {
 		require.Equal(t, leader.state, node.state)
+	}
+}
+
+// restoreWithoutLeader returns a group in which two members have returned to images and
+// committed "new". absent is isolated, keeps its marker, and led timeline timelineCount.
+func restoreWithoutLeader(t *testing.T, timelineCount int, isPaused bool) (g *testGroup, absent *testNode) {
+	g, _, _ = startGroup(t)
+	images := g.copyDisks()
+	for range timelineCount {
+		g.startTimeline(g.copyDisks(), "old")
+	}
+	absent = g.waitForLeader()
+	absent.isIsolated, absent.isPaused = true, isPaused
+	restoredNames := slices.DeleteFunc(slices.Clone(testNodeNames), func(name string) bool { return name == absent.name })
+	for _, name := range restoredNames {
+		g.nodes[name].rebootMember(images[name])
+	}
+	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
+	for _, name := range restoredNames {
+		g.nodes[name].executeRequest(&meridianv1.AdminRequest{Node: name, Action: action})
+	}
+	leader := g.waitForLeader()
+	leader.commit("new")
+	leader.member.MarkHistoryHandled()
+	g.runFor(time.Second)
+	return g, absent
+}
+
+func TestMemberThatMissedARestoreLosesNoEntryOfAProvenHistory(t *testing.T) {
+	for timelineCount := 1; timelineCount <= 5; timelineCount++ {
+		for _, fault := range []string{"isolated", "restarted", "paused", "returns during a reboot"} {
+			t.Run(fmt.Sprintf("%s in timeline %d", fault, timelineCount), func(t *testing.T) {
+				g, absent := restoreWithoutLeader(t, timelineCount, fault == "paused")
+				restored := g.waitForLeader().member.Membership()
+				switch fault {
+				case "restarted":
+					absent.restartMember()
+				case "returns during a reboot":
+					leader := g.waitForLeader()
+					leader.rebootMember(leader.fs)
+				}
+				absent.isIsolated, absent.isPaused = false, false
+				absent.handleFailure = func(err error) {
+					require.ErrorContains(t, err, "different initializations or restores")
+					absent.isIsolated = true
+				}
+				if absent.member.isOtherLineage(restored.Lineage, restored.Timeline) && fault == "returns during a reboot" {
+					// The rebooted member counts the conflicting one as missing, and waits for it.
+					g.runFor(5 * time.Second)
+					for _, node := range g.nodes {
+						require.False(t, node.member.IsLeader(), node.name)
+					}
+					return
+				}
+				leader := g.waitForLeader()
+				require.True(t, leader.state == "new" || !leader.member.IsHistoryProven(), "proven with the state %q", leader.state)
+				for _, node := range g.nodes {
+					require.True(t, node.isIsolated || node.state == leader.state, "%s has the state %q, and its leader has %q", node.name, node.state, leader.state)
+				}
+			})
+		}
+	}
+}
+
+func TestOneDiskFromAnEarlierTimelineLeavesTheHistoryProven(t *testing.T) {
+	g, _, _ := startGroup(t)
+	images := g.copyDisks()
+	g.startTimeline(images, "x")
+	for _, restored := range testNodeNames {
+		for _, node := range testNodeNames {
+			g.nodes[node].restartMember()
+		}
+		g.nodes[restored].rebootMember(images[restored])
+		require.True(t, g.waitForLeader().member.IsHistoryProven())
 	}
 }

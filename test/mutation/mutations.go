@@ -140,6 +140,9 @@ var unitTestMutations = []mutation{
 	{"timeline-id", "replication/founding.go", "own.Timeline.GetId() != timeline.GetId()", "false"},
 	{"later-timeline-in-rounds", "replication/recovery/history.go", "local.isAheadOfTimeline(term)", "false && term == 0"},
 	{"later-timeline-in-rejoin", "replication/recovery/rejoin.go", "local.isAheadOfTimeline(commitTerm)", "false"},
+	{"later-timeline-vote", "replication/recovery/history.go", "!isLaterTimeline(candidate, local.Last)", "true"},
+	{"later-timeline-floor", "replication/recovery/history.go", "isLaterTimeline(floor, last)", "isLaterTimeline(last, last)"},
+	{"resumed-leader", "replication/raftadapter/node.go", "n.hasJustResumed()", "false"},
 	{"lineage", "replication/member.go", "m.proposeLineage()", ""},
 	{"read-after-own-commit", "replication/raftadapter/reads.go", "raftlog.Term(status.GetTerm()) != n.applied.Term", "raftlog.Term(status.GetTerm()) == 0"},
 }

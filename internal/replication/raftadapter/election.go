@@ -27,6 +27,8 @@ type electionState struct {
 	lastLeaderContactAt clock.Instant
 	lastHeartbeatAt     clock.Instant
 	lastTickAt          clock.Instant
+	// resumedAt is the first tick after a pause of more than one quorum check interval.
+	resumedAt clock.Instant
 	// retriesEndAt is 0 once the member has seen a leader or an election.
 	retriesEndAt      clock.Instant
 	failedCampaigns   int
@@ -88,12 +90,25 @@ func (n *Node) observeElection(previous raft.SoftState) {
 	}
 }
 
+// getQuorumCheckInterval returns the duration of the library's ElectionTick.
+func (n *Node) getQuorumCheckInterval() time.Duration { return 2 * n.options.ElectionTimeout }
+
+// hasJustResumed reports whether a leader was paused, and may not have checked its
+// quorum since. The first check after a pause counts responses from before it.
+func (n *Node) hasJustResumed() bool {
+	now, interval := n.environment.Now(), n.getQuorumCheckInterval()
+	return now.Sub(n.election.lastTickAt) > interval || now.Sub(n.election.resumedAt) <= 3*interval
+}
+
 // TickElection sends a leader's heartbeats, or starts a campaign that is due.
 // isWriting delays the campaign, and mayCampaign must be true for it. The result
 // reports that the process itself did not run for half an election timeout.
 func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (wasPaused bool) {
 	timeout := n.options.ElectionTimeout
 	wasPaused = now.Sub(n.election.lastTickAt) > timeout/2
+	if now.Sub(n.election.lastTickAt) > n.getQuorumCheckInterval() && n.Role() == RoleLeader {
+		n.election.resumedAt = now
+	}
 	n.election.lastTickAt = now
 
 	if n.Role() == RoleLeader {

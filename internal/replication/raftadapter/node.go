@@ -164,9 +164,10 @@ func (n *Node) Abstain(memberID uint64, term raftlog.Term, commit raftlog.Index)
 	n.Restart()
 }
 
-// AbandonCampaign makes a candidate a follower that has counted no vote.
+// AbandonCampaign makes a candidate a follower that has counted no vote. It does the
+// same to a leader that has just resumed, whose voters may have been restored meanwhile.
 func (n *Node) AbandonCampaign() {
-	if n.raw.BasicStatus().RaftState == RoleCandidate {
+	if role := n.raw.BasicStatus().RaftState; role == RoleCandidate || role == RoleLeader && n.hasJustResumed() {
 		n.Restart()
 	}
 }

@@ -12,6 +12,8 @@ package recovery
 //     log above a vote floor without the entries that the floor stood for.
 //   - The marker keeps the state through restarts. A member that loses its marker
 //     counts as one that cannot prove its disk, and so does an unproven one.
+//   - A proof does not cover a log of a later timeline. That log may be from before a
+//     restore that its member missed, and then lacks what the group has committed since.
 
 import "github.com/cinderholt/meridian/internal/protocol/raftlog"
 
@@ -77,6 +79,17 @@ func (l Local) isAheadOfTimeline(groupTerm raftlog.Term) bool {
 	return l.Term.Timeline() > groupTerm.Timeline()
 }
 
+func isLaterTimeline(position, other raftlog.Position) bool {
+	return position.Term.Timeline() > other.Term.Timeline()
+}
+
+// IsVoteProven reports whether this member's vote shows that the log of the candidate
+// called node has every entry that this member has helped to commit.
+func (m *Machine) IsVoteProven(local Local, node string) bool {
+	candidate := m.campaigns[node].last
+	return m.IsHistoryProven() && (!isLaterTimeline(candidate, local.Last) || !isLaterTimeline(candidate, m.marker.VoteFloor))
+}
+
 // lacksProof reports whether the replies of a complete round, whose highest position
 // is floor, may omit a committed entry. Logs without any entry count as a new group:
 // its state machine must tell such a log from an earlier one in any case.
@@ -85,9 +98,12 @@ func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
 		return true
 	}
 	return max(floor.Index, local.Last.Index) > FoundingIndex && m.getNewestMembership(local).hasMajority(func(node string) bool {
-		proof := m.round.replies[node].Proof
+		proof, last := m.round.replies[node].Proof, m.round.replies[node].Last
 		if node == m.options.Node {
-			proof = m.getProof(local)
+			proof, last = m.getProof(local), local.Last
+		}
+		if isLaterTimeline(floor, last) {
+			return true
 		}
 		return proof != ProofCurrent && proof != ProofUnknown // Guard UNPROVEN_MAJORITY
 	})

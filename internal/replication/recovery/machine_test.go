@@ -130,10 +130,10 @@ func TestMemberWithEmptyLogNeitherVotesNorIsAttested(t *testing.T) {
 
 func TestVoteIsForOneStartOfItsCandidate(t *testing.T) {
 	m := newTestMember("a", "b", "c")
-	require.True(t, m.RecordCampaign("b", testTerm, 7))
-	require.False(t, m.RecordCampaign("b", testTerm, 8))
+	require.True(t, m.RecordCampaign("b", testTerm, 7, m.local.Last))
+	require.False(t, m.RecordCampaign("b", testTerm, 8, m.local.Last))
 	require.EqualValues(t, 7, m.GetCandidateStartID("b"))
-	require.True(t, m.RecordCampaign("b", testTerm+1, 8))
+	require.True(t, m.RecordCampaign("b", testTerm+1, 8, m.local.Last))
 }
 
 // A node that is not a member may pass on what it heard before the group was initialized again.

@@ -9,6 +9,7 @@ import "github.com/cinderholt/meridian/internal/protocol/raftlog"
 type campaign struct {
 	term    raftlog.Term
 	startID uint64
+	last    raftlog.Position
 }
 
 // MayCampaign reports whether the member's own log reaches its vote floor.
@@ -21,9 +22,9 @@ func (m *Machine) MaySupport(local Local, candidate raftlog.Position) bool {
 
 // RecordCampaign reports whether startID is the start of node that asked first
 // for a vote in its highest term.
-func (m *Machine) RecordCampaign(node string, term raftlog.Term, startID uint64) bool {
+func (m *Machine) RecordCampaign(node string, term raftlog.Term, startID uint64, last raftlog.Position) bool {
 	if term > m.campaigns[node].term {
-		m.campaigns[node] = campaign{term, startID}
+		m.campaigns[node] = campaign{term, startID, last}
 	}
 	return startID == m.GetCandidateStartID(node)
 }
