@@ -20,6 +20,11 @@ A probe for each grant would double the commits of a hot lock, so the 64 next wa
 three simultaneous pairs of 6 s runs gave 355, 327 and 296 handoffs/s before, and 352, 354 and 263 after. The load average was above 200,
 so every waiter was stale by its turn, but these runs could not show a cost below about 10%.
 
+A handover to a stale waiter takes a second commit and a round trip to that waiter. In one simultaneous pair of `handoff` runs, at a load average
+above 400, a named handover had a median of 57 ms before and 71 ms after, and a p99 of 93 and 216 ms.
+At about 150, the medians were 7 and 10 ms and the p99s 10 and 35 ms; to the next candidate, 6 and 21 ms, and 21 and 32 ms. Both pairs used
+`--scale 0.03`. An idle machine has not been measured. At a load average near 900, observers saw 7 vacancies, probably because live candidates missed their probes.
+
 A waiter whose round trip exceeds 440 ms would always be passed over. Exempting every client that had once missed a probe would have left
 a client that was only paused without protection. The leader therefore probes a returning client once more, and exempts it only if that answer is late too.
 
