@@ -13,8 +13,10 @@ import (
 
 const (
 	// maxConnectionsPerProcess keeps one process from using all of the agent's descriptors.
-	// A closed connection counts for as long as it has bindings.
+	// A closed connection counts for as long as it has bindings, and at least for
+	// minRetention, which limits the rate at which a process opens streams at the gateway.
 	maxConnectionsPerProcess = 1024
+	minRetention             = time.Second
 	// gatewayTimeout is how long a new client waits for the agent's failover before it is
 	// rejected. It is below the silence after which a client tries its next endpoint.
 	gatewayTimeout = 300 * time.Millisecond
@@ -64,7 +66,7 @@ func (a *Agent) serveConnection(ctx context.Context, socket *net.UnixConn) {
 		}
 	})
 	select {
-	case <-time.After(c.serve()):
+	case <-time.After(max(c.serve(), minRetention)):
 	case <-ctx.Done():
 	}
 	peer.Close()
