@@ -1,0 +1,51 @@
+# The host agent
+
+## Problem
+
+After `kill -9` of a leader, its elections had no leader for 11.7 s. The servers must wait out the TTL, although the holder's
+kernel knows of the exit at once.
+
+## Sharing one connection
+
+Every client numbers its requests from 2, and the owner ignores a session command whose ID does not rise. The first two options
+were rejected on paper, and have no measurements.
+
+| Option | Outcome |
+|---|---|
+| The agent renumbers requests | Unsafe. A request that waited in an old socket gets a higher ID than its own retry. The order is also lost at a restart, and at a switch to a gateway |
+| Clients start at random IDs, which pass unchanged | A collision delivers another process's token. The agent must also route each kind of event, and repeat the gateway's handling of watches and disconnects |
+| The gateway has one `routing.Connection` per stream | Chosen. The agent forwards bytes between markers. Election sets were written at the same time, and needed no change in it. The cost is that it needs an upgraded gateway |
+
+The agent never retransmits: it closes its clients' connections with its own, and their retry rules do the rest.
+
+A window of unanswered requests was rejected, because requests for a cut-off region would fill it and block the same process's
+renewals elsewhere. The window counts bytes that the gateway has not read. With a PING flood and a GET flood on the same agent, a
+neighbor's acquire took 2.9 ms at p50 and 11 ms at most in one run of the test, and 5.9 and 195 ms in one on an overloaded machine.
+
+## Naming the process
+
+The socket's peer alone is not enough: behind a proxy it is the proxy, whose exit would release a live client's locks. Passing a
+pidfd is exact, but Node.js cannot do it. PID and start time can coincide for two containers that start in the same clock tick.
+So the client sends its boot ID, PID namespace and PID, and its pidfd's inode if it can, and the agent compares them with the peer's.
+
+Bindings are separate requests that stop at the agent. Putting the process in `Attach` would have changed the log, and a restarted
+agent would not have seen it, since a confirmed attachment sends no `Attach`.
+
+`meridian lock` does not bind its session. Binding it to a cgroup that must be empty would speed up its `kill -9` too; that is not built.
+
+## Measurements
+
+docs/agent.md has the main runs. The machine was never idle. Further runs of `holder-crash`, with the range of the p99 over three TTLs:
+
+| Load average | p99, ms |
+|---|---|
+| 950 | 995 to 2,267 |
+| 560 to 250, three runs under `nice -n -10` | 84 to 216; 148 to 181; 64 to 108 |
+
+Expecting `nice` to isolate the run was a wrong guess: the kernel had autogroup scheduling, which limits its effect to one session.
+The run at `--scale 0.1` also used it. The scenario now reports a plain acquire beside the failover. The failover's p99 was at most
+three times that acquire's, and showed no dependence on the TTL.
+
+An agent uses 98 µs of CPU per operation at 900 operations/s. The guess that idle Go processors cause that was wrong:
+`GOMAXPROCS=1` gave 96 µs, so the default stays. At that rate few requests share a system call. It has not been profiled.
+The full peak, with 200 agents, finished its setup in 136 s at a load average of 700, and was stopped there.
