@@ -125,7 +125,7 @@ func TestLeaderOfALaterTimelineReplacesCommittedEntries(t *testing.T) {
 	n.receive(MessageHeartbeat, 2, &peerpb.RaftMessage{Term: 1, Commit: 3})
 	term := uint64(raftlog.Term(1).GetNextTimelineStart())
 	// The library would acknowledge index 3 for each of these messages.
-	n.receive(MessageAppend, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1, Entries: []*peerpb.RaftEntry{{Term: term, Index: 2}}})
+	n.receive(MessageAppend, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1, Entries: []*peerpb.RaftEntry{{Term: 1, Index: 2, Data: []byte("x")}}})
 	n.receive(MessageSnapshot, 2, &peerpb.RaftMessage{Term: term, Snapshot: &peerpb.RaftSnapshot{Term: 1, Index: 1}})
 	n.syncOnce()
 	responses := n.takeSent(MessageAppendResponse)
@@ -137,6 +137,35 @@ func TestLeaderOfALaterTimelineReplacesCommittedEntries(t *testing.T) {
 	n.syncOnce()
 	require.Equal(t, "z", n.state)
 	require.EqualValues(t, 2, n.takeSent(MessageAppendResponse)[0].Index)
+}
+
+// Before its first commit, a leader has only a snapshot of an earlier timeline.
+func TestFollowerAcknowledgesASnapshotOfAnEarlierTimeline(t *testing.T) {
+	term := uint64(raftlog.Term(1).GetNextTimelineStart())
+	for name, test := range map[string]struct {
+		rejectedEntries []*peerpb.RaftEntry
+		snapshot        *peerpb.RaftSnapshot
+	}{
+		"equal at the commit index": {nil, &peerpb.RaftSnapshot{Term: 1, Index: 3, Data: []byte("xy")}},
+		"conflicting snapshot":      {nil, &peerpb.RaftSnapshot{Term: 2, Index: 3, Data: []byte("xz")}},
+		"conflicting append":        {[]*peerpb.RaftEntry{{Term: term, Index: 2}}, &peerpb.RaftSnapshot{Term: 1, Index: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNode(3, "x", "y")
+			n.receive(MessageHeartbeat, 2, &peerpb.RaftMessage{Term: 1, Commit: 3})
+			n.receive(MessageAppend, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1, Entries: test.rejectedEntries})
+			require.True(t, n.takeSent(MessageAppendResponse)[0].Reject)
+			require.Equal(t, "xy", n.state)
+
+			n.receive(MessageSnapshot, 2, &peerpb.RaftMessage{Term: term, Snapshot: test.snapshot})
+			n.syncOnce()
+			responses := n.takeSent(MessageAppendResponse)
+			require.Len(t, responses, 1)
+			require.False(t, responses[0].Reject)
+			require.Equal(t, test.snapshot.Index, responses[0].Index)
+			require.Equal(t, string(test.snapshot.Data), n.state)
+		})
+	}
 }
 
 func TestDeactivationDropsTheVoteOfAWriteInProgress(t *testing.T) {

@@ -95,6 +95,8 @@ type Node struct {
 	softState  raft.SoftState
 	applied    raftlog.Position
 	membership *peerpb.Membership
+	// conflictingTerm is the last term whose leader was seen to lack a committed entry of log.
+	conflictingTerm raftlog.Term
 
 	pendingWrite      Write
 	deactivationCount int
@@ -115,7 +117,7 @@ func New(options Options, hardState storage.HardState) *Node {
 // ResetLog replaces the log with a snapshot at position.
 func (n *Node) ResetLog(position raftlog.Position, membership *peerpb.Membership) {
 	*n.log = memoryLog{compacted: position}
-	n.applied, n.membership = position, membership
+	n.applied, n.membership, n.conflictingTerm = position, membership, 0
 }
 
 // LoadEntries appends entries that were read from the disk.

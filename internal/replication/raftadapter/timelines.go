@@ -6,6 +6,8 @@ package raftadapter
 // entries there, so the follower would diverge silently.
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
@@ -15,7 +17,10 @@ import (
 // checkTimeline reports whether the library may handle an append or a snapshot.
 // Until the follower has an entry of its leader's timeline, it accepts only what
 // the library compares, and otherwise asks for a snapshot. It discards its log only
-// if that snapshot proves a conflict, so a delayed message destroys nothing.
+// if the leader's messages prove a conflict, so a delayed message destroys nothing.
+//
+// A leader that needs this follower for its first commit has only a snapshot of an
+// earlier timeline. To ignore that snapshot would stop the group.
 func (n *Node) checkTimeline(message *raftpb.Message) bool {
 	timeline := n.LastPosition().Term.Timeline()
 	if raftlog.Term(message.GetTerm()).Timeline() <= timeline {
@@ -28,15 +33,25 @@ func (n *Node) checkTimeline(message *raftpb.Message) bool {
 		return true // The library answers a deposed leader with the current term.
 	case message.GetType() == MessageAppend:
 		if index < commit {
+			if slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return n.contradictsCommittedEntry(getEntryPosition(entry)) }) {
+				n.conflictingTerm = raftlog.Term(message.GetTerm())
+			}
 			n.rejectIndex(message, index, 0)
 		}
 		return index >= commit
-	case snapshot.Index <= n.hardState.Commit && snapshot.Term.Timeline() > timeline:
+	case n.contradictsCommittedEntry(snapshot) || n.conflictingTerm == raftlog.Term(message.GetTerm()) && snapshot.Index <= commit:
 		n.discardLog()
 		return true
 	default:
-		return snapshot.Index > commit
+		return snapshot.Index > commit || snapshot.Index == commit && n.HasEntry(snapshot)
 	}
+}
+
+// contradictsCommittedEntry reports whether this member is certain to have committed
+// another entry at the index of position.
+func (n *Node) contradictsCommittedEntry(position raftlog.Position) bool {
+	isLaterTimeline := position.Term.Timeline() > n.LastPosition().Term.Timeline()
+	return position.Index <= n.hardState.Commit && (isLaterTimeline || position.Index >= n.log.compacted.Index && !n.HasEntry(position))
 }
 
 // discardLog makes the library accept any snapshot. The disk keeps the log until
