@@ -126,6 +126,8 @@ func (g *group) checkLeader() {
 		}
 	case sinceQuery >= leaderQueryInterval:
 		g.sendQueries(g.leader)
+		// Without a global quorum, restarted voters may publish an older directory than a group has adopted.
+		g.router.follower.Query(g.leader, meridianv1.Role_ROLE_REPLICA)
 	}
 }
 

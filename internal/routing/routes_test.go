@@ -51,6 +51,15 @@ func TestAdoptedViewRoutesUntilTheDirectoryCatchesUp(t *testing.T) {
 	require.Equal(t, []string{"west-1"}, listRecipients(f.takeBatches()))
 }
 
+func TestRouterWithADirectoryQueriesRemoteLeadersForANewerOne(t *testing.T) {
+	f := newFixture(t)
+	takeSent[*peerpb.Envelope_DirectoryQuery](f)
+	f.advanceClock(leaderQueryInterval + actor.TickInterval)
+	require.True(t, slices.ContainsFunc(takeSent[*peerpb.Envelope_DirectoryQuery](f), func(sent *peerpb.Envelope) bool {
+		return sent.To == "west-1" && sent.ToRole == meridianv1.Role_ROLE_REPLICA
+	}))
+}
+
 func TestAttestationIsRejectedWhileANodeAnswers(t *testing.T) {
 	for _, attestation := range []*meridianv1.AttestDestroyed{{Region: "us-west"}, {Group: "west"}, {Voter: "west-1"}} {
 		f := newFixture(t)
