@@ -34,7 +34,8 @@ const (
 
 // availabilityOracle fails a run in which a namespace does not serve although the
 // faults in force allow it. Of the cluster's state it reads only each namespace's
-// owner, policy and pending move, and which machine leads the global group.
+// owner, policy and pending move, and which machine leads the global group. If no
+// surviving region has a gateway, it also reads whether the owner's table serves.
 type availabilityOracle struct {
 	*faultModel
 	obligations []*obligation
@@ -149,12 +150,18 @@ func (o *availabilityOracle) getTakeoverDeadline() time.Duration {
 func (o *availabilityOracle) checkTakeover(b *obligation, namespace *meridianv1.Namespace, isOwnerLost bool) {
 	s := o.simulation
 	var lastGrantAt time.Duration
+	hasGateway := false
 	for _, p := range b.probes {
 		if p.site.nodes&o.survivors != 0 {
-			lastGrantAt = max(lastGrantAt, p.lastGrantAt)
+			lastGrantAt, hasGateway = max(lastGrantAt, p.lastGrantAt), hasGateway || p.hasGateway.holds
 		}
 	}
-	if isOwnerLost || lastGrantAt < s.now-takeoverMargin {
+	isServed := lastGrantAt >= s.now-takeoverMargin
+	if !hasGateway {
+		// No probe can send a request, so the owner's table must show the takeover by the same deadline.
+		isServed = s.findTableStatus(namespace).GetServing()
+	}
+	if isOwnerLost || !isServed {
 		s.failCheck(checkAvailability, "namespace {%v} last granted at %s, although %v have been able to take it over since %s",
 			namespace, lastGrantAt, s.selectNodes(o.survivors.contains), o.survivorsSince)
 	}
