@@ -16,7 +16,7 @@ func TestProbesAlignClocksThatDifferByHours(t *testing.T) {
 	require.NoError(t, err)
 	defer socket.Close()
 	reference := history.NewClock()
-	go func() { _ = serveClock(socket, reference) }()
+	go func() { _ = history.ServeClock(socket, reference) }()
 
 	instant := reference.Now()
 	var paths []string
@@ -24,7 +24,7 @@ func TestProbesAlignClocksThatDifferByHours(t *testing.T) {
 		paths = append(paths, filepath.Join(t.TempDir(), "history.jsonl"))
 		writer, err := history.CreateFile(paths[len(paths)-1])
 		require.NoError(t, err)
-		stop, err := startClockProbes(socket.LocalAddr().String(), history.Clock{Offset: reference.Offset + skew}, writer.WriteRecord)
+		stop, err := history.StartClockProbes(socket.LocalAddr().String(), history.Clock{Offset: reference.Offset + skew}, writer.WriteRecord)
 		require.NoError(t, err)
 		writer.WriteRecord(&history.Record{Kind: history.Fault, Call: instant.Add(skew), Return: instant.Add(skew)})
 		stop()
@@ -32,7 +32,7 @@ func TestProbesAlignClocksThatDifferByHours(t *testing.T) {
 	}
 	records, tolerance, err := history.MergeFiles(paths...)
 	require.NoError(t, err)
-	require.Less(t, tolerance, 2*clockProbeTimeout)
+	require.Less(t, tolerance, 2*time.Second)
 	for _, record := range records {
 		if record.Kind == history.Fault {
 			require.LessOrEqual(t, record.Call.Sub(instant).Abs(), tolerance)

@@ -85,7 +85,7 @@ func recordHistory(ctx context.Context, config workload.Config, path, clockAddre
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	if clockAddress != "" {
-		stopProbes, err := startClockProbes(clockAddress, config.Clock, writer.WriteRecord)
+		stopProbes, err := history.StartClockProbes(clockAddress, config.Clock, writer.WriteRecord)
 		if err != nil {
 			return err
 		}

@@ -44,18 +44,24 @@ func MergeFiles(paths ...string) (merged []*Record, clockTolerance time.Duration
 		if err != nil {
 			return nil, 0, err
 		}
-		bounds, err := measureOffset(records, &referenceID)
+		offset, clockError, err := EstimateOffset(records, &referenceID)
 		if err != nil {
 			return nil, 0, fmt.Errorf("history file %s: %w", path, err)
 		}
 		for _, record := range records {
-			record.shiftTimes(bounds.low + (bounds.high-bounds.low)/2)
+			record.shiftTimes(offset)
 		}
-		clockError := (bounds.high - bounds.low + 1) / 2
 		clockTolerance, largestError = max(clockTolerance, largestError+clockError), max(largestError, clockError)
 		merged = append(merged, records...)
 	}
 	return merged, clockTolerance, nil
+}
+
+// EstimateOffset returns the reference time minus the recorder's time, and a bound on its
+// error throughout records. Every probe must name *referenceID, unless that is empty.
+func EstimateOffset(records []*Record, referenceID *string) (offset, maxError time.Duration, err error) {
+	bounds, err := measureOffset(records, referenceID)
+	return bounds.low + (bounds.high-bounds.low)/2, (bounds.high - bounds.low + 1) / 2, err
 }
 
 // measureOffset returns bounds that hold from the first time in records to the

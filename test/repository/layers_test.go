@@ -34,7 +34,8 @@ var layers = [][]string{
 	{"internal/devcluster"},
 	{"internal/cli"},
 	{"cmd", "internal/floodtest", "internal/polltest", "internal/postgrestest"},
-	{"bench", "examples", "test"},
+	{"examples", "test"},
+	{"bench"},
 }
 
 // deterministicTrees run in the simulator, so they must not import operatingSystemPackages.

@@ -24,7 +24,7 @@ type loadFlags struct {
 	options                   load.Options
 	startAt                   int64
 	setupTimeout              time.Duration
-	outputPath                string
+	outputPath, clockAddress  string
 	getWorkload               func(regions []string) load.Workload
 	report                    reportFlags
 	readsStartTime, isFloor   bool
@@ -53,6 +53,7 @@ func newLoadCommand() *cobra.Command {
 	flags.BoolVar(&f.readsStartTime, "read-start-at", false, "after the setup, print a line \"ready\" and read the value of --start-at from standard input")
 	flags.DurationVar(&f.setupTimeout, "setup-timeout", 5*time.Minute, "limit on opening the connections, sessions and standing locks")
 	flags.StringVar(&f.outputPath, "output", "", "write the result to `FILE`, for the report command")
+	flags.StringVar(&f.clockAddress, "clock", "", "`HOST:PORT` of the reference clock (faults clock), for workers on separate machines")
 	flags.BoolVar(&f.isFloor, "floor", false, "the endpoints are gateways of the null pipeline; omits elections and shared keys")
 	flags.StringVar(&f.agents.Binary, "agent-binary", "", "connect through host agents, which are started from this meridian executable")
 	flags.IntVar(&f.agents.InstancesPerAgent, "instances-per-agent", 40, "connections that share one agent")
@@ -154,12 +155,16 @@ func (f *loadFlags) runWorker(command *cobra.Command) error {
 	command.PrintErrf("setup took %.1f s; the measurement starts in %.1f s\n", time.Since(setupStart).Seconds(), time.Until(startTime).Seconds())
 	cohorts.Start(ctx, startTime)
 	addAgentUsage := measureAgents(ctx, &f.agents, startTime, workload.Traffic.Duration)
+	alignResult, err := startClockAlignment(f.clockAddress)
+	if err != nil {
+		return err
+	}
 	measured, err := worker.Run(ctx, workload.Traffic, startTime)
 	if err != nil {
 		return err
 	}
 	cohorts.Finish(measured)
-	if err := addAgentUsage(measured); err != nil {
+	if err := errors.Join(alignResult(measured), addAgentUsage(measured)); err != nil {
 		return err
 	}
 	if f.outputPath != "" {

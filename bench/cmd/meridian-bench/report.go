@@ -12,6 +12,9 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
+// minClockTolerance covers the workers of one machine, which need no reference clock.
+const minClockTolerance = time.Millisecond
+
 type reportFlags struct {
 	result.ReportOptions
 	isJSON bool
@@ -42,12 +45,14 @@ func newReportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, worker := range merged.Workers {
+				f.ClockTolerance = max(f.ClockTolerance, minClockTolerance, 2*worker.ClockError)
+			}
 			return f.printReport(command.OutOrStdout(), merged)
 		},
 	}
 	flags := command.Flags()
 	f.addFlags(flags)
-	flags.DurationVar(&f.ClockTolerance, "clock-tolerance", time.Millisecond, "greatest offset between the wall clocks of two workers")
 	flags.BoolVar(&f.AllowPartial, "partial", false, "accept a run from which some workers' files are missing")
 	return command
 }

@@ -98,6 +98,8 @@ type Region struct {
 
 // Worker describes one load generator process.
 type Worker struct {
+	// ClockError bounds the offset of the worker's history from the reference clock.
+	ClockError time.Duration `json:"clock_error_ns,omitempty"`
 	// The process was number Index of the Count that drove Regions.
 	Regions []string `json:"regions"`
 	Index   int      `json:"index"`
