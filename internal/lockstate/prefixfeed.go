@@ -86,21 +86,25 @@ func (t *Table) ensurePrefixFeed(c *call) *prefixFeed {
 		return nil
 	}
 	t.ensureWatchers()
+	var source *prefixFeed
 	feedCount := 0
-	for _, source := range t.watchers.prefixFeeds {
-		if source.prefix == c.request.PrefixPoll.Prefix {
-			return source
-		}
-		if source.reader == c.identity {
+	for _, candidate := range t.watchers.prefixFeeds {
+		if candidate.prefix == c.request.PrefixPoll.Prefix {
+			source = candidate
+		} else if candidate.reader == c.identity {
 			feedCount++
 		}
 	}
+	// The limit applies to an existing feed too, because the poll removes it from its previous reader's count.
 	if feedCount >= protocol.MaxPrefixesPerIdentity {
 		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"the identity has reached the limit of %d watched prefixes in namespace %s", protocol.MaxPrefixesPerIdentity, t.namespace.Name)
 		return nil
 	}
-	source := &prefixFeed{
+	if source != nil {
+		return source
+	}
+	source = &prefixFeed{
 		prefix: strings.Clone(c.request.PrefixPoll.Prefix), lockCounts: map[uint64]int{},
 		log: prefixlog.New(fmt.Sprintf("%x.%x.%x", t.namespace.TableId, c.Term, uint64(c.Now))),
 	}

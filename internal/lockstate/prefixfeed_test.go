@@ -97,3 +97,16 @@ func TestPrefixCountIsLimitedForEachIdentityUntilFeedsExpire(t *testing.T) {
 	f.getTable().ExpireWatchers(f.context.Now.Add(protocol.WatchSubscriptionTTL))
 	require.Nil(t, f.getTable().watchers)
 }
+
+func TestPrefixLimitIncludesFeedsThatAnotherIdentityCreated(t *testing.T) {
+	f := newFixture(t)
+	cursor := f.pollPrefix("shared/", "").PrefixUpdate.Cursor
+	f.identity++
+	for index := range protocol.MaxPrefixesPerIdentity {
+		require.Equal(t, statusOK, f.pollPrefix(fmt.Sprintf("%d/", index), "").Status)
+	}
+	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.pollPrefix("shared/", "").Status)
+	require.Equal(t, statusOK, f.pollPrefix("0/", "").Status)
+	f.identity--
+	require.False(t, f.pollPrefix("shared/", cursor).PrefixUpdate.Restart)
+}
