@@ -89,7 +89,7 @@ func (l *Link) dialWhileNeeded() (*connection, error) {
 		l.connection.liveness.cancelDial = cancel
 	}
 	dialAt := l.nextDialAt
-	l.mutex.Unlock()
+	l.endUpdate() // The previous failure may have ended calls.
 	defer l.mutex.Lock()
 	if !sleepUntil(ctx, dialAt) {
 		return nil, ctx.Err()

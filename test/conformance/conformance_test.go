@@ -50,6 +50,7 @@ var scenarios = map[string]func(*fixture){
 	"SilentAttemptIsAbandoned":      checkSilentAttemptIsAbandoned,
 	"SlowGatewayIsKept":             checkSlowGatewayIsKept,
 	"ConnectWaitsWithBackoff":       checkConnectWaitsWithBackoff,
+	"OtherAuthorityEndsWatch":       checkOtherAuthorityEndsWatch,
 	"OtherAuthorityEndsCalls":       checkOtherAuthorityEndsCalls,
 	"IdleAttachmentIsNotRenewed":    checkIdleAttachmentIsNotRenewed,
 	"OutageIsReported":              checkOutageIsReported,

@@ -116,16 +116,33 @@ func checkOtherAuthorityEndsCalls(f *fixture) {
 	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
 	watch.callMethod(command.ReadWatch).requireSuccess()
 
-	directory := f.t.TempDir()
-	require.NoError(f.t, pki.CreateAuthority(directory))
-	require.NoError(f.t, pki.IssueNodeCertificate(directory, "node", nil, time.Hour))
-	credentials, err := pki.LoadNodeCredentials(directory, "node")
-	require.NoError(f.t, err)
-	b.otherCluster.Store(credentials.ServerConfig())
+	b.switchAuthority()
 	connection.client.Close()
 	acquisition.requireError("UNAVAILABLE")
 	watch.callMethod(command.ReadWatch).requireError("UNAVAILABLE")
 	b.relaysAll.Store(true)
 	b.otherCluster.Store(nil)
 	b.fixture.completeRoundTrip()
+}
+
+// A client without a session has no timer that could deliver the error.
+func checkOtherAuthorityEndsWatch(f *fixture) {
+	b := f.startBalancer(1)
+	connection := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
+	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
+	watch.callMethod(command.ReadWatch).requireSuccess()
+	read := watch.callMethod(command.ReadWatch)
+	b.switchAuthority()
+	connection.client.Close()
+	read.requireError("UNAVAILABLE")
+}
+
+// switchAuthority answers new connections with the certificate of another cluster.
+func (b *balancer) switchAuthority() {
+	directory := b.fixture.t.TempDir()
+	require.NoError(b.fixture.t, pki.CreateAuthority(directory))
+	require.NoError(b.fixture.t, pki.IssueNodeCertificate(directory, "node", nil, time.Hour))
+	credentials, err := pki.LoadNodeCredentials(directory, "node")
+	require.NoError(b.fixture.t, err)
+	b.otherCluster.Store(credentials.ServerConfig())
 }
