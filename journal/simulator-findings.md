@@ -86,3 +86,12 @@ in that window. The exemption missed them because it read the newest membership 
 learner in it. It was not widened, since that would hide the defect, so these seeds kept failing.
 
 They are now the scenarios `rejoin-known-only-to-leader`, `data-loss-during-rejoin` and `paused-rejoin`, and the exemption is gone.
+
+## Long batches (commit 1932f09)
+
+| Scenario and seed | Cause | Change |
+|---|---|---|
+| `random` 50551, 242498 | A follower without an entry of its leader's timeline ignored a snapshot at its own commit index. The leader needed that follower for its first commit, so it never had a later snapshot. | The follower acknowledges that snapshot if its own entry is equal, and installs it if the snapshot or an append proves a conflict. |
+| `random-outages` 250373 | Voters restarted without a quorum and published directory 27, one entry behind. A restarted gateway received it, stopped asking remote replicas, and routed to the previous owner. | A gateway also polls each group's leader, every 500 ms. One more broadcast at its start would not repair a lost message. |
+| `random-outages` 70341 | The oracle expected a grant although no surviving region had a gateway. The takeover was on time. | In that case it checks the owner's table, by the same deadline. |
+| `random-mistakes` 90143 | The voters were rolled back twice to one image, and then one voter to an image from between. It stopped and asked the operator to remove its store. | It moves the store aside and rejoins. A leader's reply alone is not enough, since a paused leader that missed a rollback would then empty a majority. |

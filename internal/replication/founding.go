@@ -47,12 +47,15 @@ func (m *Member) isOtherLineage(lineage uint64, timeline *peerpb.Timeline) bool 
 }
 
 // checkLineage reports whether reply is from this member's own group. A member
-// stops if the other group has a leader.
+// stops if the other group has a leader, unless it is inactive and only its timeline
+// differs. It can then join that group (conflict.go).
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
 	if !m.isOtherLineage(reply.Membership.GetLineage(), reply.Timeline) {
 		return true
 	}
-	if reply.IsLeader {
+	if !m.recovery.IsActive() && reply.Membership.GetLineage() == m.Membership().Lineage {
+		m.resolveTimelineConflict(from, reply)
+	} else if reply.IsLeader {
 		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations or restores of the group; remove %s and start without init",
 			from, m.options.Directory))
 	}

@@ -91,6 +91,9 @@ type Member struct {
 	peers              map[uint64]*peer
 	isLeader           bool
 	hasFailed          bool
+	// conflictingTimelineIDs has the nodes that replied from another use of this member's timeline.
+	conflictingTimelineIDs map[string]uint64
+	pendingDiskWorkCount   int
 
 	marker    markerFile
 	writer    writerState

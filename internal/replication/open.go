@@ -49,17 +49,7 @@ func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []
 func Open(options Options) (*Member, error) {
 	options.Tuning = options.Tuning.applyDefaults()
 	environment := options.Environment
-	storeOptions := storage.Options{
-		FS:          options.FS,
-		Directory:   options.Directory,
-		SegmentSize: options.Tuning.SegmentSize,
-		Identity: storage.Identity{
-			Cluster:    environment.Config().Cluster,
-			Generation: environment.Config().Generation,
-			Group:      options.Group,
-			Node:       environment.Node().Name,
-		},
-	}
+	storeOptions := options.buildStoreOptions()
 	store, recovered, err := storage.Open(storeOptions)
 	if errors.Is(err, storage.ErrCorrupt) {
 		environment.Logger().Error("moving a corrupt store aside to recover from the other members", "error", err)
@@ -71,7 +61,7 @@ func Open(options Options) (*Member, error) {
 		return nil, err
 	}
 
-	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}}
+	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}, conflictingTimelineIDs: map[string]uint64{}}
 	m.node = raftadapter.New(raftadapter.Options{
 		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
 	}, recovered.HardState)
@@ -82,10 +72,28 @@ func Open(options Options) (*Member, error) {
 	}
 	m.node.LoadEntries(recovered.Entries)
 	m.writer.durable = m.node.LastPosition()
-	m.recovery = recovery.New(recovery.Options{
-		Node: environment.Node().Name, Random: environment.Random(), Marker: m.openMarker(storeOptions.Identity),
-		ElectionTimeout: options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
-	})
+	m.startRecovery(m.openMarker(storeOptions.Identity))
 	m.node.Restart()
 	return m, nil
+}
+
+func (o Options) buildStoreOptions() storage.Options {
+	return storage.Options{
+		FS:          o.FS,
+		Directory:   o.Directory,
+		SegmentSize: o.Tuning.SegmentSize,
+		Identity: storage.Identity{
+			Cluster:    o.Environment.Config().Cluster,
+			Generation: o.Environment.Config().Generation,
+			Group:      o.Group,
+			Node:       o.Environment.Node().Name,
+		},
+	}
+}
+
+func (m *Member) startRecovery(marker recovery.Marker) {
+	m.recovery = recovery.New(recovery.Options{
+		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker,
+		ElectionTimeout: m.options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
+	})
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -45,15 +45,30 @@ func startRestoredGroup(t *testing.T, timelineCount int) (g *testGroup, replaced
 	return g, replacedDisk
 }
 
-func TestDiskFromAnotherUseOfATimelineStopsItsNode(t *testing.T) {
+func TestDiskFromAnotherUseOfATimelineIsReplacedOnceAMajorityReplies(t *testing.T) {
 	g, replacedDisk := startRestoredGroup(t, 1)
-	var failures []error
-	g.nodes["c"].handleFailure = func(err error) { failures = append(failures, err) }
-	g.nodes["c"].rebootMember(replacedDisk)
+	node := g.nodes["c"]
+	g.interceptMessage = func(envelope *peerpb.Envelope) bool {
+		return envelope.To != node.name || g.nodes[envelope.From].member.IsLeader()
+	}
+	node.rebootMember(replacedDisk)
+	g.runFor(10 * time.Second)
+	require.Len(t, node.member.conflictingTimelineIDs, 1)
+	_, err := node.fs.ListDirectory("/store.corrupt")
+	require.Error(t, err, "only the leader has replied")
+
+	g.interceptMessage = nil
 	leader := g.waitForLeader()
-	require.ErrorContains(t, errors.Join(failures...), "different initializations or restores")
 	require.True(t, leader.member.IsHistoryProven())
 	require.Equal(t, "new", leader.state)
+	require.Equal(t, "new", node.state)
+	_, err = node.fs.ListDirectory("/store.corrupt")
+	require.NoError(t, err)
+
+	node.restartMember()
+	g.waitForLeader().commit("er")
+	g.runFor(time.Second)
+	require.Equal(t, "newer", node.state)
 }
 
 func TestDiskFromALaterTimelineLosesNoEntryOfAProvenHistory(t *testing.T) {

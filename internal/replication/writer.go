@@ -61,7 +61,9 @@ func (m *Member) prepareSpareSegment() {
 // runDiskWork stops the node if work fails: after a failed sync the kernel may
 // have dropped the dirty pages, so a retry could report success for lost data.
 func (m *Member) runDiskWork(description string, work func() error, done func()) {
+	m.pendingDiskWorkCount++
 	m.environment.RunInBackground(work, func(err error) {
+		m.pendingDiskWorkCount--
 		if err != nil {
 			m.fail(fmt.Errorf("%s: %w", description, err))
 			return

@@ -51,6 +51,7 @@ var directedOutages = []Scenario{
 	newOutageScenario("restarts-without-global-quorum", (*outage).endGlobalQuorum, (*outage).restartAllMachines, obligationNoGlobalQuorum),
 	newOutageScenario("restarted-majority", func(*outage) {}, func(o *outage) { o.restartMajority(o.groups[0]) }, obligationRestartedMajority),
 	{"region-restart-without-voters", (*simulation).runRegionRestartWithoutVoters},
+	{"takeover-without-gateways", (*simulation).runTakeoverWithoutGateways},
 }
 
 // configureOutages selects the default timing, for which the promises state their bounds.
@@ -236,6 +237,17 @@ func (s *simulation) runRegionRestartWithoutVoters() {
 	}
 	s.runFor(probeTTL)
 	o.finishWithObligation(obligationRestartedMajority)
+}
+
+// runTakeoverWithoutGateways requires a takeover on time while no client can send a request.
+func (s *simulation) runTakeoverWithoutGateways() {
+	s.configureOutages(3)
+	s.policies, s.hasSeparateGateways = s.policies[:1], true
+	o := s.startOutageRun()
+	o.end = s.now + o.getFullDuration()
+	o.stopNodes(o.drawOwner()|newNodeSet(s.selectNodes((*node).IsGateway)...), (*node).kill)
+	s.runFor(o.getFullDuration())
+	o.finishWithObligation(obligationTakeover)
 }
 
 // finishWithObligation fails a scenario in which the oracle never checked the obligation called name.

@@ -181,6 +181,13 @@ func (n *Node) Deactivate() {
 	n.Restart()
 }
 
+// Clear returns the node to the state of an empty disk. No write may be in progress.
+func (n *Node) Clear() {
+	n.ResetLog(raftlog.Position{}, &peerpb.Membership{})
+	n.hardState, n.pendingWrite = storage.HardState{}, Write{}
+	n.Restart()
+}
+
 // HardState returns the state as of the last HandleReady.
 func (n *Node) HardState() storage.HardState { return n.hardState }
 

@@ -97,7 +97,7 @@ func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
 	if term, _ := m.summarizeReplies(); local.isAheadOfTimeline(term) {
 		return true
 	}
-	return max(floor.Index, local.Last.Index) > FoundingIndex && m.getNewestMembership(local).hasMajority(func(node string) bool {
+	return max(floor.Index, local.Last.Index) > FoundingIndex && m.getNewestMembership(local).HasMajority(func(node string) bool {
 		proof, last := m.round.replies[node].Proof, m.round.replies[node].Last
 		if node == m.options.Node {
 			proof, last = m.getProof(local), local.Last

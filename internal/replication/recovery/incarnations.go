@@ -132,7 +132,7 @@ func (m *Machine) resumeFromMarker(local Local) bool {
 	if m.isActive || !m.hasMarker || !m.knowsMembership(local) {
 		return false
 	}
-	isConfirmed := m.getNewestMembership(local).hasMajority(func(node string) bool {
+	isConfirmed := m.getNewestMembership(local).HasMajority(func(node string) bool {
 		return node == m.options.Node || m.hasReplied(node) && m.round.replies[node].Proof >= ProofIncarnations // Guard INCARNATION_WITNESS
 	})
 	if isConfirmed {

@@ -43,8 +43,8 @@ func (m Membership) findID(id uint64) *Member {
 	return m.findMember(func(member Member) bool { return member.ID == id })
 }
 
-// hasMajority reports whether the nodes that match are a majority of the voters.
-func (m Membership) hasMajority(matches func(node string) bool) bool {
+// HasMajority reports whether the nodes that match are a majority of the voters.
+func (m Membership) HasMajority(matches func(node string) bool) bool {
 	var voterCount, matchCount int
 	for _, member := range m.Members {
 		if !member.IsLearner {
