@@ -9,8 +9,9 @@ import (
 const (
 	// A sample moves a Pacer's latency by 1/smoothingDivisor of their difference.
 	smoothingDivisor = 4
-	// maxPacedLatency keeps one stall from delaying the batches that follow it.
-	maxPacedLatency = 40 * time.Millisecond
+	// A leader can always take one batch per regionBatchInterval from its region.
+	regionBatchInterval = 200 * time.Microsecond
+	maxEntryInterval    = time.Millisecond
 
 	// A region's gateways divide these equally. Below regionUnpacedRequests, pacing
 	// would cost blocking callers more throughput than it saves CPU.
@@ -28,6 +29,9 @@ type Pacing struct {
 	UnpacedItems int
 	// Depth is the number of batches that are otherwise sent per latency.
 	Depth int
+	// MaxInterval bounds the time between them. Larger batches raise the latency of
+	// a server that is short of CPU, which would make them larger again.
+	MaxInterval time.Duration
 }
 
 // GetGatewayPacing returns the pacing of requests from one of gatewayCount gateways
@@ -36,12 +40,13 @@ func GetGatewayPacing(gatewayCount int) Pacing {
 	return Pacing{
 		UnpacedItems: max(regionUnpacedRequests/gatewayCount, minPipelineDepth),
 		Depth:        min(max(regionPipelineDepth/gatewayCount, minPipelineDepth), maxPipelineDepth),
+		MaxInterval:  time.Duration(gatewayCount) * regionBatchInterval,
 	}
 }
 
 // GetLeaderPacing returns the pacing of a leader's commands into log entries.
 func GetLeaderPacing() Pacing {
-	return Pacing{UnpacedItems: leaderUnpacedCommands, Depth: maxPipelineDepth}
+	return Pacing{UnpacedItems: leaderUnpacedCommands, Depth: maxPipelineDepth, MaxInterval: maxEntryInterval}
 }
 
 // Pacer decides when a sender stops adding items to a batch and sends it.
@@ -63,7 +68,7 @@ func (p *Pacer) IsDue(pacing Pacing, now clock.Instant) bool {
 		return true
 	}
 	// The limit applies during a stall, which latency does not reflect yet.
-	return p.batchCount < 2*pacing.Depth && now.Sub(p.sentAt) >= p.latency/time.Duration(pacing.Depth)
+	return p.batchCount < 2*pacing.Depth && now.Sub(p.sentAt) >= min(p.latency/time.Duration(pacing.Depth), pacing.MaxInterval)
 }
 
 // SentAt returns the time of the last AddBatch.
@@ -77,5 +82,5 @@ func (p *Pacer) AddBatch(itemCount int, now clock.Instant) {
 // RemoveBatch records that a batch was answered or abandoned, latency after it was sent.
 func (p *Pacer) RemoveBatch(itemCount int, latency time.Duration) {
 	p.batchCount, p.itemCount = p.batchCount-1, p.itemCount-itemCount
-	p.latency += (min(latency, maxPacedLatency) - p.latency) / smoothingDivisor
+	p.latency += (latency - p.latency) / smoothingDivisor
 }

@@ -40,8 +40,8 @@ func TestLightLoadIsNeverDelayed(t *testing.T) {
 }
 
 func TestHeavyLoadSendsDepthBatchesPerLatency(t *testing.T) {
-	for _, pacing := range []Pacing{GetLeaderPacing(), GetGatewayPacing(3), GetGatewayPacing(30)} {
-		for _, latency := range []time.Duration{2 * time.Millisecond, 8 * time.Millisecond} {
+	for _, pacing := range []Pacing{GetLeaderPacing(), GetGatewayPacing(13), GetGatewayPacing(30)} {
+		for _, latency := range []time.Duration{2 * time.Millisecond, 4 * time.Millisecond} {
 			batchCount, longestWait := runPacer(pacing, 10*time.Microsecond, latency)
 			require.InEpsilon(t, pacing.UnpacedItems+pacing.Depth*int(time.Second/latency), batchCount, 0.05, pacing)
 			require.LessOrEqual(t, longestWait, latency)
@@ -52,4 +52,14 @@ func TestHeavyLoadSendsDepthBatchesPerLatency(t *testing.T) {
 func TestStalledReceiverGetsABoundedNumberOfBatches(t *testing.T) {
 	batchCount, _ := runPacer(GetLeaderPacing(), time.Millisecond, time.Hour)
 	require.Equal(t, 2*GetLeaderPacing().Depth, batchCount)
+}
+
+func TestHighLatencyDoesNotExceedMaxInterval(t *testing.T) {
+	pacing := GetLeaderPacing()
+	var pacer Pacer
+	pacer.AddBatch(1, 0)
+	pacer.AddBatch(pacing.UnpacedItems, 0)
+	pacer.RemoveBatch(1, time.Second)
+	require.False(t, pacer.IsDue(pacing, clock.Instant(pacing.MaxInterval-1)))
+	require.True(t, pacer.IsDue(pacing, clock.Instant(pacing.MaxInterval)))
 }
