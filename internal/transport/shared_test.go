@@ -46,13 +46,16 @@ func TestSharedConnectionCarriesBacklogsInBothDirections(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, "a1", "a2")
 	retryUntilDelivered(t, nodes[0], nodes[1], dataLane)
-	data := make([]byte, 2<<20)
-	var sent [2][]*peerpb.Envelope
-	for i := range 200 {
-		sent[i%2] = append(sent[i%2], nodes[i%2].sendData(nodes[1-i%2], dataLane, data[:1<<(i%21)]))
-	}
-	nodes[1].waitForEnvelopes(t, sent[0]...)
-	nodes[0].waitForEnvelopes(t, sent[1]...)
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		nodes[0].sendData(nodes[1], dataLane, nil)
+		nodes[1].sendData(nodes[0], dataLane, nil)
+		return nodes[1].sendsOnAdoptedConnection(nodes[0])
+	})
+	// One message fills the sockets. Further ones could become stale in the queue.
+	data := make([]byte, 12<<20)
+	request, reply := nodes[0].sendData(nodes[1], dataLane, data), nodes[1].sendData(nodes[0], dataLane, data)
+	nodes[1].waitForEnvelopes(t, request)
+	nodes[0].waitForEnvelopes(t, reply)
 
 	// Each node owes an acknowledgement that no later message can carry.
 	for i, node := range nodes {
