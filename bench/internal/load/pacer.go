@@ -52,7 +52,8 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 	if r.traffic.BurstDuration > 0 {
 		peakRate *= r.traffic.BurstFactor
 	}
-	pacerCount := min(int(math.Ceil(peakRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)*3/4, 1))
+	// A pacer keeps its processor during a short sleep, and the responses need the other half.
+	pacerCount := min(int(math.Ceil(peakRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)/2, 1))
 	for range pacerCount {
 		p := &pacer{run: r, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
 			traffic: &r.traffic, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
