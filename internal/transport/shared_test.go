@@ -51,11 +51,16 @@ func TestSharedConnectionCarriesBacklogsInBothDirections(t *testing.T) {
 		nodes[1].sendData(nodes[0], dataLane, nil)
 		return nodes[1].sendsOnAdoptedConnection(nodes[0])
 	})
-	// One message fills the sockets. Further ones could become stale in the queue.
+	// Each round is short, because a queue drops messages that have waited for 3 s.
 	data := make([]byte, 12<<20)
-	request, reply := nodes[0].sendData(nodes[1], dataLane, data), nodes[1].sendData(nodes[0], dataLane, data)
-	nodes[1].waitForEnvelopes(t, request)
-	nodes[0].waitForEnvelopes(t, reply)
+	for _, sizes := range [][]int{{len(data)}, {1 << 20, 1, 100 << 10, 100}, {100 << 10, 100 << 10, 1, 1 << 20, 1}} {
+		var sent [2][]*peerpb.Envelope
+		for i := range 2 * len(sizes) {
+			sent[i%2] = append(sent[i%2], nodes[i%2].sendData(nodes[1-i%2], dataLane, data[:sizes[i/2]]))
+		}
+		nodes[1].waitForEnvelopes(t, sent[0]...)
+		nodes[0].waitForEnvelopes(t, sent[1]...)
+	}
 
 	// Each node owes an acknowledgement that no later message can carry.
 	for i, node := range nodes {
