@@ -127,8 +127,12 @@ func (m *Member) observeHistory(message *peerpb.RaftMessage) {
 	}
 	switch raftadapter.MessageType(message.Type) {
 	case raftadapter.MessageVoteResponse:
-		if message.IsHistoryUnproven && !message.Reject && m.node.Role() == raftadapter.RoleCandidate {
+		switch {
+		case message.Reject || m.node.Role() != raftadapter.RoleCandidate:
+		case message.IsHistoryUnproven:
 			m.performActions(m.recovery.ObserveUnprovenVote())
+		default:
+			m.performActions(m.recovery.ObserveProvenVote(m.describeLocal()))
 		}
 	case raftadapter.MessageAppend, raftadapter.MessageHeartbeat, raftadapter.MessageSnapshot:
 		m.performActions(m.recovery.ObserveLeader(term, !message.IsHistoryUnproven))

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -82,11 +83,12 @@ func TestDiskFromALaterTimelineLosesNoEntryOfAProvenHistory(t *testing.T) {
 }
 
 // restoreWithoutLeader returns a group in which two members have returned to images and
-// committed "new". absent is isolated, keeps its marker, and led timeline timelineCount.
-func restoreWithoutLeader(t *testing.T, timelineCount int, isPaused bool) (g *testGroup, absent *testNode) {
+// committed "new". absent is isolated, keeps its marker, and led a later timeline than the images have.
+func restoreWithoutLeader(t *testing.T, seed uint64, isPaused bool) (g *testGroup, absent *testNode) {
 	g, _, _ = startGroup(t)
+	g.random = rand.New(rand.NewPCG(seed, 0))
 	images := g.copyDisks()
-	for range timelineCount {
+	for range 2 {
 		g.startTimeline(g.copyDisks(), "old")
 	}
 	absent = g.waitForLeader()
@@ -96,9 +98,11 @@ func restoreWithoutLeader(t *testing.T, timelineCount int, isPaused bool) (g *te
 		g.nodes[name].rebootMember(images[name])
 	}
 	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
+	g.nodes[restoredNames[0]].isIsolated = true // Both attestations then start timeline 1.
 	for _, name := range restoredNames {
 		g.nodes[name].executeRequest(&meridianv1.AdminRequest{Node: name, Action: action})
 	}
+	g.nodes[restoredNames[0]].isIsolated = false
 	leader := g.waitForLeader()
 	leader.commit("new")
 	leader.member.MarkHistoryHandled()
@@ -107,10 +111,10 @@ func restoreWithoutLeader(t *testing.T, timelineCount int, isPaused bool) (g *te
 }
 
 func TestMemberThatMissedARestoreLosesNoEntryOfAProvenHistory(t *testing.T) {
-	for timelineCount := 1; timelineCount <= 5; timelineCount++ {
+	for seed := range uint64(12) {
 		for _, fault := range []string{"isolated", "restarted", "paused", "returns during a reboot"} {
-			t.Run(fmt.Sprintf("%s in timeline %d", fault, timelineCount), func(t *testing.T) {
-				g, absent := restoreWithoutLeader(t, timelineCount, fault == "paused")
+			t.Run(fmt.Sprintf("%s with seed %d", fault, seed), func(t *testing.T) {
+				g, absent := restoreWithoutLeader(t, seed, fault == "paused")
 				restored := g.waitForLeader().member.Membership()
 				switch fault {
 				case "restarted":

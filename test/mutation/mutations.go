@@ -142,6 +142,7 @@ var unitTestMutations = []mutation{
 	{"later-timeline-in-rejoin", "replication/recovery/rejoin.go", "local.isAheadOfTimeline(commitTerm)", "false"},
 	{"later-timeline-vote", "replication/recovery/history.go", "!isLaterTimeline(candidate, local.Last)", "true"},
 	{"later-timeline-floor", "replication/recovery/history.go", "isLaterTimeline(floor, last)", "isLaterTimeline(last, last)"},
+	{"unknown-timeline", "replication/recovery/history.go", "local.Term.Timeline() > local.Last.Term.Timeline()", "false"},
 	{"resumed-leader", "replication/raftadapter/node.go", "n.hasJustResumed()", "false"},
 	{"lineage", "replication/member.go", "m.proposeLineage()", ""},
 	{"read-after-own-commit", "replication/raftadapter/reads.go", "raftlog.Term(status.GetTerm()) != n.applied.Term", "raftlog.Term(status.GetTerm()) == 0"},

@@ -29,6 +29,16 @@ func (m *Machine) ObserveUnprovenVote() []Action {
 	return m.takeActions()
 }
 
+// ObserveProvenVote must be called before a candidate counts any other vote. A proven
+// candidate without an entry of its term's timeline may have that term from a member
+// that missed a restore. It starts another timeline, so that the two logs are compared.
+func (m *Machine) ObserveProvenVote(local Local) []Action {
+	if m.IsHistoryProven() && local.Term.Timeline() > local.Last.Term.Timeline() {
+		m.activateUnproven(RuleUnknownTimeline, local, m.marker.VoteFloor)
+	}
+	return m.takeActions()
+}
+
 // ObserveLeader records the state of the leader of term, which may be this member.
 // term must not precede the member's own.
 func (m *Machine) ObserveLeader(term raftlog.Term, isProven bool) []Action {

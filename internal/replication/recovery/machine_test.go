@@ -158,3 +158,14 @@ func TestAttestationDoesNotDeposeALeader(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, m.IsActive())
 }
+
+func TestAllRepliesWithADiskFromALaterTimelineAreUnproven(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.local.Term = m.local.Term.GetNextTimelineStart()
+	for range 4 {
+		m.receiveReply("b", m.setProof(ProofCurrent))
+		m.receiveReply("c", m.setProof(ProofCurrent))
+	}
+	require.True(t, m.IsActive())
+	require.False(t, m.IsHistoryProven())
+}

@@ -152,10 +152,11 @@ type Rule string
 
 // The rules of the package comment.
 const (
-	RuleMarker      Rule = "the disk has reached its marker"
-	RuleAllReplies  Rule = "every member replied"
-	RuleRejoin      Rule = "the group committed a rejoin entry"
-	RuleAttestation Rule = "an operator attested the disk"
+	RuleMarker          Rule = "the disk has reached its marker"
+	RuleAllReplies      Rule = "every member replied"
+	RuleRejoin          Rule = "the group committed a rejoin entry"
+	RuleAttestation     Rule = "an operator attested the disk"
+	RuleUnknownTimeline Rule = "the term is from a timeline that this log lacks"
 )
 
 // Activate makes the member a follower with MemberID that casts no new vote in any
