@@ -81,3 +81,11 @@ freezes, on a machine with a load average of 80 to 180. The slowest acquire in t
 | 147, 221, 90, 19, 110, 245 ms | 29, 29, 29, 36, 34, 31 ms |
 
 I did not reproduce 2.6 s, so a second cause is possible. Clients had meanwhile stopped dialing a frozen gateway repeatedly.
+
+## An image of an earlier initialization
+
+One seed of `random-mistakes` gave a stale read. A group was emptied and initialized again, which lowered its markers to the new log's first
+entries. Its disks were then restored, without a reboot, from images of the old log. Those were far beyond the markers, so the group resumed with
+a proven history that lacked the old log's last entries. The marker now also has the log's lineage, and a disk with another one counts as lost.
+Applying a membership already forces a sync of the commit index, so the disk and the marker agree except between that sync and its marker, where
+the error is on the safe side. Never lowering a marker would not do: the new log must be able to reach its own.

@@ -889,8 +889,10 @@ type Marker struct {
 	FloorTerm         uint64         `protobuf:"varint,8,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex        uint64         `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	IsHistoryUnproven bool           `protobuf:"varint,10,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Membership.lineage at the commit index on the disk.
+	Lineage       uint64 `protobuf:"fixed64,11,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -991,6 +993,13 @@ func (x *Marker) GetIsHistoryUnproven() bool {
 		return x.IsHistoryUnproven
 	}
 	return false
+}
+
+func (x *Marker) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 type CommittedEntry struct {
@@ -1424,7 +1433,7 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
 	"\x05proof\x18\n" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x123\n" +
-	"\btimeline\x18\v \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"\xe1\x02\n" +
+	"\btimeline\x18\v \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"\xfb\x02\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1439,7 +1448,8 @@ const file_internal_peerpb_replication_proto_rawDesc = "" +
 	"\vfloor_index\x18\t \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
 	"\x13is_history_unproven\x18\n" +
-	" \x01(\bR\x11isHistoryUnproven\"[\n" +
+	" \x01(\bR\x11isHistoryUnproven\x12\x18\n" +
+	"\alineage\x18\v \x01(\x06R\alineage\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +

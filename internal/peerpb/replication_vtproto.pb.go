@@ -309,6 +309,7 @@ func (m *Marker) CloneVT() *Marker {
 	r.FloorTerm = m.FloorTerm
 	r.FloorIndex = m.FloorIndex
 	r.IsHistoryUnproven = m.IsHistoryUnproven
+	r.Lineage = m.Lineage
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -972,6 +973,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		return false
 	}
 	if this.IsHistoryUnproven != that.IsHistoryUnproven {
+		return false
+	}
+	if this.Lineage != that.Lineage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1915,6 +1919,12 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lineage != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.IsHistoryUnproven {
 		i--
 		if m.IsHistoryUnproven {
@@ -2641,6 +2651,9 @@ func (m *Marker) SizeVT() (n int) {
 	}
 	if m.IsHistoryUnproven {
 		n += 2
+	}
+	if m.Lineage != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4743,6 +4756,16 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHistoryUnproven = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			m.Lineage = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7407,6 +7430,16 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsHistoryUnproven = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			m.Lineage = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,7 +34,7 @@ func (m *Member) resolveTimelineConflict(from string, reply *peerpb.RecoveryRepl
 func (m *Member) replaceStore() error {
 	m.marker.recordRecovery(recovery.Marker{})
 	m.node.Clear()
-	m.marker.recordSync(m.node.HardState(), m.node.LastPosition())
+	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), 0)
 	m.setMembership(m.Membership())
 	m.writer, m.snapshots, m.sender, m.receiver = writerState{}, snapshotState{}, snapshotSender{}, snapshotReceiver{}
 	clear(m.peers)

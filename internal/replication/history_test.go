@@ -12,6 +12,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/storage"
 	"github.com/cinderholt/meridian/internal/vfs"
 )
 
@@ -275,4 +276,36 @@ func TestMajorityThatStartsAtDifferentTimesElectsWithoutATimeout(t *testing.T) {
 		require.True(t, followers[0].member.IsLeader() || followers[1].member.IsLeader(), "delay %s", delay)
 		g.runFor(exchangeTime)
 	}
+}
+
+// Initializing the group again lowers its markers, so an image of the earlier log exceeds them.
+func TestImageOfAnEarlierInitializationDoesNotPassTheMarker(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	nodes, images := append(followers, leader), map[*testNode]*vfs.Memory{}
+	for _, node := range nodes {
+		node.restartMember()
+	}
+	leader = g.waitForLeader()
+	leader.commit("kept")
+	for _, node := range nodes {
+		images[node] = node.fs.Clone()
+	}
+	leader.commit("lost")
+	g.inFlight = nil
+	for _, node := range nodes {
+		node.fs = node.fs.Clone()
+		require.NoError(t, node.fs.RemoveAll("/store"))
+		require.NoError(t, Initialize(node.fs, "/store", storage.Identity{Group: testGroupName, Node: node.name}, testNodeNames, nil))
+		node.startMember()
+	}
+	g.waitForLeader()
+
+	g.inFlight = nil
+	for _, node := range nodes {
+		node.fs = images[node]
+		node.startMember()
+	}
+	leader = g.waitForLeader()
+	require.Equal(t, "kept", leader.state)
+	require.False(t, leader.member.IsHistoryProven())
 }

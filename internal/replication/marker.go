@@ -31,7 +31,7 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 		memory = &vfs.MemoryMarker{}
 	}
 	m.marker = markerFile{memory: memory, value: &peerpb.Marker{}}
-	m.marker.recordSync(m.node.HardState(), m.node.LastPosition())
+	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), m.node.FindCommittedLineage())
 
 	stored := &peerpb.Marker{}
 	if stored.UnmarshalVT(memory.Load()) != nil || stored.Incarnation == 0 {
@@ -52,6 +52,9 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 
 // hasReachedMarker allows for a process that was killed between a sync and its marker.
 func (m *Member) hasReachedMarker(marker *peerpb.Marker) bool {
+	if marker.Lineage != m.node.FindCommittedLineage() {
+		return false // Positions from different initializations are not comparable.
+	}
 	state, last := m.node.HardState(), m.node.LastPosition()
 	term, synced := raftlog.Term(marker.Term), raftlog.NewPosition(marker.LastTerm, marker.LastIndex)
 	hasVote := state.Term > term || state.Term == term && (marker.Vote == 0 || marker.Vote == state.Vote)
@@ -62,7 +65,8 @@ func (m *Member) hasReachedMarker(marker *peerpb.Marker) bool {
 }
 
 // recordSync must precede the responses to the write that it records.
-func (f *markerFile) recordSync(state storage.HardState, last raftlog.Position) {
+func (f *markerFile) recordSync(state storage.HardState, last raftlog.Position, lineage uint64) {
+	f.value.Lineage = lineage
 	f.value.Term, f.value.Vote = uint64(state.Term), state.Vote
 	f.value.LastTerm, f.value.LastIndex = uint64(last.Term), uint64(last.Index)
 	if f.value.Incarnation != 0 {

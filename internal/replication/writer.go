@@ -31,7 +31,7 @@ func (m *Member) startWrite() {
 		m.counters.logBytes += uint64(len(entry.Data))
 	}
 	m.writer.startedAt = m.environment.Now()
-	hardState, last := m.node.HardState(), m.node.LastPosition()
+	hardState, last, lineage := m.node.HardState(), m.node.LastPosition(), m.Membership().Lineage
 	m.runDiskWork("write the log", func() error {
 		if snapshot := write.Snapshot; snapshot != nil {
 			if err := m.store.InstallIncomingSnapshot(hardState, raftlog.NewPosition(snapshot.Term, snapshot.Index)); err != nil {
@@ -44,7 +44,7 @@ func (m *Member) startWrite() {
 		if write.Snapshot != nil {
 			m.receiver.incoming = nil
 		}
-		m.marker.recordSync(hardState, last)
+		m.marker.recordSync(hardState, last, lineage)
 		m.node.CompleteWrite(write)
 		m.prepareSpareSegment()
 	})

@@ -29,12 +29,29 @@ func (n *Node) ProposeMembership(kind ChangeType, memberID uint64, result *peerp
 	return n.raw.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &memberID, Context: protocol.Marshal(result)}) == nil
 }
 
-func (n *Node) applyMembershipChange(entry *raftpb.Entry) error {
+func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, *peerpb.Membership, error) {
 	change, membership := &raftpb.ConfChange{}, &peerpb.Membership{}
 	err := proto.Unmarshal(entry.GetData(), change)
 	if err == nil {
 		err = membership.UnmarshalVT(change.GetContext())
 	}
+	return change, membership, err
+}
+
+// FindCommittedLineage returns the lineage that the node has once it has applied its
+// committed entries. Applying them reports an entry that cannot be decoded.
+func (n *Node) FindCommittedLineage() uint64 {
+	for _, entry := range slices.Backward(n.log.entries) {
+		if entry.GetType() != raftpb.EntryNormal && getEntryPosition(entry).Index <= n.hardState.Commit {
+			_, membership, _ := decodeMembershipChange(entry)
+			return membership.Lineage
+		}
+	}
+	return n.membership.Lineage
+}
+
+func (n *Node) applyMembershipChange(entry *raftpb.Entry) error {
+	change, membership, err := decodeMembershipChange(entry)
 	if err != nil {
 		return fmt.Errorf("decode the membership change at index %d: %w", entry.GetIndex(), err)
 	}
