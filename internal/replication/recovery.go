@@ -127,13 +127,13 @@ func (m *Member) observeHistory(message *peerpb.RaftMessage) {
 	}
 	switch raftadapter.MessageType(message.Type) {
 	case raftadapter.MessageVoteResponse:
-		switch {
-		case message.Reject || m.node.Role() != raftadapter.RoleCandidate:
-		case message.IsHistoryUnproven:
-			m.performActions(m.recovery.ObserveUnprovenVote())
-		default:
-			m.performActions(m.recovery.ObserveProvenVote(m.describeLocal()))
+		if message.Reject || m.node.Role() != raftadapter.RoleCandidate {
+			return
 		}
+		if message.IsHistoryUnproven {
+			m.performActions(m.recovery.ObserveUnprovenVote())
+		}
+		m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal()))
 	case raftadapter.MessageAppend, raftadapter.MessageHeartbeat, raftadapter.MessageSnapshot:
 		m.performActions(m.recovery.ObserveLeader(term, !message.IsHistoryUnproven))
 	}

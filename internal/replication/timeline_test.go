@@ -111,7 +111,7 @@ func restoreWithoutLeader(t *testing.T, seed uint64, isPaused bool) (g *testGrou
 }
 
 func TestMemberThatMissedARestoreLosesNoEntryOfAProvenHistory(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(14) {
 		for _, fault := range []string{"isolated", "restarted", "paused", "returns during a reboot"} {
 			t.Run(fmt.Sprintf("%s with seed %d", fault, seed), func(t *testing.T) {
 				g, absent := restoreWithoutLeader(t, seed, fault == "paused")

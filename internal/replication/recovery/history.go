@@ -29,11 +29,12 @@ func (m *Machine) ObserveUnprovenVote() []Action {
 	return m.takeActions()
 }
 
-// ObserveProvenVote must be called before a candidate counts any other vote. A proven
-// candidate without an entry of its term's timeline may have that term from a member
-// that missed a restore. It starts another timeline, so that the two logs are compared.
-func (m *Machine) ObserveProvenVote(local Local) []Action {
-	if m.IsHistoryProven() && local.Term.Timeline() > local.Last.Term.Timeline() {
+// CheckCampaignTimeline must be called before a candidate counts any vote. A candidate
+// without an entry of its term's timeline may have that term from a member that missed
+// a restore. It starts another timeline, so that the two logs are compared. It does so
+// once for each unproven history, or the members could start timelines forever.
+func (m *Machine) CheckCampaignTimeline(local Local) []Action {
+	if !m.hasStartedTimeline && local.Term.Timeline() > local.Last.Term.Timeline() {
 		m.activateUnproven(RuleUnknownTimeline, local, m.marker.VoteFloor)
 	}
 	return m.takeActions()
@@ -43,7 +44,7 @@ func (m *Machine) ObserveProvenVote(local Local) []Action {
 // term must not precede the member's own.
 func (m *Machine) ObserveLeader(term raftlog.Term, isProven bool) []Action {
 	if isProven {
-		m.provenTerm = term
+		m.provenTerm, m.hasStartedTimeline = term, false
 	}
 	// A leader's earlier message may arrive after one that it sent once it was proven.
 	m.setHistoryUnproven(term != m.provenTerm) // Guard UNPROVEN_FOLLOWER
@@ -59,7 +60,7 @@ func (m *Machine) setHistoryUnproven(isUnproven bool) {
 
 // activateUnproven starts the timeline after those of the member and of the replies.
 func (m *Machine) activateUnproven(rule Rule, local Local, floor raftlog.Position) {
-	m.marker.IsHistoryUnproven = true
+	m.marker.IsHistoryUnproven, m.hasStartedTimeline = true, true
 	m.activate(rule, local.MemberID, m.drawNextTimelineTerm(local), floor)
 }
 

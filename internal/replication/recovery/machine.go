@@ -37,6 +37,8 @@ type Machine struct {
 	marker    Marker
 	// provenTerm is the last term whose leader was seen with a proven history.
 	provenTerm raftlog.Term
+	// hasStartedTimeline is set from activateUnproven until the history is proven.
+	hasStartedTimeline bool
 	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
