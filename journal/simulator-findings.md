@@ -95,3 +95,41 @@ They are now the scenarios `rejoin-known-only-to-leader`, `data-loss-during-rejo
 | `random-outages` 250373 | Voters restarted without a quorum and published directory 27, one entry behind. A restarted gateway received it, stopped asking remote replicas, and routed to the previous owner. | A gateway also polls each group's leader, every 500 ms. One more broadcast at its start would not repair a lost message. |
 | `random-outages` 70341 | The oracle expected a grant although no surviving region had a gateway. The takeover was on time. | In that case it checks the owner's table, by the same deadline. |
 | `random-mistakes` 90143 | The voters were rolled back twice to one image, and then one voter to an image from between. It stopped and asked the operator to remove its store. | It moves the store aside and rejoins. A leader's reply alone is not enough, since a paused leader that missed a rollback would then empty a majority. |
+
+## Long batches (commit ee2a82a)
+
+None of these four runs violates safety. One is fixed, and **three still fail**.
+
+### Fixed: a gateway ignored a leader whose term had decreased (`random-mistakes` 470206)
+
+A disk rollback lowered the term of a one-replica group from 2336935684 to 2193953389. A gateway accepted a lower term only
+from an unreachable group, but the replies to its renewals kept the group reachable. It therefore kept the old link epoch,
+and the leader dropped all its writes. The gateway now accepts any term from its current leader, in reply to a query that it
+sent after it learned the link epoch. `TestLowerTermOfTheLeaderIsAcceptedOnlyInReplyToALaterQuery` covers this.
+
+### Open: each group has a majority, but the region's acceptor set does not (`random` 73893)
+
+Region `a` had a group of five, and an operator added a group of three. `selectAcceptors` takes equally many replicas from
+each group, so the set became `a0` to `a2` and `spare0` to `spare2`. Nodes `a0`, `a1` and `spare1` had been destroyed. `a0` was
+also the region's only voter, so no voter broke the tie. Three of six acceptors are no majority, and the running `a3` and `a4`
+are not acceptors. With two regions, an any-peer lease needs both, so neither namespace got an owner again.
+
+A fix must choose other acceptors. That changes a rule of the global state machine, or the member lists that it reads, and
+needs its own safety review. Replacing the destroyed members should restore service, but that was not tested.
+
+### Open: a revocation commits one election late (`random-outages` 290326, 340363)
+
+The global leader is paused for a whole outage, in which a lease lapses. It resumes as the outage ends, appends the revocation,
+and stops leading before the entry commits. The owner renews its lease and serves during the election. The next leader then
+commits the revocation, and the takeover must wait for those new promises to expire.
+
+| Seed | Outage ends | Leader steps down | Revocation commits | Oracle's deadline |
+|---|---|---|---|---|
+| 290326 | 116.78 s | 117.04 s | 119.94 s | 140.18 s |
+| 340363 | 30.80 s | 30.96 s | 34.40 s | 53.99 s |
+
+The election uses up the margin of 3 s. In both runs the expiry entry is proposed but not committed at the deadline. The oracle
+is right: a namespace with a healthy owner stops for about 20 s, and misses the documented bound.
+
+One untested option is that a leader plans no revocation after a pause until it has confirmed its leadership and collected new reports.
+`maxLapseReportAge` does not ensure that, because it counts from when the leader processes a report.

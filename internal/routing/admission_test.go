@@ -88,3 +88,24 @@ func TestLowerLinkEpochIsAcceptedInReplyToALaterQuery(t *testing.T) {
 	client.send(newAcquire("east"))
 	require.EqualValues(t, 1, f.takeBatches()[0].GetBatch().LinkEpoch)
 }
+
+func TestLowerTermOfTheLeaderIsAcceptedOnlyInReplyToALaterQuery(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	receiveLeaderTerm := func(term uint64, linkEpoch, sentAt int64) {
+		info := &peerpb.LeaderInfo{Group: "east", Leader: "east-1", Term: term, LinkEpoch: linkEpoch, SentAt: sentAt}
+		f.receive(&peerpb.Envelope{From: info.Leader, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
+	}
+	earlierSentAt := int64(f.router.environment.Now())
+	receiveLeaderTerm(9, 2, 0)
+	f.advanceClock(actor.TickInterval)
+
+	receiveLeaderTerm(5, 1, earlierSentAt)
+	client.send(newAcquire("east"))
+	require.EqualValues(t, 2, f.takeBatches()[0].GetBatch().LinkEpoch)
+
+	receiveLeaderTerm(5, 1, int64(f.router.environment.Now()))
+	copies := f.takeBatches()
+	require.Len(t, copies, 1)
+	require.EqualValues(t, 1, copies[0].GetBatch().LinkEpoch)
+}

@@ -61,12 +61,15 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 		}
 		return
 	}
-	// A lower term is accepted only from an unreachable group, which may have been
+	// A lower term is accepted from an unreachable group, which may have been
 	// initialized again. The same term needs a query that was sent after the
 	// denial, or a leader that rejects batches would get them back in a tight loop.
 	sentAt := clock.Instant(info.SentAt)
 	isStale := info.Term < g.term || info.Term == g.term && g.leader == "" && sentAt <= g.clearedAt
-	if isStale && !g.isUnreachable {
+	// The leader's reply to a query sent after linkEpochAt is current in any term. A disk
+	// rollback can lower its term while its batch replies keep the group reachable.
+	isCurrent := from == g.leader && sentAt > g.linkEpochAt
+	if isStale && !isCurrent && !g.isUnreachable {
 		return
 	}
 	g.heardAt = g.router.environment.Now()
@@ -77,7 +80,7 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	if from != g.leader || info.Term != g.term {
 		g.linkEpoch, g.linkEpochAt = info.LinkEpoch, g.heardAt
 		g.setLeader(from, info.Term)
-	} else if info.LinkEpoch > g.linkEpoch || info.LinkEpoch < g.linkEpoch && sentAt > g.linkEpochAt {
+	} else if info.LinkEpoch > g.linkEpoch || info.LinkEpoch < g.linkEpoch && isCurrent {
 		// A later query gets a lower epoch if a rolled-back leader repeats its term after a reboot.
 		g.linkEpoch, g.linkEpochAt = info.LinkEpoch, g.heardAt
 		g.sendBatches(func(kind peerpb.BatchKind) bool { return kind == peerpb.BatchKind_BATCH_KIND_WRITE })
