@@ -160,3 +160,63 @@ damaged disks), nor did seeds 0 to 49,999 of `random-rejoins`. `make mutation` c
 - Availability during faults. Liveness is checked only afterwards, so a slow takeover passes.
 - Regional snapshots are not forced, and the load is light for their 64 MiB interval.
 - Membership changes, backup and restore, clock rate errors, and power loss in the local run.
+
+## A second check, with reboots, rollbacks and the upgrade
+
+The rules had not been weakened since the release. The rule for a namespace's token order had become stricter: it compares all tokens, and
+not only epochs. But the schedule never removed a marker, restored more than a minority of disks, or ran voters inside replicas, and no run
+required that an upgrade keeps its locks. The run of `go test` keeps its former faults and seed, with `--reboots=false`.
+
+### First round
+
+| Run | Grants | Result |
+|---|---|---|
+| Seed 9101, the former faults | 9,692 | No violation |
+| Seed 9103, upgrade under faults | 17,193 | No violation |
+| Seed 9105, reboots and group rollbacks | 18,032 | No violation |
+| Seed 9102, 5 replicas, 3 voters, rollback of every disk | 11,308 | 75 liveness violations: every old watch had ended |
+| The same, with a workload that reopens those watches | 3,979 | No violation |
+| Seed 9104, planned upgrade, load average above 1,000 on 32 cores | 12,596 | **41 of 50 long holders lost their locks**; no safety violation |
+| The same executable and seed, load average about 140 | 14,233 | All 50 kept their locks |
+
+The watches had ended as documented, with "has lost its sessions", so the workload was wrong for the new fault. It reopens a watch only after
+that error, and only in a run with reboots or rollbacks.
+
+The locks were lost from 6 s after the global upgrade, which suggested the change of acceptors. But no read failed for a lapsed lease. All five groups
+lost their leaders, the median read took 3 to 4 s, and two clusters on that machine without an upgrade logged silent links in the same ten seconds. So the probable
+cause is CPU starvation. That the new acceptors' traffic added to it is not ruled out. In the second run, each lost grant belonged to a scenario that
+cuts off or pauses its holder, or followed a forced release.
+
+### An operator with the CLI
+
+These ran on the dev cluster with the default timing, and holders that logged their token five times per second. No holders overlapped, and every token rose.
+
+| Steps | Result |
+|---|---|
+| Raise the duration to 1 min after a backup, and restore with the holder's region last | The successor started 94 s after the holder ended. A duration of 2 min is rejected |
+| Restore that backup again; `init` without a backup; `init` only the voters | The next grant came after 77 to 86 s. Old watches and queued commands exited with the cause |
+| The same with a new certificate authority | **A watch hung and kept showing the old holder.** Fixed: the dial loop ended the call, but only a session's timer ran its completion |
+| Restore a group's three disks, with and without a reboot | The next grant came after about 19 s |
+| Read a new namespace from a cut-off region; restart an isolated region with a pinned namespace; restart a watch's region | Unavailable; it served; the watch continued |
+| Attest running nodes as destroyed; delete a namespace that is in use | Rejected |
+| Restart four voters with a witness down; restart a voter in a split; rebuild an attested voter and split | No lock lost |
+| Restart two of three replicas, with the third down | A grant within 3 s, and no lock lost |
+| Cut off a region with a voter down elsewhere; the same after lowering the duration | Takeover after 18.7 s and 18.9 s |
+| Split the cluster during 12 moves, 150 ms apart | **2 namespaces stayed frozen until the heal** (5 on the overloaded machine), and their holders lost their locks. The source had surrendered them, which is the documented window |
+
+### A member that missed a restore
+
+A review of the timeline rules found that they covered only a member without a marker. Take a member that is cut off while the other two return to images
+and are attested. It returns with its marker and terms of a later timeline, wins the election with a proven history, and lacks what the group has committed since.
+`TestMemberThatMissedARestoreLosesNoEntryOfAProvenHistory` fails without any one of four guards:
+
+1. A vote for a log of a later timeline than the voter knows is unproven.
+2. So is a recovery whose floor is in a later timeline than a majority has.
+3. A leader that resumes from a pause and learns of a new incarnation steps down, because it would need no vote.
+4. A candidate whose term is in a timeline that its log lacks starts another one. Otherwise the absent member's log is never replaced.
+
+The first version of that test passed with each guard removed, because the restored members were nearly always superseded and recovered as unproven.
+The fourth guard first applied only to proven candidates, which left 5 of 1,200 cases diverged; now none of 2,400 is. The Promela model has none of the four.
+
+Not closed, and found only by reading: a member of a replaced history that stopped between the first entry of a timeline and the commit of that
+timeline's ID, a few ticks later, is not recognized if the restored group uses the same number.
