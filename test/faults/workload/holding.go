@@ -84,8 +84,15 @@ func (h *holding) release(ctx context.Context) error {
 		h.hold.Outcome = history.OK
 	}
 	h.writeRecord(h.hold)
+	lastValidAt := h.hold.Return
 	h.hold = nil
 	if !isValid {
+		if h.callerKind == cliKind {
+			// meridian lock ends its command before the deadline, and then sends a release.
+			record := h.startRecord(history.Release, h.grant.Token(), h.paths...)
+			record.Call = lastValidAt
+			_ = h.finishRecord(record, errUnconfirmedRelease) // Returns its argument.
+		}
 		return client.ErrLockLost
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
