@@ -5,7 +5,7 @@ NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
 CHECK_TYPESCRIPT := $(or $(filter true,$(CI)),$(shell command -v npm))
 CHECK_SPEC := $(or $(filter true,$(CI)),$(shell command -v spin))
 
-TEST_FLAGS := -timeout 30m
+TEST_FLAGS := -timeout 60m
 # These packages start server processes. They run one at a time, so that they do
 # not starve each other, and uncached, because the go command cannot see that
 # they depend on the server's sources.

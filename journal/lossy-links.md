@@ -182,3 +182,19 @@ flight for 10 s, beside a light local client. The builds alternated.
 The leader now takes remote batches up to 24 MiB, and local ones up to 56 MiB. A gateway whose batch is refused cuts its window to a third of
 its unanswered writes. These two were not measured separately. Dividing the window among all gateways was rejected by calculation: most of
 a remote window is on the wire, and twelve gateways would each be limited to about 26,000 requests/s at 250 ms.
+
+## A saturated machine kept itself saturated
+
+On 2 cores, an idle five-region dev cluster took 21 s or more to start and then used both cores. The previous release took 5.4 s and 0.75 cores.
+Slow first dials counted as stalls, each stall started probes through every relay, and those dialed the whole mesh.
+
+| Variant, one to three runs on a busy host | Ready, s | Idle cores |
+|---|---|---|
+| As built | over 21 | 2.0 |
+| No datagram sessions | 5.0, 6.2 | 1.1 to 1.3 |
+| Subtract 16 times the recent scheduling delay from a stall | 13, over 21, over 21 | 1.9 to 2.0 |
+| **That, and no stall without a session** | 7.2 | 1.1 to 1.2 |
+| No stall without a session, or for 5 s after an average delay of 4 ms | 6.6, 6.8, 7.2 | 0.8 to 1.2 |
+
+I first blamed the scheduling delay alone, which was wrong. The last variant would ignore real spikes on a busy server. The figures from separate
+machines precede this change; their links lost packets, which activates a channel without a stall.

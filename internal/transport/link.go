@@ -249,7 +249,8 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 	stall, roundTrip := l.getStallLocked(now)
 	l.mutex.Unlock()
 
-	if stall > roundTrip && l.peer.copier != nil {
+	// Without a session the peer has never answered, and probing would only dial every relay.
+	if stall -= l.transport.scheduling.getAllowance(); stall > roundTrip && l.peer.sessions.outgoing.Load() != nil {
 		l.peer.copier.reportStall(stall, roundTrip)
 	}
 	if hasChanged {

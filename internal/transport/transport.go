@@ -66,6 +66,7 @@ type Transport struct {
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
 	counters      counters
+	scheduling    schedulingMeter
 	lastWarningAt atomic.Pointer[time.Time]
 
 	ctx    context.Context
@@ -170,8 +171,9 @@ func (t *Transport) runMaintenance() {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-linkTicks:
+		case dueAt := <-linkTicks:
 			now := time.Now()
+			t.scheduling.recordDelay(now.Sub(dueAt))
 			for _, peer := range t.topology.Load().peers {
 				peer.maintainLinks(now)
 			}

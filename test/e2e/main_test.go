@@ -29,10 +29,10 @@ const (
 // meridianBinary is built once for all tests.
 var meridianBinary string
 
-// nodeCapacity bounds the number of running nodes. Two five-region clusters
-// overload 2 CPUs. The upper bound limits the file descriptors of the in-process
+// nodeCapacity bounds the number of running nodes. A five-region cluster needs
+// 2 CPUs to itself. The upper bound limits the file descriptors of the in-process
 // WAN emulators.
-var nodeCapacity = semaphore.NewWeighted(int64(min(28+4*runtime.GOMAXPROCS(0), 128)))
+var nodeCapacity = semaphore.NewWeighted(int64(min(max(24, 8*runtime.GOMAXPROCS(0)), 128)))
 
 func TestMain(m *testing.M) {
 	// nodeCapacity limits concurrency instead. The command line still overrides this.
