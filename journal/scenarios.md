@@ -54,3 +54,29 @@ code, and have unit tests only:
   which restarts it. A longer timeout would let a freeze outlast the sessions' TTL.
 - The home group changed when a move started, so failback repeated a move that the operator had seen fail. It now changes
   with the transfer.
+
+## Eleven scenarios on an idle machine
+
+One run each of ba24353, on 32 cores with no other jobs, unpinned, with default settings (`noisy-neighbor` at `--scale 0.3`).
+docs/performance.md and docs/agent.md have the results. No request of the background load failed, no grant was lost, and no history had a violation.
+These results changed most. The earlier ones are single runs of other commits, so no cause is established.
+
+| Measurement | Earlier | ba24353 |
+|---|---|---|
+| `handoff` p99, next and named candidate | 35, 56 ms | 151, 205 ms |
+| `overload` goodput; refusal p99; peak RSS | 89%; 6 ms; 1,185 MiB | 79% of 1.3 million operations/s; 83 ms; 512 MiB |
+| `leader-kill`, slowest acquire | 2.8 s | 2.2 s |
+| Mass expiry with a leader kill, last regrant | 13.7 s on separate machines, when a new leader gave every session a full TTL; then 383 ms at `--scale 0.1` | 2.3 s |
+| Log entries during renewals: steady, synchronized, gateway killed | none, in `renewals-1000` | 0, 2,235, 241, in `renewals` |
+
+The log entries during renewals were not diagnosed. `mixed` put 4.75 lock operations in each log entry.
+
+Earlier runs of `holder-crash`, on an overloaded machine. Ranges cover the three TTLs:
+
+| System | Other operations/s | Load average | p50, ms | p99, ms | A plain acquire's p99, ms |
+|---|---|---|---|---|---|
+| Meridian, `--scale 0.1` | 1,800 | 250, falling to 120 | 7 to 8 | 17 to 27 | 9 |
+| Meridian, run 1 | 18,000 | 100 | 11 to 33 | **Missed:** 43 to 113 | 60 |
+| Meridian, run 2 | 17,000 | 100, rising to 400 | 59 to 109 | **Missed:** 224 to 1,875 | 2,146 |
+| Meridian, run 3 | 18,000 | 400, rising to 680 | 98 to 227 | **Missed:** 515 to 697 | 893 |
+| Meridian, run 4 | 18,000 | 150, falling to 110 | 9 to 21 | **Missed:** 32 to 71 | 34 |
