@@ -27,10 +27,11 @@ var (
 )
 
 // startClusterFirst is startCluster ahead of all other tests, so that the waits of this
-// file overlap, and none prolongs the end of a run. Its callers must fit nodeCapacity together.
+// file overlap, and none prolongs the end of a run. These clusters mostly wait, so each
+// counts as one region. Its callers must fit nodeCapacity together.
 func startClusterFirst(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
-	acquireNodeCapacity(t, len(options.Regions))
+	acquireNodeCapacity(t, 1)
 	t.Parallel()
 	return startReservedCluster(t, options)
 }
