@@ -196,5 +196,9 @@ Slow first dials counted as stalls, each stall started probes through every rela
 | **That, and no stall without a session** | 7.2 | 1.1 to 1.2 |
 | No stall without a session, or for 5 s after an average delay of 4 ms | 6.6, 6.8, 7.2 | 0.8 to 1.2 |
 
-I first blamed the scheduling delay alone, which was wrong. The last variant would ignore real spikes on a busy server. The figures from separate
-machines precede this change; their links lost packets, which activates a channel without a stall.
+I first blamed the scheduling delay alone, which was wrong.
+
+The heal of a 2/3 split saturated the cores again, for 9 s or more, and holders with a 6 s TTL lost their locks. Ignoring unanswered dials, and
+an activity of 3 s instead of 10, changed nothing. Sending no probes or copies while the average tick is over 4 ms late did: the two tests that heal
+a partition passed in 29 s each, about as without datagrams (28 and 25 s), where three of four runs had failed. That is one run of each. The figures
+from separate machines precede these changes, and a host that withholds CPU may now suspend its copies.

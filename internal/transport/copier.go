@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/poll"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/redundancy"
 )
@@ -55,6 +56,11 @@ func (c *copier) updateChannel(update func(now time.Time)) {
 // pollChannel returns once the channel is inactive.
 func (c *copier) pollChannel() {
 	for c.peer.ctx.Err() == nil {
+		if c.transport.scheduling.isSaturated() {
+			// TCP works alone meanwhile.
+			poll.Sleep(c.peer.ctx, time.Second)
+			continue
+		}
 		c.mutex.Lock()
 		packets, delay := c.channel.Poll(time.Now())
 		c.isPolling = delay > 0

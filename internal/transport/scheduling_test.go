@@ -16,3 +16,16 @@ func TestSchedulingAllowanceEndsSoonAfterAPause(t *testing.T) {
 	}
 	require.Less(t, meter.getAllowance(), 10*time.Millisecond)
 }
+
+func TestOnlySustainedDelayIsSaturation(t *testing.T) {
+	var meter schedulingMeter
+	recordDelays := func(count int, delay time.Duration) bool {
+		for range count {
+			meter.recordDelay(delay)
+		}
+		return meter.isSaturated()
+	}
+	require.False(t, recordDelays(1, time.Hour))
+	require.True(t, recordDelays(10, 10*time.Millisecond))
+	require.False(t, recordDelays(2*saturatedTickCount, 0))
+}
