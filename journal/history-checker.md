@@ -220,3 +220,21 @@ The fourth guard first applied only to proven candidates, which left 5 of 1,200 
 
 Not closed, and found only by reading: a member of a replaced history that stopped between the first entry of a timeline and the commit of that
 timeline's ID, a few ticks later, is not recognized if the restored group uses the same number.
+
+### Second round
+
+| Run | Grants | Result |
+|---|---|---|
+| Seed 9201 | 24,897 | **1 `handover` violation** |
+| Seed 9203, 3 voters | 23,597 | **2 `handover` violations** |
+| Seed 9202, 5 replicas, 3 voters, rollback of every disk | 9,973 | No violation |
+| Seed 9204, upgrade under faults | 32,986 | No violation |
+| Seed 9205, planned upgrade | 13,453 | All 50 kept their locks |
+| Seeds 9201 and 9203, the same servers and the corrected recorder | 39,133 and 41,254 | No violation |
+| Seed 9206 and planned upgrade 9207, after a routing fix | 32,859 and 16,199 | No violation; all 50 kept their locks |
+| Seed 9208 and planned upgrade 9209, after a transport fix | 20,212 and 17,301 | The same |
+
+The three violations were the only three CLI holders of those runs whose commands were terminated. `meridian lock` does that before the deadline, and then
+releases the lock. The recorder omitted that release, so a regrant within the validity of an earlier token validation looked like an early expiry. Each
+successor started 0.1 to 1.2 s after the command was last seen running. The recorder now writes a release with an unknown outcome from that instant, and with
+those three records the two recorded histories pass. The nine other runs have 223,370 grants.
