@@ -202,3 +202,8 @@ The heal of a 2/3 split saturated the cores again, for 9 s or more, and holders 
 an activity of 3 s instead of 10, changed nothing. Sending no probes or copies while the average tick is over 4 ms late did: the two tests that heal
 a partition passed in 29 s each, about as without datagrams (28 and 25 s), where three of four runs had failed. That is one run of each. The figures
 from separate machines precede these changes, and a host that withholds CPU may now suspend its copies.
+
+## Unencrypted records
+
+The test that sends unencrypted records to an open session failed in 22 of 100 runs, and passed otherwise only because the payload overtook them. The
+DTLS library ends a session at such a record. The endpoint now drops every datagram with an unencrypted record that is not part of a handshake.

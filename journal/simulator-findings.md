@@ -133,3 +133,9 @@ is right: a namespace with a healthy owner stops for about 20 s, and misses the 
 
 One untested option is that a leader plans no revocation after a pause until it has confirmed its leadership and collected new reports.
 `maxLapseReportAge` does not ensure that, because it counts from when the leader processes a report.
+
+## A later batch
+
+After the fixes above, at 52234ac: 20,000 `random`, 4,000 `random-rejoins`, 800 `random-outages` and 2,640 `random-mistakes` seeds had no safety violation.
+Seed 170054 of `random-mistakes` fails liveness: a group of one replica was rolled back to an image from just after `init`, so it started a log with a
+new ID. It owns a `pinned` namespace, so by the trace it waits for `attest destroyed`, which the simulated operator does not send after a rollback.

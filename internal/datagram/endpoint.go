@@ -75,7 +75,7 @@ func (e *Endpoint) Serve() {
 		if size <= idSize {
 			continue
 		}
-		if session, isKnown := e.sessions.Load(binary.BigEndian.Uint64(buffer)); isKnown {
+		if session, isKnown := e.sessions.Load(binary.BigEndian.Uint64(buffer)); isKnown && hasExpectedRecords(buffer[idSize:size]) {
 			_, _ = session.(*sessionSocket).incoming.Write(buffer[idSize:size], nil) // A full buffer drops it.
 		}
 	}

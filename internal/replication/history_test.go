@@ -281,7 +281,7 @@ func TestMajorityThatStartsAtDifferentTimesElectsWithoutATimeout(t *testing.T) {
 // Initializing the group again lowers its markers, so an image of the earlier log exceeds them.
 func TestImageOfAnEarlierInitializationDoesNotPassTheMarker(t *testing.T) {
 	g, leader, followers := startGroup(t)
-	nodes, images := append(followers, leader), map[*testNode]*vfs.Memory{}
+	nodes, images := []*testNode{followers[0], followers[1], leader}, map[*testNode]*vfs.Memory{}
 	for _, node := range nodes {
 		node.restartMember()
 	}
