@@ -309,3 +309,13 @@ func TestImageOfAnEarlierInitializationDoesNotPassTheMarker(t *testing.T) {
 	require.Equal(t, "kept", leader.state)
 	require.False(t, leader.member.IsHistoryProven())
 }
+
+func TestMarkerFollowsEverySync(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	restored := followers[0]
+	image := restored.fs.Clone()
+	leader.commit("x")
+	restored.fs = image
+	restored.startMember()
+	require.EqualValues(t, 1, restored.member.counters.diskRollbacks)
+}
