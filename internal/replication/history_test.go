@@ -313,6 +313,9 @@ func TestImageOfAnEarlierInitializationDoesNotPassTheMarker(t *testing.T) {
 func TestMarkerFollowsEverySync(t *testing.T) {
 	_, leader, followers := startGroup(t)
 	restored := followers[0]
+	restored.restartMember()
+	require.Zero(t, restored.member.counters.diskRollbacks)
+	restored.waitForLeader()
 	image := restored.fs.Clone()
 	leader.commit("x")
 	restored.fs = image
