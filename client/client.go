@@ -22,9 +22,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/gatewaylink"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/client/gatewaylink"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // closeTimeout bounds how long Client.Close waits for acknowledgements.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // Config says how to reach a cluster.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/gatewaylink"
-	"github.com/cinderholt/meridian/internal/hostprocess"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/client/gatewaylink"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
 )
 
 // This file drives the core: it supplies the time, runs completions, and starts

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // successorTimeout bounds how long an elector that shuts down waits to be told its successors.

@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 

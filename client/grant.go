@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // Grant is the possession of a lock, or of several that were acquired together.

@@ -6,9 +6,9 @@ import (
 	"iter"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/prefixlog"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/prefixlog"
 )
 
 // PrefixUpdate is one step of a LockTable.

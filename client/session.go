@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // Session acquires locks and keeps them alive. It outlives the loss of its

@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // Watch yields the current state of the lock at path, and then each change of

@@ -1,6 +1,6 @@
 /*
  * Recovery of three Raft members from restarts, reboots, restored disks and a
- * replaced machine: the rules of internal/replication/recovery. See README.md.
+ * replaced machine: the rules of internal/consensus/recovery. See README.md.
  *
  * Property: a leader whose history is proven commits nothing that conflicts with
  * an earlier commit, however many disks are restored.

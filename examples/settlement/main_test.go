@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/postgrestest"
+	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 )
 
 func TestPausedLeaderIsReplacedAndFenced(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cinderholt/meridian/fence"
 	"github.com/cinderholt/meridian/fence/pgfence"
-	"github.com/cinderholt/meridian/internal/polltest"
-	"github.com/cinderholt/meridian/internal/postgrestest"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
+	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 )
 
 // createShadowTable creates a table in the first schema of search_path, as version 0.1.0 did.

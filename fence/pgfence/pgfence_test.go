@@ -15,7 +15,7 @@ import (
 
 	"github.com/cinderholt/meridian/fence"
 	"github.com/cinderholt/meridian/fence/pgfence"
-	"github.com/cinderholt/meridian/internal/postgrestest"
+	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 )
 
 const connectionCount = 8

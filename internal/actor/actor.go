@@ -12,9 +12,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // TickInterval is the nominal time between calls of Actor.Tick.

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/gatewaylink"
-	"github.com/cinderholt/meridian/internal/multiplexer"
+	"github.com/cinderholt/meridian/internal/agent/multiplexer"
+	"github.com/cinderholt/meridian/internal/client/gatewaylink"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 

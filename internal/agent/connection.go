@@ -7,8 +7,8 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/multiplexer"
-	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/agent/multiplexer"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -25,7 +25,7 @@ const (
 // held, so a client that does not read delays only its own goroutines.
 type connection struct {
 	agent  *Agent
-	socket *nonblocking.Conn
+	socket *netio.Conn
 	// windowChanged wakes the reader. finished is closed with the socket.
 	windowChanged, finished chan struct{}
 	closeSocket             func()
@@ -41,7 +41,7 @@ type connection struct {
 // newConnection requires the mutex.
 func (a *Agent) newConnection(socket *net.UnixConn, peer *meridianv1.ProcessName) *connection {
 	c := &connection{
-		agent: a, socket: nonblocking.WrapConn(socket).(*nonblocking.Conn), frames: protocol.AppendPreface(nil, protocol.ClientMagic),
+		agent: a, socket: netio.WrapConn(socket).(*netio.Conn), frames: protocol.AppendPreface(nil, protocol.ClientMagic),
 		windowChanged: make(chan struct{}, 1), finished: make(chan struct{}),
 	}
 	c.closeSocket = sync.OnceFunc(func() {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/hostprocess"
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
 )
 
 const (

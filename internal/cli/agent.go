@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/internal/agent"
-	"github.com/cinderholt/meridian/internal/gatewaylink"
+	"github.com/cinderholt/meridian/internal/client/gatewaylink"
 )
 
 func newAgentCommand() *cobra.Command {

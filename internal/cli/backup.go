@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/backup"
+	"github.com/cinderholt/meridian/internal/cli/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // revocation is a certificate to revoke. name is empty if only serial is known.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 func newDelegationCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/supervisor"
+	"github.com/cinderholt/meridian/internal/cli/supervisor"
 )
 
 const releaseTimeout = 5 * time.Second

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/backup"
+	"github.com/cinderholt/meridian/internal/cli/backup"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/server"

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 func newListCommand() *cobra.Command {

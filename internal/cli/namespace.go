@@ -10,8 +10,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/backup"
+	"github.com/cinderholt/meridian/internal/cli/backup"
 )
 
 // answerAdminInOrder repeats the last response. A nil one stands for an outage.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cinderholt/meridian/internal/supervisor"
+	"github.com/cinderholt/meridian/internal/cli/supervisor"
 )
 
 // Run executes the command line args, which exclude the program name, and

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 // statusOutput is a report with the diagnosis of the requested lock, if any.

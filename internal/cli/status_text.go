@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 func printStatus(output io.Writer, status statusOutput) error {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 // prefixUpdateReport is the JSON form of a client.PrefixUpdate.

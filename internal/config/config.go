@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // Config is a validated configuration with defaults applied. It is immutable.

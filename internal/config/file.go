@@ -12,7 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // maxFileSize bounds a configuration file. 1,000 nodes take about 200 KiB.

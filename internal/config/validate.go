@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // GlobalGroup is the name of the global group, which no regional group may use.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // ClientIdentity has every right on every namespace.

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/pki"
-	"github.com/cinderholt/meridian/internal/vfs"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 // clusterStopTimeout is short, because no node is left to take over leadership.

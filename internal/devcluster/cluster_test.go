@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 func TestOnlyRemotePeersGoThroughEmulator(t *testing.T) {

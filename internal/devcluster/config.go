@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cinderholt/meridian/internal/atomicfile"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 // Config returns the current configuration, with the nodes' own peer addresses.
@@ -32,7 +32,7 @@ func (c *Cluster) writeConfigs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := atomicfile.Write(c.paths.configPath(site), data); err != nil {
+		if err := vfs.WriteFileAtomically(c.paths.configPath(site), data); err != nil {
 			return err
 		}
 	}

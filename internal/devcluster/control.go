@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 const (

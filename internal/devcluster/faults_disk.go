@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cinderholt/meridian/internal/vfs"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 // WipeDisk deletes the data of stopped targets. They are not initialized again:

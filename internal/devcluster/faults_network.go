@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 // Partition puts sites on one side, and cuts them off from every other site in

@@ -8,7 +8,7 @@ import (
 	"os"
 	"reflect"
 
-	"github.com/cinderholt/meridian/internal/atomicfile"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 const manifestVersion = 1
@@ -70,5 +70,5 @@ func (c *Cluster) saveManifest(initialized bool) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(c.paths.manifestPath(), data)
+	return vfs.WriteFileAtomically(c.paths.manifestPath(), data)
 }

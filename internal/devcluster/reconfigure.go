@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // AddNodes adds nodes to the configuration, reloads it everywhere and starts

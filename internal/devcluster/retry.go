@@ -4,14 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 const retryInterval = 50 * time.Millisecond
 
-// retryUntilSuccess is poll.RetryUntilSuccess with a timeout for all attempts.
+// retryUntilSuccess is retry.RetryUntilSuccess with a timeout for all attempts.
 func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return poll.RetryUntilSuccess(ctx, retryInterval, func() error { return attempt(ctx) })
+	return retry.RetryUntilSuccess(ctx, retryInterval, func() error { return attempt(ctx) })
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // LeaseID identifies a lease across its epochs.

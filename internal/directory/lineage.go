@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // maxAncestorCount bounds Directory.ancestors, except in a verifying round: a group that

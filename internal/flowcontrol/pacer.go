@@ -3,7 +3,7 @@ package flowcontrol
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/access"
-	"github.com/cinderholt/meridian/internal/nonblocking"
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/platform/netio"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -122,7 +122,7 @@ func (c *connection) readFrames(requests *intake, now time.Time) (isOpen bool, v
 			if errors.Is(err, protocol.ErrFrameTooLarge) {
 				violation = err
 			}
-			return errors.Is(err, nonblocking.ErrWouldBlock), violation
+			return errors.Is(err, netio.ErrWouldBlock), violation
 		}
 		c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
 		needsWriter, err := c.addFrame(requests, frame, now)

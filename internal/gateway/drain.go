@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/cinderholt/meridian/internal/routing"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
 )
 
 // Drain stops accepting connections, and returns once every client has been told

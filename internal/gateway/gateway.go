@@ -19,12 +19,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/access"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/descriptors"
-	"github.com/cinderholt/meridian/internal/pki"
-	"github.com/cinderholt/meridian/internal/routing"
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
+	"github.com/cinderholt/meridian/internal/platform/netio"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // ErrClosed reports that the gateway or the connection is closed.
@@ -107,7 +107,7 @@ func Start(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		options:    options,
-		listener:   descriptors.LimitListener(listener, options.Logger),
+		listener:   netio.LimitListener(listener, options.Logger),
 		router:     routing.NewRouter(options.Loop),
 		access:     access.NewController(options.Config, usesTLS),
 		auditLog:   auditLog,

@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/routing"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
 )
 
 // maxInboxSize bounds the bytes that wait for the router's thread. Beyond it,

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/access"
-	"github.com/cinderholt/meridian/internal/routing"
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
 )
 
 // intake collects the requests that one goroutine reads in one round. It updates

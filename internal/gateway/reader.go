@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // goroutine removes a connection, so a descriptor is never reused under it.
 type reader struct {
 	gateway  *Gateway
-	poller   *nonblocking.Poller
+	poller   *netio.Poller
 	buffer   [readBufferSize]byte
 	intake   intake
 	readable []*connection
@@ -31,7 +31,7 @@ type reader struct {
 }
 
 func (g *Gateway) startReader() error {
-	poller, err := nonblocking.NewPoller()
+	poller, err := netio.NewPoller()
 	if err != nil {
 		return fmt.Errorf("create a socket poller: %w", err)
 	}

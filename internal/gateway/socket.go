@@ -7,8 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/descriptors"
-	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 const (
@@ -29,7 +28,7 @@ const (
 type socket struct {
 	// TCPConn is closed after the handshake, and detached replaces it.
 	*net.TCPConn
-	detached nonblocking.DetachedSocket
+	detached netio.DetachedSocket
 	// handshake is nil once the prefaces are exchanged.
 	handshake *handshake
 
@@ -47,7 +46,7 @@ func (s *socket) detach() error {
 		return err
 	}
 	// The listener has checked only the descriptor that this one duplicates.
-	err := descriptors.CheckReserve(s.detached.Descriptor())
+	err := netio.CheckReserve(s.detached.Descriptor())
 	if err != nil {
 		s.detached.Close()
 	}

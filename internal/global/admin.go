@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/delegation"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // handleAdminCall drops a call that cannot be served yet; its gateway repeats it.

@@ -9,7 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/vfs"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 func (n *testNode) initializeVoter(cfg *config.Config) {

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/delegation"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 const (

@@ -4,9 +4,9 @@ package global
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/delegation"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // hasStartedTerm reports whether the applied state includes the first command of a known leader.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/delegation"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 func TestRestartedVoterAcknowledgesNothingUntilEveryGroupHasReported(t *testing.T) {

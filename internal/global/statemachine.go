@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/global/delegation"
 )
 
 // stateMachine implements replication.StateMachine, and keeps those methods out

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/delegation"
+	"github.com/cinderholt/meridian/internal/global/delegation"
 )
 
 func TestMinorityOfWallClocksDoesNotSetTokens(t *testing.T) {

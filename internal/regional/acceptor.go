@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/acceptor"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/quorum"
+	"github.com/cinderholt/meridian/internal/lease/acceptor"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // acceptorHost runs the replica's lease acceptor on the group's adopted directory.

@@ -6,11 +6,11 @@ package regional
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/lockstate"
-	"github.com/cinderholt/meridian/internal/lockstate/statepb"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 // adoptionState is a leader's progress in following the global log.

@@ -5,8 +5,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
-	"github.com/cinderholt/meridian/internal/lockstate/statepb"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 // maxReadSlice is how long a leader answers one queue's reads before it handles its other

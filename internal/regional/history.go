@@ -12,9 +12,9 @@ package regional
 // tables and new epochs. journal/unproven-history.md has the alternatives.
 
 import (
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/lockstate"
-	"github.com/cinderholt/meridian/internal/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 // replaceUnprovenHistory reports whether the leader's log is proven, or has

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // maxRoundTripIncrease is how much one sample raises an estimate. An estimate thus stays

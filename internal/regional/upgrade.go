@@ -1,9 +1,9 @@
 package regional
 
 import (
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/lockstate"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 // tickUpgrade raises the group's format version once every member reads the latest.

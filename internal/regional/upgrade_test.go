@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/lockstate"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/replication"
-	"github.com/cinderholt/meridian/internal/storage"
-	"github.com/cinderholt/meridian/internal/vfs"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 // upgradingGroup runs replicas on a simulated clock, with instant messages and disks.
@@ -78,7 +78,7 @@ func (g *upgradingGroup) requireSettledVersion(expected uint32) string {
 }
 
 func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
-	snapshot, err := os.ReadFile("../lockstate/testdata/snapshot-v1")
+	snapshot, err := os.ReadFile("lockstate/testdata/snapshot-v1")
 	require.NoError(t, err)
 	g := &upgradingGroup{
 		t: t, config: config.Config{Timing: config.DefaultTiming()}, now: clock.Instant(time.Hour),

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/httpapi"
-	"github.com/cinderholt/meridian/internal/metrics"
-	"github.com/cinderholt/meridian/internal/routing"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
+	"github.com/cinderholt/meridian/internal/observability/metrics"
+	"github.com/cinderholt/meridian/internal/server/httpapi"
 )
 
 // sampleTimeout is how long the roles may take to describe themselves before the

@@ -5,7 +5,7 @@ package server
 // what it has only heard: a mistaken revocation could then outlast a rolling restart.
 
 import (
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 func (s *Server) announceRevocations() {

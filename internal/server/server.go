@@ -14,15 +14,15 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/global"
-	"github.com/cinderholt/meridian/internal/httpapi"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
-	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/server/httpapi"
 	"github.com/cinderholt/meridian/internal/transport"
-	"github.com/cinderholt/meridian/internal/vfs"
 )
 
 // role is one actor of the node.

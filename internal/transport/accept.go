@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/descriptors"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 func (t *Transport) acceptConnections() {
 	handshakeSemaphore := make(chan struct{}, maxPendingHandshakes)
-	var quota descriptors.HandshakeQuota
+	var quota netio.HandshakeQuota
 	for {
 		socket, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/pki"
-	"github.com/cinderholt/meridian/internal/polltest"
+	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
 const (

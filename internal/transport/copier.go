@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/redundancy"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 // maxHealthyRoundTrip bounds a link's normal round trip, in case it was slow during its handshake.
@@ -58,7 +58,7 @@ func (c *copier) pollChannel() {
 	for c.peer.ctx.Err() == nil {
 		if c.transport.scheduling.isSaturated() {
 			// TCP works alone meanwhile.
-			poll.Sleep(c.peer.ctx, time.Second)
+			retry.Sleep(c.peer.ctx, time.Second)
 			continue
 		}
 		c.mutex.Lock()

@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/datagram"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/pki"
-	"github.com/cinderholt/meridian/internal/polltest"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
+	"github.com/cinderholt/meridian/internal/transport/datagram"
 )
 
 // confidentialText must not appear in any datagram.

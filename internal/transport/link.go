@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/relay"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 	keepaliveInterval = 4 * time.Second
 	// silenceTimeout is how long a ping or dial is unanswered before the link is
 	// silent. Silence closes nothing, so a false detection loses no message.
-	silenceTimeout = relay.SilenceTimeout
+	silenceTimeout = redundancy.SilenceTimeout
 	// slowRedialTimeout replaces silenceTimeout for dialing, during idleTimeout
 	// after a silent connection has answered. Late answers can mean that CPU is
 	// short, and TLS handshakes would keep it so (journal/end-to-end-findings.md).

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // maxMessageSize admits a snapshot of 1 GiB with its metadata.

@@ -3,7 +3,7 @@ package transport
 import (
 	"slices"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/relay"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 const laneCount = peerpb.Lane_LANE_BULK + 1
@@ -16,7 +16,7 @@ const laneCount = peerpb.Lane_LANE_BULK + 1
 type topology struct {
 	// peers holds every node but the local one.
 	peers           map[string]*peer
-	relayCandidates relay.Candidates[*peer]
+	relayCandidates redundancy.Candidates[*peer]
 }
 
 // peer is another node at one address.
@@ -66,7 +66,7 @@ func (t *Transport) SetConfig(cfg *config.Config) {
 			peers[node.Name] = t.newPeer(node)
 		}
 	}
-	candidates := relay.ListCandidates(cfg, peers, t.region)
+	candidates := redundancy.ListCandidates(cfg, peers, t.region)
 	for _, p := range peers {
 		if p.copier != nil {
 			p.copier.setRelays(candidates.ListByRegion(p.region))

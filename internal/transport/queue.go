@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // messageOverhead approximates the memory of a message beyond its encoded size.

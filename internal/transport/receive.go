@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // progressInterval is how long bytes arrive without a signal before they are

@@ -4,12 +4,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/relay"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 // relayState is zero while the direct link works.
-type relayState = relay.Search[*peer]
+type relayState = redundancy.Search[*peer]
 
 // selectRelaysLocked returns the relays that a silent link must probe now, on its own lane.
 func (l *link) selectRelaysLocked(now time.Time) []*peer {

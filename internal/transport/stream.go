@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/datagram"
-	"github.com/cinderholt/meridian/internal/nonblocking"
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/platform/netio"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/transport/datagram"
 )
 
 const (
@@ -74,7 +74,7 @@ type stream struct {
 
 // newStream returns a stream that closes when ctx ends.
 func newStream(ctx context.Context, socket net.Conn) *stream {
-	direct, err := nonblocking.NewSocket(socket.(*net.TCPConn))
+	direct, err := netio.NewSocket(socket.(*net.TCPConn))
 	if err != nil {
 		panic(err) // SyscallConn fails only for a nil connection.
 	}
@@ -157,7 +157,7 @@ func (s *stream) close() {
 // batchingSocket joins the writes of crypto/tls, which makes one for each 16 KiB record.
 type batchingSocket struct {
 	net.Conn
-	direct *nonblocking.Socket
+	direct *netio.Socket
 	reader io.Reader
 	// mutex guards batch, because crypto/tls also writes alerts while it reads.
 	mutex sync.Mutex

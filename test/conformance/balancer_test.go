@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/polltest"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
 // balancer is a TCP load balancer in front of one gateway. A scenario decides what

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/polltest"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/polltest"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
 // interceptor relays plaintext frames to a gateway, except for the requests that a

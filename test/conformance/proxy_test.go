@@ -3,7 +3,7 @@ package conformance_test
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 // proxies has one proxy for each gateway, and applies a fault to all of them.

@@ -16,7 +16,7 @@ import (
 	"github.com/cinderholt/meridian/fence"
 	"github.com/cinderholt/meridian/fence/pgfence"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/postgrestest"
+	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 )
 
 const contenderRoundCount = 3

@@ -4,8 +4,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/clusterstatus"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 func (r commandRunner) getStatus() (report clusterstatus.Report) {

@@ -14,7 +14,7 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/floodtest"
+	"github.com/cinderholt/meridian/internal/testutil/floodtest"
 )
 
 const floodDuration = time.Second

@@ -23,9 +23,9 @@ var permittedUses = strings.NewReplacer(
 func TestSafetyCodeReadsNoWallClock(t *testing.T) {
 	forbidden := regexp.MustCompile(`\btime\.(Now|Since|Until|Time)\b|CLOCK_REALTIME|Gettimeofday|\.WallTime\b`)
 	for _, pattern := range []string{
-		"client/grant.go", "client/query.go", "fence/*.go", "internal/clientcore/*.go", "internal/clock/*.go", "internal/delegation/*.go",
-		"internal/global/*.go", "internal/lockstate/*.go", "internal/regional/*.go", "internal/replication/*.go", "internal/routing/*.go",
-		"internal/acceptor/*.go", "internal/directory/*.go", "internal/quorum/*.go", "internal/replication/*/*.go",
+		"client/grant.go", "client/query.go", "fence/*.go", "internal/client/clientcore/*.go", "internal/platform/clock/*.go", "internal/global/delegation/*.go",
+		"internal/global/*.go", "internal/regional/lockstate/*.go", "internal/regional/*.go", "internal/consensus/replication/*.go", "internal/gateway/routing/*.go",
+		"internal/lease/acceptor/*.go", "internal/directory/*.go", "internal/lease/quorum/*.go", "internal/consensus/raftadapter/*.go", "internal/consensus/recovery/*.go",
 	} {
 		paths, err := filepath.Glob(filepath.Join("..", "..", pattern))
 		require.NoError(t, err)

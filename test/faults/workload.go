@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 	"github.com/cinderholt/meridian/test/history"
 )
@@ -43,7 +43,7 @@ func newWorkloadCommand() *cobra.Command {
 		}
 		return recordHistory(command.Context(), *config, *outputPath, *clockAddress, func(*workload.Workload, *history.Writer) error {
 			command.Printf("workload %s is running for %s\n", config.Name, *duration)
-			poll.Sleep(command.Context(), *duration)
+			retry.Sleep(command.Context(), *duration)
 			return command.Context().Err()
 		})
 	}
@@ -90,7 +90,7 @@ func recordHistory(ctx context.Context, config workload.Config, path, clockAddre
 			return err
 		}
 		defer func() {
-			poll.Sleep(ctx, config.MaxTTL) // The probes must also span the last recorded deadline.
+			retry.Sleep(ctx, config.MaxTTL) // The probes must also span the last recorded deadline.
 			stopProbes()
 		}()
 	}

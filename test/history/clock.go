@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // Time is a reading of a Clock, in nanoseconds since the Unix epoch.

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 // A probe is a ClockProbe record in one UDP datagram. The reference clock
@@ -51,7 +51,7 @@ func StartClockProbes(address string, clock Clock, writeRecord func(*Record)) (s
 	}
 	firstCtx, cancelFirst := context.WithTimeout(context.Background(), firstProbeTimeout)
 	defer cancelFirst()
-	if err := poll.RetryUntilSuccess(firstCtx, clockProbeInterval, recordProbe); err != nil {
+	if err := retry.RetryUntilSuccess(firstCtx, clockProbeInterval, recordProbe); err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("the reference clock at %s does not answer: %w", address, err)
 	}
@@ -61,7 +61,7 @@ func StartClockProbes(address string, clock Clock, writeRecord func(*Record)) (s
 		defer close(stopped)
 		defer socket.Close()
 		for ctx.Err() == nil {
-			poll.Sleep(ctx, clockProbeInterval)
+			retry.Sleep(ctx, clockProbeInterval)
 			_ = recordProbe() // A missing probe only widens the tolerance.
 		}
 	}()

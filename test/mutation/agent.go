@@ -3,14 +3,14 @@ package main
 // Without these, the host agent would release a lock whose work still runs, or none at all.
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
-		{"agent-close-is-no-exit", "multiplexer/stream.go", "delete(s.multiplexer.streams, s.id)", "delete(s.multiplexer.streams, s.id); s.HandleExit()"},
-		{"agent-only-bound-sessions", "clientcore/attachment.go", "if !session.OutlivesProcess {", "if true {"},
+		{"agent-close-is-no-exit", "agent/multiplexer/stream.go", "delete(s.multiplexer.streams, s.id)", "delete(s.multiplexer.streams, s.id); s.HandleExit()"},
+		{"agent-only-bound-sessions", "client/clientcore/attachment.go", "if !session.OutlivesProcess {", "if true {"},
 	}...)
-	livenessMutations = append(livenessMutations, mutation{"agent-rebinding", "clientcore/core.go", "c.rebindAttachments()", ""})
+	livenessMutations = append(livenessMutations, mutation{"agent-rebinding", "client/clientcore/core.go", "c.rebindAttachments()", ""})
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"agent-named-process", "multiplexer/binding.go", "case !isSameProcess(request.Process, s.peer):", "case false:"},
-		{"agent-pid-namespace", "multiplexer/binding.go", "a.PidNamespace != 0 && a.PidNamespace == b.PidNamespace && ", ""},
-		{"agent-foreign-marker", "multiplexer/stream.go", "case m.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:", "case false:"},
-		{"agent-window", "multiplexer/window.go", "w.unacknowledgedCount >= maxUnacknowledgedBlocks", "false"},
+		{"agent-named-process", "agent/multiplexer/binding.go", "case !isSameProcess(request.Process, s.peer):", "case false:"},
+		{"agent-pid-namespace", "agent/multiplexer/binding.go", "a.PidNamespace != 0 && a.PidNamespace == b.PidNamespace && ", ""},
+		{"agent-foreign-marker", "agent/multiplexer/stream.go", "case m.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:", "case false:"},
+		{"agent-window", "agent/multiplexer/window.go", "w.unacknowledgedCount >= maxUnacknowledgedBlocks", "false"},
 	}...)
 }

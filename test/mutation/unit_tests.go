@@ -4,15 +4,25 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"regexp"
+	"slices"
 )
 
 var failedTestPattern = regexp.MustCompile(`(?m)^--- (FAIL: \w+)`)
 
-// treePattern matches the first directory of a path, inside internal/ or beside it.
-var treePattern = regexp.MustCompile(`^(\.\./)?[^/]+`)
+// listTestPackages returns the packages whose tests must catch a mutation of file.
+func listTestPackages(file string) []string {
+	directory := "./" + path.Join("internal", path.Dir(file))
+	// The tests of replication also cover the two packages that it drives.
+	replicationPackages := []string{"./internal/consensus/replication", "./internal/consensus/raftadapter", "./internal/consensus/recovery"}
+	if slices.Contains(replicationPackages, directory) {
+		return replicationPackages
+	}
+	return []string{directory}
+}
 
-// findFailingTest returns the first test of the mutated package tree that fails, or "".
+// findFailingTest returns the first test of the mutated package that fails, or "".
 func findFailingTest(m *mutation) (string, error) {
 	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
 	if err != nil {
@@ -23,8 +33,8 @@ func findFailingTest(m *mutation) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	tree := treePattern.FindString(m.file)
-	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "./internal/"+tree+"/...").CombinedOutput()
+	arguments := append([]string{"test", "-vet=off", "-overlay=" + overlayPath}, listTestPackages(m.file)...)
+	output, err := exec.Command("go", arguments...).CombinedOutput()
 	if match := failedTestPattern.FindSubmatch(output); match != nil {
 		return string(match[1]), nil
 	}

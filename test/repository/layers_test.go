@@ -15,38 +15,42 @@ import (
 
 const modulePrefix = "github.com/cinderholt/meridian/"
 
-// layers lists directory trees from the lowest layer to the highest. Outside its
-// tests, a package imports only from its own tree and from lower layers.
+// layers lists packages from the lowest layer to the highest. A pattern that ends in "/..."
+// is a directory tree. Outside its tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
-	{"api", "fence", "internal/atomicfile", "internal/clock", "internal/datagram", "internal/descriptors", "internal/invariant", "internal/poll", "internal/vfs"},
-	{"internal/backup", "internal/hostprocess", "internal/nonblocking", "internal/peerpb", "internal/pki", "internal/protocol", "internal/supervisor"},
-	{"internal/clientcore", "internal/config", "internal/multiplexer", "internal/prefixlog", "internal/storage"},
-	{"internal/gatewaylink", "internal/redundancy", "internal/relay"},
-	{"client", "internal/access", "internal/actor", "internal/agent", "internal/transport"},
-	{"internal/directory", "internal/flowcontrol", "internal/quorum", "internal/replication"},
-	{"internal/acceptor", "internal/electionset"},
-	{"internal/clusterstatus", "internal/delegation", "internal/lockstate"},
-	{"internal/global", "internal/regional", "internal/routing"},
-	{"internal/gateway", "internal/metrics"},
-	{"internal/lockservice", "internal/webui"},
-	{"internal/httpapi"},
-	{"internal/server", "internal/wanproxy"},
+	{"api/...", "fence/...", "internal/platform/clock", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
+	{"internal/cli/backup", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
+	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/prefixlog", "internal/regional/lockstate/statepb"},
+	{"internal/client/gatewaylink", "internal/transport/redundancy"},
+	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
+	{"internal/consensus/raftadapter", "internal/consensus/recovery"},
+	{"internal/consensus/replication", "internal/directory", "internal/flowcontrol", "internal/lease/quorum"},
+	{"internal/lease/acceptor", "internal/regional/electionset"},
+	{"internal/global/delegation", "internal/observability/clusterstatus", "internal/regional/lockstate"},
+	{"internal/gateway/routing", "internal/global", "internal/regional"},
+	{"internal/gateway", "internal/observability/metrics"},
+	{"internal/gateway/rpcadapter", "internal/observability/webui"},
+	{"internal/server/httpapi"},
+	{"internal/devcluster/wanproxy", "internal/server"},
 	{"internal/devcluster"},
 	{"internal/cli"},
-	{"cmd", "internal/floodtest", "internal/polltest", "internal/postgrestest"},
-	{"examples", "test"},
-	{"bench"},
+	{"cmd/...", "internal/testutil/..."},
+	{"examples/...", "test/..."},
+	{"bench/..."},
 }
 
-// deterministicTrees run in the simulator, so they must not import operatingSystemPackages.
+// deterministicPackages run in the simulator, so they must not import operatingSystemPackages.
 var (
-	deterministicTrees = []string{
-		"internal/acceptor", "internal/clientcore", "internal/delegation", "internal/directory", "internal/electionset", "internal/flowcontrol", "internal/global", "internal/lockstate",
-		"internal/multiplexer", "internal/prefixlog", "internal/quorum", "internal/redundancy", "internal/regional", "internal/relay", "internal/replication", "internal/routing", "internal/storage",
+	deterministicPackages = []string{
+		"internal/agent/multiplexer", "internal/client/clientcore",
+		"internal/consensus/raftadapter", "internal/consensus/recovery", "internal/consensus/replication", "internal/consensus/storage",
+		"internal/directory", "internal/flowcontrol", "internal/gateway/routing", "internal/protocol/prefixlog", "internal/transport/redundancy",
+		"internal/global", "internal/global/delegation", "internal/lease/acceptor", "internal/lease/quorum",
+		"internal/regional", "internal/regional/electionset", "internal/regional/lockstate",
 	}
 	operatingSystemPackages = []string{
-		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix", modulePrefix + "internal/atomicfile",
-		modulePrefix + "internal/nonblocking", modulePrefix + "internal/poll", modulePrefix + "internal/transport",
+		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix",
+		modulePrefix + "internal/platform/netio", modulePrefix + "internal/platform/retry", modulePrefix + "internal/transport",
 	}
 )
 
@@ -60,7 +64,7 @@ func TestImportsPointToLowerLayers(t *testing.T) {
 		tree, layerIndex := findLayer(t, path.Dir(filePath))
 		for _, spec := range file.Imports {
 			importPath := strings.Trim(spec.Path.Value, `"`)
-			if slices.Contains(deterministicTrees, tree) {
+			if slices.Contains(deterministicPackages, tree) {
 				assert.NotContains(t, operatingSystemPackages, importPath, "%s must be deterministic", filePath)
 			}
 			if directory, isLocal := strings.CutPrefix(importPath, modulePrefix); isLocal {
@@ -75,7 +79,7 @@ func TestImportsPointToLowerLayers(t *testing.T) {
 func findLayer(t *testing.T, directory string) (tree string, layerIndex int) {
 	for layerIndex, trees := range layers {
 		for _, tree := range trees {
-			if strings.HasPrefix(directory+"/", tree+"/") {
+			if root, isTree := strings.CutSuffix(tree, "..."); directory == tree || isTree && strings.HasPrefix(directory+"/", root) {
 				return tree, layerIndex
 			}
 		}

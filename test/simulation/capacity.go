@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 const (

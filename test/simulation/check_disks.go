@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol/raftlog"
-	"github.com/cinderholt/meridian/internal/storage"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // lowestSource makes vfs.Memory.Crash drop every unsynced change.

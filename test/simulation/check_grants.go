@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // grant is what a client was told about one successful acquisition.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"hash/crc32"
 
-	"github.com/cinderholt/meridian/internal/lockstate/statepb"
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 const (

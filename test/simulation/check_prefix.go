@@ -9,8 +9,8 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/prefixlog"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/protocol/prefixlog"
 )
 
 // RandomPrefixWatches is Random, in which every client also follows a prefix.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // addClient starts a client that has one session for each of ttls.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clientcore"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // callRetryInterval is below the latency of some calls, so copies overlap.

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // driftingClock is one machine's clock.

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/vfs"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 const dataDirectory = "/data"

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/protocol/raftlog"
-	"github.com/cinderholt/meridian/internal/vfs"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 const repairCheckInterval = 100 * time.Millisecond

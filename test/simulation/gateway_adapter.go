@@ -4,8 +4,8 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
 const maxAdapterAttempts = 4

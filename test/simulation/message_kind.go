@@ -3,7 +3,7 @@ package simulation
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // kindSet is a set of kinds of message, which a fault can be limited to or triggered by.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/peerpb"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/relay"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 // nodeSet has one bit for each node index.
@@ -73,7 +73,7 @@ func (s *simulation) connectNodes() {
 				links[i].delay = s.random.drawDuration(s.wanDelay/3, s.wanDelay)
 			}
 		}
-		from.wanLinks, from.relayCandidates = make([]*wanLink, len(s.nodes)), relay.ListCandidates(s.config, s.nodesByName, from.Region)
+		from.wanLinks, from.relayCandidates = make([]*wanLink, len(s.nodes)), redundancy.ListCandidates(s.config, s.nodesByName, from.Region)
 		s.network.links = append(s.network.links, links)
 	}
 }

@@ -3,12 +3,12 @@ package simulation
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/relay"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 // This file models the pings of package transport, and runs the production
-// relay.Search for each link between regions whose pings are unanswered.
+// redundancy.Search for each link between regions whose pings are unanswered.
 const (
 	pingInterval      = 200 * time.Millisecond
 	linkTimerInterval = 100 * time.Millisecond
@@ -23,7 +23,7 @@ type wanLink struct {
 	// unansweredSince is the time of the first ping since the last answer, or zero.
 	unansweredSince time.Time
 	hasTimer        bool
-	search          relay.Search[*node]
+	search          redundancy.Search[*node]
 }
 
 // selectRelay returns the node through which n sends a message to destination, or
@@ -52,7 +52,7 @@ func (n *node) closeWANLinks() {
 func (l *wanLink) readClock() time.Time { return time.Unix(0, int64(l.from.clock.read())) }
 
 func (l *wanLink) isSilent() bool {
-	return !l.isClosed && !l.unansweredSince.IsZero() && l.readClock().Sub(l.unansweredSince) >= relay.SilenceTimeout
+	return !l.isClosed && !l.unansweredSince.IsZero() && l.readClock().Sub(l.unansweredSince) >= redundancy.SilenceTimeout
 }
 
 func (l *wanLink) sendPingIfDue() {
@@ -64,7 +64,7 @@ func (l *wanLink) sendPingIfDue() {
 	if l.unansweredSince.IsZero() {
 		l.unansweredSince = l.readClock()
 	}
-	l.sendRoundTrip(nil, func() { l.unansweredSince, l.search = time.Time{}, relay.Search[*node]{} })
+	l.sendRoundTrip(nil, func() { l.unansweredSince, l.search = time.Time{}, redundancy.Search[*node]{} })
 	if !l.hasTimer {
 		l.hasTimer = true
 		s.pollUntil(linkTimerInterval, l.runTimer)

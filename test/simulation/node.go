@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/relay"
-	"github.com/cinderholt/meridian/internal/vfs"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
 // node is a machine, and the server process that runs on it.
@@ -30,7 +30,7 @@ type node struct {
 	isRunning                        bool
 	isDestroyed                      bool
 	bootedAt, startedAt, pausedUntil time.Duration
-	relayCandidates                  relay.Candidates[*node]
+	relayCandidates                  redundancy.Candidates[*node]
 	// wanLinks is indexed by the destination's index.
 	wanLinks []*wanLink
 	// roles is indexed by meridianv1.Role, and empty while the process is stopped.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/replication"
 )
 
 const witnessRegion = "witness"

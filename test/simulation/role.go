@@ -8,14 +8,14 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/clock"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
 	"github.com/cinderholt/meridian/internal/global"
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
-	"github.com/cinderholt/meridian/internal/replication"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
 // role runs one production actor for the life of one process. It implements

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // RandomAgents is Random with clients behind host agents, which have faults of their own.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )

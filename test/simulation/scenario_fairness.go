@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/clientcore"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // runOversubscribedLock has equally many local and remote callers wait for one lock with

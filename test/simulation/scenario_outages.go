@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/replication"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
 )
 
 // outage is a set of faults that last until end, long enough for the oracle to bind.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/peerpb"
-	"github.com/cinderholt/meridian/internal/protocol/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // hasRejoined reports whether a leader has admitted the running process of n to g.

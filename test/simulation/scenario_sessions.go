@@ -2,9 +2,9 @@ package simulation
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/routing"
 )
 
 // runDeposedLeader sends a read to a leader that was replaced while it was paused.

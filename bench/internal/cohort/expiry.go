@@ -12,7 +12,7 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clock"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // The measurements of dying sessions. A delay counts from TTL plus drift after the

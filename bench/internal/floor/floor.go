@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/bench/internal/load"
-	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 const (
@@ -72,7 +72,7 @@ func dialUntilConnected(ctx context.Context, address string) (net.Conn, error) {
 	for {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
-			return nonblocking.WrapConn(connection), nil
+			return netio.WrapConn(connection), nil
 		}
 		if !load.SleepUntil(ctx, time.Now().Add(redialDelay)) {
 			return nil, err
@@ -85,7 +85,7 @@ func dialUntilConnected(ctx context.Context, address string) (net.Conn, error) {
 func serveFrames(ctx context.Context, tasks *errgroup.Group, listener net.Listener, handleFrame func(frame)) error {
 	tasks.Go(func() error {
 		return acceptConnections(ctx, listener, func(accepted net.Conn) error {
-			sender := nonblocking.WrapConn(accepted)
+			sender := netio.WrapConn(accepted)
 			tasks.Go(func() error {
 				_ = readFrames(ctx, sender, peerBufferSize, func(size int) { handleFrame(frame{sender, size}) }) // A sender may disconnect.
 				return nil

@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cinderholt/meridian/internal/nonblocking"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 // gateway reads all of its clients on one goroutine, once per interval, which
 // takes the fewest wake-ups.
 type gateway struct {
-	poller *nonblocking.Poller
+	poller *netio.Poller
 	leader net.Conn
 	// clients maps descriptors to *gatewayClient.
 	clients sync.Map
@@ -23,7 +23,7 @@ type gateway struct {
 }
 
 type gatewayClient struct {
-	nonblocking.DetachedSocket
+	netio.DetachedSocket
 	// partialSize is the number of bytes received of the next request.
 	partialSize int
 }
@@ -31,7 +31,7 @@ type gatewayClient struct {
 // ServeGateway sends its clients' requests to the leader, in at most one batch per
 // interval. It returns when ctx ends or the leader disconnects.
 func ServeGateway(ctx context.Context, listener net.Listener, leaderAddress string, interval time.Duration) error {
-	poller, err := nonblocking.NewPoller()
+	poller, err := netio.NewPoller()
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (g *gateway) sendBatches(interval time.Duration) error {
 		if requestCount > 0 {
 			writeFrame(g.leader, requestCount*requestSize)
 		}
-		if len(descriptors) < nonblocking.MaxEventCount {
+		if len(descriptors) < netio.MaxEventCount {
 			time.Sleep(interval)
 		}
 	}

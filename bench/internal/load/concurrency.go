@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 // RunConcurrently calls task for each index below count on at most limit
@@ -46,5 +46,5 @@ func awaitCallback(ctx context.Context, start func(done func(error))) error {
 
 // SleepUntil waits for deadline or the end of ctx, and reports whether ctx is still active.
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
-	return poll.Sleep(ctx, time.Until(deadline))
+	return retry.Sleep(ctx, time.Until(deadline))
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/floodtest"
-	"github.com/cinderholt/meridian/internal/pki"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/testutil/floodtest"
 )
 
 const (

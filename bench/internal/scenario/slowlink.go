@@ -8,7 +8,7 @@ import (
 
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
@@ -111,7 +111,7 @@ func (i *injection) rollBackDisks(ctx context.Context, r rollback) error {
 	if err := i.crashNodes(ctx, r.targets, func() error { return copyDisks(i.Cluster.SaveDisk) }); err != nil {
 		return err
 	}
-	poll.Sleep(ctx, r.age)
+	retry.Sleep(ctx, r.age)
 	return i.crashNodes(ctx, r.restarted, func() error {
 		return errors.Join(copyDisks(i.Cluster.RestoreDisk), i.Cluster.EmulateReboot(r.rebooted...))
 	})

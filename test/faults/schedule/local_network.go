@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 // localPeers stands for the other nodes of a replica's region.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
@@ -27,7 +27,7 @@ func (i *injection) healAfterOutage(ctx context.Context, err error, format strin
 	if err == nil {
 		outage := i.drawOutage()
 		i.logFault("%s for %s", fmt.Sprintf(format, values...), outage)
-		poll.Sleep(ctx, outage)
+		retry.Sleep(ctx, outage)
 	}
 	return err
 }
@@ -81,6 +81,6 @@ func (i *injection) cutLocalLinks(ctx context.Context, replicas []string) error 
 		link.Cut()
 		defer link.Restore()
 	}
-	poll.Sleep(ctx, outage)
+	retry.Sleep(ctx, outage)
 	return nil
 }

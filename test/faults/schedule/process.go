@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
@@ -68,7 +68,7 @@ func (i *injection) crashNodes(ctx context.Context, targets []string, whileStopp
 func (i *injection) killNodesFor(ctx context.Context, targets []string, outage time.Duration) error {
 	i.logFault("kill %v for %s", targets, outage)
 	return i.crashNodes(ctx, targets, func() error {
-		poll.Sleep(ctx, outage)
+		retry.Sleep(ctx, outage)
 		return nil
 	})
 }
@@ -81,7 +81,7 @@ func (i *injection) rebootNodes(ctx context.Context, targets []string) error {
 	outage := i.drawOutage()
 	i.logFault("reboot %v for %s", targets, outage)
 	return i.crashNodes(ctx, targets, func() error {
-		poll.Sleep(ctx, outage)
+		retry.Sleep(ctx, outage)
 		return i.Cluster.EmulateReboot(targets...)
 	})
 }
@@ -104,7 +104,7 @@ func (i *injection) killLeadersRepeatedly(ctx context.Context) error {
 		if err := killLeader(i, ctx); err != nil {
 			return err
 		}
-		poll.Sleep(ctx, workload.DrawDuration(i.random, 0, time.Second))
+		retry.Sleep(ctx, workload.DrawDuration(i.random, 0, time.Second))
 	}
 	return nil
 }
@@ -123,7 +123,7 @@ func (i *injection) pauseNodes(ctx context.Context, targets []string) error {
 	if err := i.Cluster.Pause(targets...); err != nil {
 		return err
 	}
-	poll.Sleep(ctx, outage)
+	retry.Sleep(ctx, outage)
 	return i.Cluster.Resume(targets...)
 }
 
@@ -148,7 +148,7 @@ func (i *injection) pauseLeader(ctx context.Context) error {
 		Resume: func() error {
 			defer inbound.Restore()
 			err := i.Cluster.Resume(leader.Name)
-			poll.Sleep(ctx, 2*i.Cluster.Config().Timing.RegionalElectionTimeout)
+			retry.Sleep(ctx, 2*i.Cluster.Config().Timing.RegionalElectionTimeout)
 			return err
 		},
 	}))

@@ -10,7 +10,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
@@ -35,7 +35,7 @@ func RunPlannedRestart(ctx context.Context, config Config) error {
 			return err
 		}
 		(&injection{Config: config}).logFault("the cluster has the latest format")
-		poll.Sleep(ctx, 2*config.getDelegationDuration())
+		retry.Sleep(ctx, 2*config.getDelegationDuration())
 		return WaitUntilUpgraded(ctx, config.Cluster) // A change of terms may have started meanwhile.
 	})
 }
@@ -70,7 +70,7 @@ func (c Config) runRollingRestart(ctx context.Context, random *rand.Rand, maxInt
 		if err := c.injectFault(ctx, restart, random); err != nil {
 			return fmt.Errorf("rolling restart of node %s: %w", nodes[index].Name, err)
 		}
-		poll.Sleep(ctx, workload.DrawDuration(random, 0, maxInterval))
+		retry.Sleep(ctx, workload.DrawDuration(random, 0, maxInterval))
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 	"github.com/cinderholt/meridian/test/history"
 )
@@ -105,7 +105,7 @@ func Run(ctx context.Context, config Config) error {
 func (c Config) runSequence(ctx context.Context, faults []fault, random *rand.Rand, deadline time.Time) error {
 	for {
 		for _, index := range random.Perm(len(faults)) {
-			poll.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), time.Until(deadline)))
+			retry.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), time.Until(deadline)))
 			if ctx.Err() != nil || !time.Now().Before(deadline) {
 				return ctx.Err()
 			}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -86,7 +86,7 @@ func (w *callerWorker) formatEnvironment() []string {
 }
 
 func (w *callerWorker) run(ctx, loadCtx context.Context) {
-	for ; loadCtx.Err() == nil; poll.Sleep(loadCtx, DrawDuration(w.random, 0, maxCallerThinkTime)) {
+	for ; loadCtx.Err() == nil; retry.Sleep(loadCtx, DrawDuration(w.random, 0, maxCallerThinkTime)) {
 		_ = w.runAction(loadCtx) // The history has the outcome.
 	}
 	observer := w.newReader(w.connection, "observer", w.namespace)
@@ -133,7 +133,7 @@ func (w *callerWorker) holdLock(ctx context.Context, path string, wait bool, tim
 	if w.random.IntN(20) == 0 {
 		limit = w.ttl
 	}
-	poll.Sleep(ctx, DrawDuration(w.random, 0, limit))
+	retry.Sleep(ctx, DrawDuration(w.random, 0, limit))
 	if err := held.release(context.WithoutCancel(ctx)); !errors.Is(err, errUnconfirmedRelease) {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clusterstatus"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 const exitCodeLocked = 75

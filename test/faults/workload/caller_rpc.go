@@ -13,8 +13,8 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/clock"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 // rpcCaller uses LockService as docs/http-api.md prescribes, over gRPC or as JSON
@@ -119,7 +119,7 @@ func (c *rpcCaller) openSession(ctx context.Context) (*rpcSession, error) {
 	s := &rpcSession{caller: c, handle: response.Session, deadline: sentAt.Add(clock.FromMilliseconds(response.ValidityMs))}
 	s.lifetime, s.end = context.WithCancel(context.Background())
 	go func() {
-		for poll.Sleep(s.lifetime, w.ttl/5); s.Remaining() > 0; poll.Sleep(s.lifetime, w.ttl/5) {
+		for retry.Sleep(s.lifetime, w.ttl/5); s.Remaining() > 0; retry.Sleep(s.lifetime, w.ttl/5) {
 			go s.sendRenewal() // A frozen gateway must not delay the next renewal.
 		}
 	}()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -47,7 +47,7 @@ func (r *reader) startHolding(grant grant, acquisitionID string, paths []string)
 	go func() {
 		defer close(stopped)
 		for isValid := true; isValid && ctx.Err() == nil; isValid = h.sampleValidity() {
-			poll.Sleep(ctx, sampleInterval)
+			retry.Sleep(ctx, sampleInterval)
 		}
 	}()
 	return h, nil

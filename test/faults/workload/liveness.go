@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 const livenessScenario = "liveness"
@@ -20,7 +20,7 @@ func (w *worker) formatProbePath() string { return w.formatPath("probe-" + w.lab
 // watchProbe keeps one watch open for the whole run, and checkLiveness detects its
 // failure. Only the documented end after a recovery of the global log starts another.
 func (w *worker) watchProbe(ctx context.Context) {
-	for ; ctx.Err() == nil; poll.Sleep(ctx, retryInterval) {
+	for ; ctx.Err() == nil; retry.Sleep(ctx, retryInterval) {
 		err := w.watchLock(ctx, w.formatProbePath(), w.watchedToken.Store)
 		if !w.config.MayLoseSessions || !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "has lost its sessions") {
 			return

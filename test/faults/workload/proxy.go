@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/wanproxy"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 )
 
 // proxiedClient is a client whose connections can be stalled or dropped without

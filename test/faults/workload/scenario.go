@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -41,7 +41,7 @@ type scenario struct {
 // completed once, because a fault can interrupt any run.
 func (w *Workload) repeatScenario(ctx, loadCtx context.Context, name string) {
 	random := w.newRandom(name)
-	for hasCompleted := false; ctx.Err() == nil && (loadCtx.Err() == nil || !hasCompleted); poll.Sleep(ctx, retryInterval) {
+	for hasCompleted := false; ctx.Err() == nil && (loadCtx.Err() == nil || !hasCompleted); retry.Sleep(ctx, retryInterval) {
 		region := DrawElement(random, w.regions)
 		s := &scenario{reader: w.newReader(w.clients[region], name, DrawElement(random, w.config.Namespaces)), random: random, region: region}
 		s.path = s.formatPath(s.label)

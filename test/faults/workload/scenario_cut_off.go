@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -29,7 +29,7 @@ func (s *scenario) cutOffHolder(ctx context.Context) error {
 // measureStall returns the longest delay of a timer in this process before ctx ends.
 func measureStall(ctx context.Context) (stall time.Duration) {
 	for previous := time.Now(); ctx.Err() == nil; {
-		poll.Sleep(ctx, sampleInterval)
+		retry.Sleep(ctx, sampleInterval)
 		now := time.Now()
 		stall, previous = max(stall, now.Sub(previous)-sampleInterval), now
 	}

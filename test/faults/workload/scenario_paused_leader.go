@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 // PausedLeaderScenario is the name under which ReadFromPausedLeader is recorded.
@@ -57,7 +57,7 @@ func (w *Workload) ReadFromPausedLeader(ctx context.Context, leader Leader) erro
 			_ = staleReader.validateToken(ctx, path, first.grant.Token()) // ErrNotHeld is the correct answer.
 			return nil
 		})
-		poll.Sleep(ctx, retryInterval) // Lets the client write the requests.
+		retry.Sleep(ctx, retryInterval) // Lets the client write the requests.
 		return errors.Join(pauseErr, err, leader.Resume(), reads.Wait())
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 // raceCancelWithGrant cancels a waiter at about the time of its grant. The lock
@@ -20,7 +20,7 @@ func (s *scenario) raceCancelWithGrant(ctx context.Context) error {
 	roundTrip := time.Since(start)
 	err := s.runWithContention(ctx, holder, waiter, func(c contention) error {
 		time.AfterFunc(DrawDuration(s.random, 0, 3*roundTrip/2), c.cancelWaiter)
-		poll.Sleep(ctx, roundTrip/4)
+		retry.Sleep(ctx, roundTrip/4)
 		return c.held.release(ctx)
 	})
 	if err != nil {
@@ -48,7 +48,7 @@ func (s *scenario) expireWaiter(ctx context.Context) error {
 	return s.runWithContention(ctx, holder, waiter, func(c contention) error {
 		proxied.CutLinks()
 		if s.random.IntN(2) == 0 {
-			poll.Sleep(ctx, DrawDuration(s.random, waiter.ttl/2, 3*waiter.ttl/2))
+			retry.Sleep(ctx, DrawDuration(s.random, waiter.ttl/2, 3*waiter.ttl/2))
 		} else if err := s.waitUntilQueued(ctx, waiter, false); err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func (s *scenario) expireWaiter(ctx context.Context) error {
 		}
 		return s.acquireAndRead(ctx, holder, func() {
 			proxied.RestoreLinks()
-			poll.Sleep(ctx, waiter.ttl/3)
+			retry.Sleep(ctx, waiter.ttl/3)
 		})
 	})
 }

@@ -5,14 +5,14 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 const retryInterval = 100 * time.Millisecond
 
-// RetryUntilSuccess is poll.RetryUntilSuccess with the workload's retry interval.
+// RetryUntilSuccess is retry.RetryUntilSuccess with the workload's retry interval.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
-	return poll.RetryUntilSuccess(ctx, retryInterval, attempt)
+	return retry.RetryUntilSuccess(ctx, retryInterval, attempt)
 }
 
 // DrawDuration returns a uniformly distributed duration from low to high.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -55,9 +55,9 @@ func (w *worker) run(ctx, loadCtx context.Context) {
 	watches.Go(func() { w.watchElections(loadCtx) })
 	for loadCtx.Err() == nil {
 		if err := w.runAction(loadCtx); errors.Is(err, client.ErrUnavailable) {
-			poll.Sleep(loadCtx, retryInterval)
+			retry.Sleep(loadCtx, retryInterval)
 		}
-		poll.Sleep(loadCtx, DrawDuration(w.random, 0, maxThinkTime))
+		retry.Sleep(loadCtx, DrawDuration(w.random, 0, maxThinkTime))
 	}
 	w.checkLiveness(ctx)
 	w.releaseSentinel(ctx)
@@ -95,7 +95,7 @@ func (w *worker) simulateWork(ctx context.Context) {
 	if w.random.IntN(200) == 0 {
 		limit = w.ttl
 	}
-	poll.Sleep(ctx, DrawDuration(w.random, 0, limit))
+	retry.Sleep(ctx, DrawDuration(w.random, 0, limit))
 }
 
 // drawWaitTimeout abandons some acquisitions in flight, and some in the queue.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/poll"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/history"
 )
@@ -120,7 +120,7 @@ func (w *Workload) Run(ctx, loadCtx context.Context) {
 	recoveryCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(loadCtx, func() {
-		poll.Sleep(recoveryCtx, w.config.RecoveryTimeout)
+		retry.Sleep(recoveryCtx, w.config.RecoveryTimeout)
 		cancel()
 	})
 	var tasks sync.WaitGroup

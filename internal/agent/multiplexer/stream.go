@@ -1,0 +1,164 @@
+package multiplexer
+
+import (
+	"fmt"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// turnSize is the size of the requests after which Forward returns, so that streams take turns.
+	turnSize = 4 << 10
+	// At congestedOutputSize bytes that its client has not read, a stream takes no more
+	// requests. At maxOutputSize it is closed.
+	congestedOutputSize = 1 << 20
+	maxOutputSize       = 64 << 20
+)
+
+// Stream is the state of one local connection.
+type Stream struct {
+	multiplexer *Multiplexer
+	id          uint64
+	// peer is the process that made the connection, or nil if that is unknown.
+	peer     *meridianv1.ProcessName
+	hooks    StreamHooks
+	output   []byte
+	isClosed bool
+	window   window
+	// bindings outlive the connection, because a closed socket is no proof of an exit.
+	bindings   map[attachmentKey]*meridianv1.Attach
+	longestTTL time.Duration
+	// takenSize is that of the last result of TakeOutput, which the driver may still be writing.
+	// size is the stream's part of Multiplexer.totalSize.
+	takenSize, size int
+}
+
+// StreamHooks are a stream's calls to its driver. They must not call the multiplexer.
+type StreamHooks struct {
+	// NotifyOutput reports that TakeOutput has a new result.
+	NotifyOutput func()
+	// NotifyWindow reports that NextForwardTime may have become earlier.
+	NotifyWindow func()
+	// ReportRejectedBinding reports why a session will not be released on exit.
+	ReportRejectedBinding func(cause string)
+}
+
+// OpenStream returns the stream of a new local connection. Without a gateway connection,
+// it is already closed, and its output has the cause.
+func (m *Multiplexer) OpenStream(peer *meridianv1.ProcessName, hooks StreamHooks) *Stream {
+	m.lastStreamID++
+	s := &Stream{multiplexer: m, id: m.lastStreamID, peer: peer, hooks: hooks, bindings: map[attachmentKey]*meridianv1.Attach{}}
+	m.streams[s.id] = s
+	if !m.IsConnected() {
+		s.failAsUnavailable()
+	}
+	return s
+}
+
+// NextForwardTime returns when Forward may next be called, or clock.Never until NotifyWindow.
+func (s *Stream) NextForwardTime() clock.Instant {
+	switch {
+	case s.isClosed:
+		return 0
+	case len(s.output) >= congestedOutputSize:
+		return clock.Never
+	}
+	return s.window.getOpenTime()
+}
+
+// Forward handles about turnSize bytes of a client's Request items, which it does not
+// retain, and returns the rest. A closed stream discards all.
+func (s *Stream) Forward(items []byte) (rest []byte) {
+	m := s.multiplexer
+	for size := 0; len(items) > 0 && !s.isClosed; {
+		if size >= turnSize {
+			return items
+		}
+		// The gateway has the same decoder, so no item can close the shared connection or act as a marker.
+		item, err := protocol.DecodeRequest(items, &m.request)
+		switch {
+		case err != nil:
+			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, "a request cannot be decoded: "+err.Error())
+		case m.request.Id == 0: // The gateway's rejection would have ID 0, which ends the shared connection.
+			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, "a request's id must not be 0")
+		case m.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:
+			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, fmt.Sprintf("%s must be sent to a gateway", m.request.Operation))
+		case m.request.Operation == meridianv1.Operation_OPERATION_BIND_SESSION:
+			s.handleBinding(&m.request)
+		default:
+			m.selectStream(s.id)
+			m.output = append(m.output, item...)
+			if s.window.addRequest(len(item)) {
+				m.sendMarker(s.id, meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE)
+			}
+		}
+		size, items = size+len(item), items[len(item):]
+	}
+	return nil
+}
+
+func (s *Stream) handleMarker(marker *meridianv1.Response) {
+	if marker.Status != meridianv1.Status_STATUS_OK {
+		s.Fail(marker.Status, marker.Message)
+	} else if marker.StreamAcknowledged {
+		s.window.acknowledge(s.multiplexer.now, marker.StreamLocalCost)
+		s.hooks.NotifyWindow()
+	}
+}
+
+func (s *Stream) deliver(item []byte) {
+	switch {
+	case s.isClosed:
+	case len(s.output)+len(item) > maxOutputSize || !s.canGrow(len(s.output)):
+		s.output = nil
+		s.Fail(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Sprintf("unread responses must not exceed %d bytes, or %d for all clients", maxOutputSize, maxTotalSize))
+	default:
+		s.window.responseSize += len(item)
+		if s.output = append(s.output, item...); len(s.output) == len(item) {
+			s.hooks.NotifyOutput()
+		}
+		s.updateSize()
+	}
+}
+
+// TakeOutput returns the Response items for the client, and takes spare as the next
+// buffer. If isLast, the driver closes the local connection after writing them.
+func (s *Stream) TakeOutput(spare []byte) (items []byte, isLast bool) {
+	if items, s.output = s.output, spare[:0]; len(items) >= congestedOutputSize {
+		s.hooks.NotifyWindow()
+	}
+	s.takenSize = len(items)
+	s.updateSize()
+	return items, s.isClosed
+}
+
+// Fail is Close, but first tells the client the cause.
+func (s *Stream) Fail(status meridianv1.Status, message string) {
+	if !s.isClosed {
+		s.output = protocol.AppendItem(s.output, &meridianv1.Response{Status: status, Message: message})
+		s.updateSize()
+		s.Close()
+	}
+}
+
+func (s *Stream) failAsUnavailable() {
+	s.Fail(meridianv1.Status_STATUS_UNAVAILABLE, "the host agent has no gateway connection: "+s.multiplexer.disconnectCause.Error())
+}
+
+// Close ends the stream, with the effect of a closed gateway connection: its watches end
+// and its waiters are passed over. It releases no lock.
+func (s *Stream) Close() {
+	if s.isClosed {
+		return
+	}
+	s.isClosed = true
+	delete(s.multiplexer.streams, s.id)
+	if s.multiplexer.IsConnected() {
+		s.multiplexer.sendMarker(s.id, meridianv1.StreamAction_STREAM_ACTION_CLOSE)
+	}
+	s.hooks.NotifyOutput()
+	s.hooks.NotifyWindow()
+}

@@ -1,0 +1,71 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// watchdogName is the watchdog's argv[0], and carries the version of these
+// messages. It omits the product's name, so that killing every process with that
+// name leaves the watchdog to end the command.
+const watchdogName = "lock-watchdog-v1"
+
+// instruction is a message from the supervisor to the watchdog. It sets either
+// Signal or the other fields. The end of the stream means that the lease is lost.
+type instruction struct {
+	Signal syscall.Signal
+	// Deadline is absolute, so time spent in the pipe cannot extend it.
+	Deadline clock.Instant
+	TTL      time.Duration
+	// HasTerminal says that the processes have a controlling terminal.
+	HasTerminal bool
+	// Foreground starts the command in the foreground of the terminal on stdin.
+	Foreground bool
+}
+
+// getTerminationTime returns when the command gets SIGTERM. Renewals are sent
+// every TTL/5, so a reply may take 55% of the TTL (5.5 s by default).
+func (i instruction) getTerminationTime() clock.Instant { return i.Deadline.Add(-i.TTL / 4) }
+
+// getKillTime returns when the command gets SIGKILL. The margin covers
+// pollInterval, scheduling delay and the kernel's teardown of the processes.
+func (i instruction) getKillTime() clock.Instant { return i.Deadline.Add(-i.TTL / 10) }
+
+// event is a message from the watchdog to the supervisor.
+type event struct {
+	// Group is the command's process group, or 0 if the command did not start.
+	Group int
+	// StopSignal is the job control signal that has stopped the command.
+	StopSignal syscall.Signal
+	// Interrupt is a SIGINT or SIGQUIT that Group got, and that the watchdog did not send.
+	Interrupt syscall.Signal
+	// Outcome is set in the last event, once Group is empty.
+	Outcome *outcome
+}
+
+type outcome struct {
+	ExitStatus
+	LeaseLost  bool
+	StartError *StartError
+}
+
+// receiveMessages decodes reader into a channel, which closes at the first error.
+func receiveMessages[Message any](reader io.Reader) <-chan Message {
+	messages := make(chan Message)
+	go func() {
+		defer close(messages)
+		decoder := json.NewDecoder(reader)
+		for {
+			var message Message
+			if decoder.Decode(&message) != nil {
+				return
+			}
+			messages <- message
+		}
+	}()
+	return messages
+}

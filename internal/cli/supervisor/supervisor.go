@@ -1,0 +1,200 @@
+// Package supervisor runs a command for no longer than a lease lasts.
+//
+// Three processes take part, each in its own process group:
+//
+//	supervisor --deadlines, signals--> watchdog --fork, signals--> command
+//
+// The supervisor is the caller of Run, which renews the lease. The watchdog is a
+// second instance of the same executable, and the only one to enforce deadlines,
+// so a killed or stopped supervisor looks like a lease that is not renewed. The
+// watchdog is the command's parent: at no instant does the command run without
+// it. In turn, the supervisor resumes a stopped watchdog, and kills the command
+// if the watchdog dies. On Linux, the kernel does both if the two processes are
+// stopped or killed together: see resumeTimer and killPipe.
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// ErrLeaseLost reports that the command was terminated, or never started,
+// because its lease was lost or about to expire.
+var ErrLeaseLost = errors.New("the lease was lost or could not be renewed in time")
+
+// StartError reports a command that could not be executed.
+type StartError struct{ Message string }
+
+func (e *StartError) Error() string { return e.Message }
+
+// Lease is the right to run a command. A client's Grant implements it.
+type Lease interface {
+	// Remaining returns the time to the lease's deadline.
+	Remaining() time.Duration
+	// Context ends when the lease is lost.
+	Context() context.Context
+}
+
+// Options describes a command and its lease.
+type Options struct {
+	// Arguments starts with the command's name, which is looked up in PATH.
+	Arguments []string
+	// Environment holds KEY=VALUE entries to add to this process's environment.
+	Environment []string
+	Lease       Lease
+	// TTL is the full duration of Lease. The termination margins scale with it.
+	TTL time.Duration
+	// Signals are forwarded to the command's process group. See NotifySignals.
+	Signals <-chan os.Signal
+}
+
+// NotifySignals catches the signals that a command should get in place of its
+// supervisor. An ignored SIGHUP stays ignored, so that nohup covers the command.
+func NotifySignals() <-chan os.Signal {
+	caught := []os.Signal{unix.SIGINT, unix.SIGTERM, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2}
+	if !signal.Ignored(unix.SIGHUP) {
+		caught = append(caught, unix.SIGHUP)
+	}
+	signals := make(chan os.Signal, len(caught))
+	signal.Notify(signals, caught...)
+	return signals
+}
+
+// Run executes a command with this process's open files and terminal, and
+// returns how it ended. When Run returns, with or without an error, the command's
+// process group is empty and, on Linux, its other descendants have ended too.
+//
+// Run changes process-wide state, so the process must not start other children.
+// The executable must call RunWatchdogIfRequested when it starts.
+func Run(options Options) (ExitStatus, error) {
+	if err := adoptOrphans(); err != nil {
+		return ExitStatus{}, err
+	}
+	hasInheritedChildren := reapChildren()
+	terminal := openTerminal()
+	defer terminal.close()
+	watchdog, instructions, events, err := startWatchdog(options)
+	if err != nil {
+		return ExitStatus{}, fmt.Errorf("start the watchdog process: %w", err)
+	}
+	defer instructions.Close()
+	defer events.Close()
+
+	last := superviseWatchdog(options, watchdog.Process, terminal, instructions, receiveMessages[event](events))
+	waitErr := watchdog.Wait()
+	switch {
+	case last.Outcome == nil:
+		// The orphans of an inherited child are indistinguishable from the command's.
+		// The kernel has already killed the groups that the watchdog had registered.
+		killAndWait(last.Group, !hasInheritedChildren)
+		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
+	case last.Outcome.LeaseLost:
+		return ExitStatus{}, ErrLeaseLost
+	case last.Outcome.StartError != nil:
+		return ExitStatus{}, last.Outcome.StartError
+	}
+	return last.Outcome.ExitStatus, nil
+}
+
+// startWatchdog returns the watchdog and the supervisor's ends of its pipes.
+func startWatchdog(options Options) (watchdog *exec.Cmd, instructions, events *os.File, err error) {
+	executable, err := getExecutable()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	instructionReader, instructions, err := os.Pipe()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	defer instructionReader.Close()
+	events, eventWriter, err := os.Pipe()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	defer eventWriter.Close()
+
+	// The pipes keep their descriptor numbers. Cmd.ExtraFiles would overwrite
+	// descriptors 3 and 4, which the user may have opened for the command.
+	arguments := []string{watchdogName}
+	for _, file := range []*os.File{instructionReader, eventWriter} {
+		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFD, 0); err != nil {
+			return nil, nil, nil, err
+		}
+		arguments = append(arguments, strconv.Itoa(int(file.Fd())))
+	}
+	watchdog = &exec.Cmd{
+		Path:        executable,
+		Args:        append(arguments, options.Arguments...),
+		Env:         append(os.Environ(), options.Environment...),
+		Stdin:       os.Stdin,
+		Stdout:      os.Stdout,
+		Stderr:      os.Stderr,
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	return watchdog, instructions, events, watchdog.Start()
+}
+
+// superviseWatchdog sends deadlines and signals until the watchdog ends, and
+// returns its last event. A failed write is ignored: either the lease is lost,
+// or the watchdog has ended and events is about to close.
+func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
+	encoder := json.NewEncoder(instructions)
+	current := instruction{TTL: options.TTL, HasTerminal: terminal.descriptor >= 0, Foreground: terminal.isInteractive()}
+	extendDeadline := func() {
+		now := clock.Now() // Read first, so that a pause can only make the deadline earlier.
+		if deadline := now.Add(options.Lease.Remaining()); deadline > current.Deadline {
+			current.Deadline = deadline
+			_ = encoder.Encode(current)
+		}
+	}
+	extendDeadline()
+
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	lost := options.Lease.Context().Done()
+	var last event
+	// relayed has the signals that this process sent to its own group, and has yet to receive.
+	relayed := map[os.Signal]bool{}
+	for {
+		select {
+		case <-ticker.C:
+			_ = watchdog.Signal(unix.SIGCONT)
+			extendDeadline()
+		case <-lost:
+			lost = nil
+			instructions.Close()
+		case received := <-options.Signals:
+			if !relayed[received] {
+				_ = encoder.Encode(instruction{Signal: received.(syscall.Signal)})
+			}
+			delete(relayed, received)
+		case received, isOpen := <-events:
+			if !isOpen {
+				return last
+			}
+			if last = received; last.Outcome != nil {
+				return last
+			}
+			if received.Interrupt != 0 {
+				relayed[received.Interrupt] = terminal.relayInterrupt(received.Group, received.Interrupt)
+			}
+			if received.StopSignal != 0 && lost != nil {
+				terminal.handleStop(received.Group, received.StopSignal)
+				extendDeadline()
+				_ = encoder.Encode(instruction{Signal: unix.SIGCONT})
+			}
+		}
+	}
+}

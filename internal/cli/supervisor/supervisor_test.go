@@ -1,0 +1,291 @@
+package supervisor
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/creack/pty"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	// The default TTL leaves a loaded machine 1 s between SIGKILL and the deadline.
+	testTTL     = 10 * time.Second
+	testTimeout = time.Minute
+
+	superviseArgument = "supervise"
+	exitLeaseLost     = 90
+	exitOtherError    = 91
+
+	// Signals that control the lease of a supervisor process.
+	stopRenewalsSignal = unix.SIGALRM
+	loseLeaseSignal    = unix.SIGVTALRM
+
+	// The shell and its background child both survive SIGTERM.
+	ignoreTerminationScript = `trap '' TERM; sleep 60 & trap 'echo terminated' TERM; echo $$ $PPID; wait; wait`
+)
+
+func TestMain(m *testing.M) {
+	RunWatchdogIfRequested()
+	if len(os.Args) > 1 && os.Args[1] == superviseArgument {
+		os.Exit(runSupervisorProcess(os.Args[2:]))
+	}
+	if signal.Ignored(unix.SIGINT) {
+		signal.Notify(make(chan os.Signal, 1), unix.SIGINT) // Shells would inherit the ignored signal, as in a background job.
+	}
+	m.Run()
+}
+
+// fakeLease is renewed continuously until deadline is set.
+type fakeLease struct {
+	ctx      context.Context
+	deadline atomic.Int64
+}
+
+func (l *fakeLease) Context() context.Context { return l.ctx }
+
+func (l *fakeLease) Remaining() time.Duration {
+	if deadline := clock.Instant(l.deadline.Load()); deadline != 0 {
+		return deadline.Sub(clock.Now())
+	}
+	return testTTL
+}
+
+func runSupervisorProcess(arguments []string) int {
+	lost, stop := signal.NotifyContext(context.Background(), loseLeaseSignal)
+	defer stop()
+	unrenewed, stop := signal.NotifyContext(context.Background(), stopRenewalsSignal)
+	defer stop()
+	lease := &fakeLease{ctx: lost}
+	context.AfterFunc(unrenewed, func() { lease.deadline.Store(int64(clock.Now().Add(testTTL))) })
+
+	status, err := Run(Options{Arguments: arguments, Environment: []string{"ADDED=value"}, Lease: lease, TTL: testTTL, Signals: NotifySignals()})
+	switch {
+	case errors.Is(err, ErrLeaseLost):
+		return exitLeaseLost
+	case err != nil:
+		fmt.Println(err)
+		return exitOtherError
+	}
+	status.PropagateInterrupt()
+	return status.ExitCode
+}
+
+func newTestCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return exec.CommandContext(ctx, name, arguments...)
+}
+
+type supervisedScript struct {
+	t          *testing.T
+	supervisor *exec.Cmd
+	output     *bufio.Reader
+	group      int
+	watchdog   int
+}
+
+// startScript supervises script, whose first line of output must hold the IDs of
+// a process group and of the watchdog.
+func startScript(t *testing.T, script string) *supervisedScript {
+	t.Parallel()
+	return startSupervisor(t, newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c", script))
+}
+
+func startSupervisor(t *testing.T, supervisor *exec.Cmd) *supervisedScript {
+	s := &supervisedScript{t: t, supervisor: supervisor}
+	output, err := s.supervisor.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, s.supervisor.Start())
+	s.output = bufio.NewReader(output)
+	_, err = fmt.Fscanln(s.output, &s.group, &s.watchdog)
+	require.NoError(t, err)
+	return s
+}
+
+func (s *supervisedScript) signalSupervisor(sent syscall.Signal) {
+	require.NoError(s.t, s.supervisor.Process.Signal(sent))
+}
+
+func (s *supervisedScript) requireGroupEndsWithinTTL() {
+	start := time.Now()
+	require.Eventually(s.t, func() bool { return !signalGroup(s.group, 0) }, testTTL, time.Millisecond)
+	s.t.Logf("the process group ended after %s", time.Since(start))
+}
+
+// requireExit returns the remaining output.
+func (s *supervisedScript) requireExit(expectedCode int) string {
+	state, err := s.supervisor.Process.Wait()
+	require.NoError(s.t, err)
+	require.False(s.t, signalGroup(s.group, 0), "the process group outlived its supervisor")
+	require.Equal(s.t, expectedCode, state.ExitCode())
+	output, err := io.ReadAll(s.output)
+	require.NoError(s.t, err)
+	return string(output)
+}
+
+func TestCommandInheritsFilesAndEnvironment(t *testing.T) {
+	t.Parallel()
+	command := newTestCommand(t, "sh", "-c",
+		`echo input | "$0" supervise sh -c 'cat; echo $ADDED >&2; echo third >&3; exit 7' 3>&1`, os.Args[0])
+	output, _ := command.CombinedOutput()
+	require.Equal(t, "input\nvalue\nthird\n", string(output))
+	require.Equal(t, 7, command.ProcessState.ExitCode())
+}
+
+func TestMissingCommandIsReported(t *testing.T) {
+	t.Parallel()
+	output, err := newTestCommand(t, os.Args[0], superviseArgument, "/missing/command").Output()
+	require.Error(t, err)
+	require.Contains(t, string(output), "/missing/command")
+}
+
+func TestSignalIsForwarded(t *testing.T) {
+	script := startScript(t, `echo $$ $PPID; exec sleep 60`)
+	script.signalSupervisor(unix.SIGTERM)
+	script.requireExit(143)
+}
+
+func TestBackgroundChildEndsBeforeRunReturns(t *testing.T) {
+	startScript(t, `trap '' TERM; sleep 60 & echo $$ $PPID`).requireExit(0)
+}
+
+func TestDescendantInAnotherGroupEndsBeforeRunReturns(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt orphans")
+	}
+	startScript(t, `set -m; (sleep 60; true) & echo $! $PPID`).requireExit(0)
+}
+
+func TestRenewedLeaseOutlastsTTL(t *testing.T) {
+	startScript(t, `echo $$ $PPID; sleep 10.5`).requireExit(0)
+}
+
+func TestUnrenewedLeaseEndsGroupBeforeDeadline(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	script.signalSupervisor(stopRenewalsSignal)
+	script.requireGroupEndsWithinTTL()
+	require.Equal(t, "terminated\n", script.requireExit(exitLeaseLost))
+}
+
+func TestChildFinishesCleanupAfterCommandIsTerminated(t *testing.T) {
+	script := startScript(t, `(trap 'sleep 0.1; echo cleaned' TERM; echo $$ $PPID; sleep 60 & wait) & wait`)
+	script.signalSupervisor(stopRenewalsSignal)
+	require.Equal(t, "cleaned\n", script.requireExit(exitLeaseLost))
+}
+
+func TestLostLeaseKillsGroupWithoutGracePeriod(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	script.signalSupervisor(loseLeaseSignal)
+	script.requireGroupEndsWithinTTL()
+	require.Empty(t, script.requireExit(exitLeaseLost))
+}
+
+func TestKilledSupervisorEndsGroupBeforeDeadline(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	script.signalSupervisor(unix.SIGKILL)
+	script.requireGroupEndsWithinTTL()
+	script.requireExit(-1)
+}
+
+func TestStoppedSupervisorEndsGroupBeforeDeadline(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	script.signalSupervisor(unix.SIGSTOP)
+	script.requireGroupEndsWithinTTL()
+	script.signalSupervisor(unix.SIGCONT)
+	script.requireExit(exitLeaseLost)
+}
+
+func TestStoppedWatchdogIsResumed(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	require.NoError(t, unix.Kill(script.watchdog, unix.SIGSTOP))
+	script.signalSupervisor(loseLeaseSignal)
+	script.requireExit(exitLeaseLost)
+}
+
+func TestKilledWatchdogEndsGroup(t *testing.T) {
+	script := startScript(t, ignoreTerminationScript)
+	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
+	script.requireGroupEndsWithinTTL()
+	require.Contains(t, script.requireExit(exitOtherError), "watchdog process ended")
+}
+
+// runInTerminal starts an interactive shell. For each step it types the first
+// string and waits for the second. $SUPERVISE is the supervisor's command line.
+func runInTerminal(t *testing.T, steps [][2]string) {
+	t.Parallel()
+	shell := newTestCommand(t, "bash", "--norc", "--noediting", "+o", "history", "-i")
+	shell.Env = append(os.Environ(), "SUPERVISE="+os.Args[0]+" "+superviseArgument)
+	terminal, err := pty.Start(shell)
+	require.NoError(t, err)
+	defer terminal.Close()
+	reader := bufio.NewReader(terminal)
+	for _, step := range steps {
+		_, err := terminal.WriteString(step[0])
+		require.NoError(t, err)
+		var output strings.Builder
+		for !strings.Contains(output.String(), step[1]) {
+			next, err := reader.ReadByte()
+			require.NoError(t, err, "expected %q in %q", step[1], output.String())
+			output.WriteByte(next)
+		}
+	}
+}
+
+func TestInteractiveCommandSuspendsResumesAndIsInterrupted(t *testing.T) {
+	runInTerminal(t, [][2]string{
+		{`$SUPERVISE sh -c 'echo $ADDED; while read line; do echo "[$line]"; done'` + "\n", "value"},
+		{"first\n", "[first]"},
+		{"\x1a", "Stopped"},
+		{"PS1='code=$? '; fg\n", "SUPERVISE"},
+		{"second\n", "[second]"},
+		{"\x03", "code=130"},
+	})
+}
+
+func TestCommandInPipelineGetsTerminalAndReturnsIt(t *testing.T) {
+	runInTerminal(t, [][2]string{
+		{`sh -c '$SUPERVISE head -n 1 | tr a-z A-Z; read line; echo "[$line]"'` + "\nfirst\n", "FIRST"},
+		{"second\n", "[second]"},
+	})
+}
+
+// bash stops a script only if its command dies of the interrupt. The trap stands for
+// callers that always stop, such as dash, make and Python.
+func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
+	t.Parallel()
+	const (
+		dyingCommand    = `sh -c "echo \$((6*7))started; exec sleep 60"`
+		handlingCommand = `sh -c "trap \"exit 0\" INT; sleep 1; echo \$((6*7))started; while :; do sleep 0.1; done"`
+	)
+	for name, test := range map[string]struct{ script, expected string }{
+		"command dies":              {`$WRAPPER ` + dyingCommand, "code=130"},
+		"command dies in pipeline":  {`true | $WRAPPER ` + dyingCommand, "code=130"},
+		"command handles it":        {`$WRAPPER ` + handlingCommand, "code=7"},
+		"command and script handle": {`trap "exit 9" INT; $WRAPPER ` + handlingCommand, "code=9"},
+	} {
+		for _, wrapper := range []string{"", "$SUPERVISE"} {
+			t.Run(name+"/"+wrapper, func(t *testing.T) {
+				runInTerminal(t, [][2]string{
+					{`PS1='code=$? '; WRAPPER=` + wrapper + ` bash -c '` + test.script + `; exit 7'` + "\n", "42started"},
+					{"\x03", test.expected},
+				})
+			})
+		}
+	}
+}

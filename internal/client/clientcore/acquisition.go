@@ -1,0 +1,192 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+type phase uint8
+
+const (
+	phaseInactive  phase = iota // Not started, or finished.
+	phaseAcquiring              // ACQUIRE is in flight, delayed or queued.
+	phaseCanceling              // The caller gave up; CANCEL is unanswered.
+	phaseHeld                   // The grant is valid.
+	phaseReleasing              // The grant has ended; RELEASE is unanswered.
+)
+
+// Acquisition is one attempt to acquire locks, and then the grant. The caller
+// sets the exported fields, passes it to Session.Acquire once, and never copies it.
+type Acquisition struct {
+	Namespace       string
+	Name            string
+	AdditionalNames []string
+	Value           []byte
+	// Wait queues for a lock that is taken, instead of failing with ErrLocked.
+	Wait bool
+	// WaitForAvailability retries instead of reporting ErrUnavailable or
+	// ErrResourceExhausted. It also applies to the grant's commands.
+	WaitForAvailability bool
+
+	phase     phase
+	wasQueued bool
+	call
+	acquireID uint64
+	token     int64
+	// firstExpiryAt is when an attachment first expired during phaseAcquiring, or 0.
+	firstExpiryAt clock.Instant
+	// endCause is why the grant ended.
+	endCause error
+	endHook  func(cause error)
+	// releaseErr is the result of Release once the acquisition is inactive.
+	releaseErr error
+	election   *electionState
+}
+
+// Acquire starts acquisition. done receives nil once it is a grant.
+func (s *Session) Acquire(acquisition *Acquisition, done Handler) {
+	c, a := s.core, acquisition
+	a.call = call{core: c, operation: a, done: done}
+	if s.isClosed {
+		a.finish(ErrClosed)
+		return
+	}
+	if !c.admitCall(&a.call) {
+		return
+	}
+	c.lastAcquireID++
+	a.acquireID, a.phase = c.lastAcquireID, phaseAcquiring
+	if a.Wait {
+		c.waiters[a.acquireID] = a
+	}
+	s.bindCall(&a.call, a.Namespace)
+	c.transmitUnlessThrottled(&a.call)
+}
+
+// Cancel fails the acquisition with cause, and withdraws it from the server in
+// the background. It does nothing if the acquisition already has a result.
+func (a *Acquisition) Cancel(cause error) {
+	if a.phase == phaseAcquiring {
+		a.abandon(cause, a.sendCount > 0)
+	}
+}
+
+// abandon fails the acquisition with cause. needsCancel says that the server may
+// have queued or granted it.
+func (a *Acquisition) abandon(cause error, needsCancel bool) {
+	if !needsCancel {
+		a.setPhase(phaseInactive)
+		a.finish(cause)
+		return
+	}
+	a.setPhase(phaseCanceling)
+	a.report(cause)
+	a.core.transmit(&a.call)
+}
+
+func (a *Acquisition) setPhase(next phase) {
+	if a.phase == phaseAcquiring && a.Wait {
+		delete(a.core.waiters, a.acquireID)
+	}
+	a.phase, a.backoffStep = next, 0
+}
+
+// acceptGrant requires a confirmed attachment. By the invariant on Core.now, its
+// deadline has not passed.
+func (a *Acquisition) acceptGrant(token int64) {
+	a.token, a.Value = token, nil
+	a.setPhase(phaseHeld)
+	a.finish(nil)
+	a.attachment.grants.moveToBack(&a.call)
+}
+
+func (a *Acquisition) buildRequest() *meridianv1.Request {
+	request := &a.core.request
+	*request = meridianv1.Request{}
+	request.Namespace, request.Name, request.AdditionalNames = a.Namespace, a.Name, a.AdditionalNames
+	switch a.phase {
+	case phaseCanceling:
+		request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_CANCEL, a.acquireID
+	case phaseReleasing:
+		request.Operation, request.Token = meridianv1.Operation_OPERATION_RELEASE, a.token
+		if a.election != nil {
+			request.Successor = a.election.successor
+		}
+	default:
+		request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_ACQUIRE, a.acquireID
+		request.Wait, request.Value = a.Wait, a.Value
+	}
+	return request
+}
+
+func (a *Acquisition) handleResponse(response *meridianv1.Response) {
+	if a.attachment.cleanupProbe == a {
+		a.attachment.resumeCleanups()
+	}
+	switch {
+	case a.isCleanup() && isRefusedUnexecuted(response.Status):
+		a.report(GetResponseError(response))
+		a.attachment.parkRefusedCleanup(a)
+	case a.phase == phaseReleasing:
+		a.handleReleaseResponse(response)
+	case a.phase == phaseCanceling:
+		a.abandon(nil, false)
+	case response.Status == meridianv1.Status_STATUS_OK:
+		a.acceptGrant(response.Token)
+	case response.Status == meridianv1.Status_STATUS_QUEUED:
+		a.wasQueued = true
+		a.unschedule()
+		a.park()
+	default:
+		// LOCKED covers all transmissions. Any other refusal covers only the last, and
+		// one from the owner only the copy of it that a gateway happened to deliver.
+		mayHaveCopies := a.sendCount > 1 || response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT
+		a.abandon(GetResponseError(response), response.Status != meridianv1.Status_STATUS_LOCKED && mayHaveCopies)
+	}
+}
+
+func (a *Acquisition) handleUnavailable(err error) bool {
+	if a.isCleanup() {
+		if !a.WaitForAvailability {
+			a.report(err)
+		}
+		return a.attachment.deferCleanup(a)
+	}
+	if a.WaitForAvailability || a.wasQueued {
+		return true
+	}
+	a.Cancel(err)
+	return false
+}
+
+// handleSessionLoss leaves the decision to WaitForAvailability, since the queue is gone.
+func (a *Acquisition) handleSessionLoss(error) bool {
+	a.wasQueued = false
+	return true
+}
+
+// handleExpiry bounds the restarts of an acquisition, none of which can succeed
+// while the round trip exceeds the session's TTL.
+func (a *Acquisition) handleExpiry() (shouldRetry bool) {
+	a.firstExpiryAt = cmp.Or(a.firstExpiryAt, a.core.now)
+	return a.core.now.Sub(a.firstExpiryAt) < unavailableTimeout || a.handleUnavailable(errRepeatedExpiry)
+}
+
+func (a *Acquisition) handleAttachmentEnd(cause error) {
+	switch a.phase {
+	case phaseAcquiring:
+		a.attachment.session.bindCall(&a.call, a.Namespace)
+		if !errors.Is(cause, errDeadlinePassed) || a.handleExpiry() {
+			a.core.retryCall(&a.call, 0)
+		}
+	case phaseHeld:
+		a.loseGrant(cause)
+	case phaseReleasing:
+		a.finishRelease(cause)
+	default:
+		a.abandon(nil, false)
+	}
+}

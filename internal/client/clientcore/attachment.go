@@ -1,0 +1,175 @@
+package clientcore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// expiryMargin is how long before its deadline an attachment is due to end, to
+// absorb timer latency. It may end up to twice as early, so that nearby deadlines
+// share one pass over the attachments.
+const expiryMargin = 10 * time.Millisecond
+
+// attachment is a session's presence in one namespace.
+type attachment struct {
+	session   *Session
+	namespace string
+	id        uint64
+	// attach is sent until a response confirms the attachment with an incarnation.
+	attach      *meridianv1.Attach
+	incarnation uint64
+	// binding is the original attach, unless the session outlives its process.
+	binding *meridianv1.Attach
+	// lastUnconfirmedID is the last request ID before the confirmation.
+	lastUnconfirmedID uint64
+	// deadline is the latest send time plus validity over all responses. Before
+	// confirmation it is one TTL after the first send, and covers no grant.
+	deadline clock.Instant
+	renewAt  clock.Instant
+	// extendedAt is the latest send time of a request that got a validity, or the time of creation.
+	extendedAt        clock.Instant
+	notificationCount uint64
+
+	// commands has the unfinished session commands, queued acquisitions included.
+	commands callList
+	grants   callList
+	// cleanupProbe is the one cleanup that retries while the others are parked.
+	cleanupProbe       *Acquisition
+	hasRefusedCleanups bool
+	throttle           throttle
+	// closure is set once the session is closed.
+	closure *closure
+	isEnded bool
+}
+
+// sessionCommand is an operation that belongs to an attachment.
+type sessionCommand interface {
+	// handleAttachmentEnd must remove the call from the attachment's lists.
+	handleAttachmentEnd(cause error)
+}
+
+func (a *attachment) isConfirmed() bool { return a.incarnation != 0 }
+
+// isIdle reports that a neither holds nor awaits a lock, and so needs no renewal.
+func (a *attachment) isIdle() bool { return a.commands.length+a.grants.length == 0 }
+
+func (c *Core) newAttachment(session *Session, namespace string) *attachment {
+	a := &attachment{
+		session:    session,
+		namespace:  namespace,
+		attach:     &meridianv1.Attach{Nonce: c.random.Uint64(), TtlMs: clock.ToMilliseconds(session.ttl), Label: session.label},
+		deadline:   clock.Never,
+		renewAt:    clock.Never,
+		extendedAt: c.now,
+		commands:   callList{linkIndex: attachmentLink},
+		grants:     callList{linkIndex: attachmentLink},
+	}
+	if !session.OutlivesProcess {
+		a.binding = a.attach
+	}
+	for a.id == 0 || c.attachmentsByID[a.id] != nil {
+		a.id = c.random.Uint64()
+	}
+	c.attachments = append(c.attachments, a)
+	c.attachmentsByID[a.id] = a
+	return a
+}
+
+// addressRequest sets the session fields of a command that is being sent.
+func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
+	request.SessionId, request.Incarnation, request.Attach = a.id, a.incarnation, a.attach
+	c.lastCommandAt = c.now
+	if a.deadline == clock.Never {
+		a.deadline = c.now.Add(a.session.ttl)
+		c.scheduleMaintenance(a)
+		c.sendBinding(a)
+	}
+}
+
+// updateAttachment applies the response to a session command to its attachment.
+// It returns false if it has disposed of call, by a retry or by ending the attachment.
+func (c *Core) updateAttachment(call *call, response *meridianv1.Response) bool {
+	a := call.attachment
+	isExpired := response.Status == meridianv1.Status_STATUS_SESSION_EXPIRED
+	switch {
+	case call.id <= a.lastUnconfirmedID && (isExpired || response.Incarnation != 0 && response.Incarnation < a.incarnation):
+		// The request named no incarnation, so the response may be about an earlier one.
+		c.transmit(call)
+		return false
+	case isExpired:
+		c.endAttachment(a, errSessionExpired)
+	case a.isConfirmed() && response.Incarnation != 0 && response.Incarnation != a.incarnation:
+		c.endAttachment(a, errIncarnationChanged)
+	case !hasValidity(response.Status) || a.closure != nil:
+	case a.isConfirmed():
+		c.extendDeadline(a, call.sentAt, response.ValidityMs)
+	case response.Incarnation == 0:
+		c.endAttachment(a, errIncarnationChanged)
+	default:
+		// The provisional deadline ignored the delegation lease, so it is dropped.
+		a.incarnation, a.attach, a.deadline, a.lastUnconfirmedID = response.Incarnation, nil, 0, c.lastRequestID
+		c.extendDeadline(a, call.sentAt, response.ValidityMs)
+		c.scheduleRenewal(a, c.getNextRenewalTime(a))
+	}
+	return !a.isEnded
+}
+
+func hasValidity(status meridianv1.Status) bool {
+	return status == meridianv1.Status_STATUS_OK || status == meridianv1.Status_STATUS_QUEUED ||
+		status == meridianv1.Status_STATUS_LOCKED || status == meridianv1.Status_STATUS_NOT_HELD
+}
+
+// extendDeadline counts validityMs from sentAt, and ends a if no time is left.
+func (c *Core) extendDeadline(a *attachment, sentAt clock.Instant, validityMs uint32) {
+	a.extendedAt = max(a.extendedAt, sentAt)
+	a.deadline = max(a.deadline, sentAt.Add(min(clock.FromMilliseconds(validityMs), a.session.ttl)))
+	if a.deadline <= c.now.Add(expiryMargin) {
+		c.endAttachment(a, errDeadlinePassed)
+	}
+}
+
+// endAttachment ends a's grants with cause, and restarts its acquisitions on a
+// new attachment. The server is not told: the application may rely on the old
+// deadline while it stops.
+func (c *Core) endAttachment(a *attachment, cause error) {
+	a.isEnded = true
+	c.sendBinding(a)
+	delete(c.attachmentsByID, a.id)
+	a.session.removeAttachment(a.namespace)
+	for _, list := range []*callList{&a.grants, &a.commands} {
+		for list.head != nil {
+			list.head.operation.(sessionCommand).handleAttachmentEnd(cause)
+		}
+	}
+}
+
+func (c *Core) scheduleMaintenance(a *attachment) {
+	c.maintenanceAt = min(c.maintenanceAt, a.renewAt)
+	if a.deadline != clock.Never {
+		c.maintenanceAt = min(c.maintenanceAt, a.deadline.Add(-expiryMargin))
+	}
+}
+
+// maintainAttachments ends the attachments that are expired or unused, and renews
+// those that are due.
+func (c *Core) maintainAttachments() {
+	cause := errDeadlinePassed
+	if c.disconnectCause != nil {
+		cause = fmt.Errorf("%w: no gateway is reachable: %s", cause, c.disconnectCause.Error())
+	}
+	for _, a := range c.attachments {
+		if !a.isEnded && (c.isTooOldToReuse(a) || a.deadline <= c.now.Add(2*expiryMargin)) {
+			c.endAttachment(a, cause)
+		}
+	}
+	c.attachments = slices.DeleteFunc(c.attachments, func(a *attachment) bool { return a.isEnded })
+	c.sendDueRenewals()
+	c.maintenanceAt = clock.Never
+	for _, a := range c.attachments {
+		c.scheduleMaintenance(a)
+	}
+}

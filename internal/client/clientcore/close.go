@@ -1,0 +1,141 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// Close ends the session's grants and acquisitions with ErrClosed, and then
+// closes its attachments. done receives the first error once all have ended.
+func (s *Session) Close(done Handler) {
+	s.isClosed = true
+	s.core.closeAttachments(s.attachments, newCloseGroup(done))
+}
+
+// Close fails all queries and watches with ErrClosed, and closes all sessions.
+// An elector closes its own session, once its work has stopped.
+func (c *Core) Close(done Handler) {
+	c.isClosed = true
+	for _, call := range c.listCalls() {
+		if call.attachment == nil {
+			call.finish(ErrClosed)
+		}
+	}
+	group, attachments := newCloseGroup(done), slices.Clone(c.attachments)
+	for _, e := range c.electors {
+		group.remainingCount++
+		e.closeGroups = append(e.closeGroups, group)
+		e.Stop(ErrClosed)
+		attachments = slices.DeleteFunc(attachments, func(a *attachment) bool { return a.session == e.session })
+	}
+	c.closeAttachments(attachments, group)
+}
+
+// IsClosed reports whether Close was called.
+func (c *Core) IsClosed() bool { return c.isClosed }
+
+// Abort follows Close, and completes the calls that are still unanswered.
+func (c *Core) Abort() {
+	for _, a := range c.attachments {
+		if !a.isEnded {
+			c.endAttachment(a, errDeadlinePassed)
+		}
+	}
+}
+
+// closeGroup collects the results of the closures that one caller waits for.
+type closeGroup struct {
+	remainingCount int
+	err            error
+	done           Handler
+}
+
+// newCloseGroup counts one result, which closeAttachments adds last.
+func newCloseGroup(done Handler) *closeGroup { return &closeGroup{remainingCount: 1, done: done} }
+
+func (g *closeGroup) addResult(c *Core, err error) {
+	g.err = cmp.Or(g.err, err)
+	if g.remainingCount--; g.remainingCount == 0 {
+		c.QueueCompletion(g.done, g.err)
+	}
+}
+
+func (c *Core) closeAttachments(attachments []*attachment, group *closeGroup) {
+	for _, a := range slices.Clone(attachments) {
+		if !a.isEnded && a.closure == nil {
+			c.startClosure(a)
+		}
+		if !a.isEnded {
+			group.remainingCount++
+			a.closure.groups = append(a.closure.groups, group)
+		}
+	}
+	group.addResult(c, nil)
+}
+
+func (c *Core) startClosure(a *attachment) {
+	for a.grants.head != nil {
+		a.grants.head.operation.(*Acquisition).loseGrant(ErrClosed)
+	}
+	for _, call := range a.commands.collect() {
+		// CLOSE_SESSION does the work of CANCEL. A release still gets its own result.
+		if acquisition := call.operation.(*Acquisition); acquisition.phase != phaseReleasing {
+			acquisition.abandon(ErrClosed, false)
+		}
+	}
+	if a.deadline == clock.Never { // Nothing was ever sent.
+		c.endAttachment(a, ErrClosed)
+		return
+	}
+	a.closure, a.renewAt = &closure{}, clock.Never
+	a.closure.call = call{core: c, operation: a.closure, attachment: a}
+	a.commands.moveToBack(&a.closure.call)
+	c.transmit(&a.closure.call)
+}
+
+// closure is the CLOSE_SESSION command of one attachment.
+type closure struct {
+	call
+	groups []*closeGroup
+}
+
+func (c *closure) buildRequest() *meridianv1.Request {
+	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, Namespace: c.attachment.namespace}
+}
+
+func (c *closure) handleResponse(response *meridianv1.Response) {
+	// Whatever refused an unconfirmed attachment's commands also refuses its close.
+	if c.attachment.isConfirmed() {
+		c.reportToGroups(GetResponseError(response))
+	}
+	c.core.endAttachment(c.attachment, ErrClosed)
+}
+
+func (c *closure) handleUnavailable(error) bool {
+	// An unconfirmed attachment gave the caller no lock, so the caller does not
+	// wait for an owner that was never reached.
+	if !c.attachment.isConfirmed() {
+		c.reportToGroups(nil)
+	}
+	return true
+}
+
+func (c *closure) handleAttachmentEnd(cause error) {
+	c.finish(nil)
+	if errors.Is(cause, errDeadlinePassed) {
+		c.reportToGroups(errCloseUnanswered)
+	} else {
+		c.reportToGroups(nil)
+	}
+}
+
+func (c *closure) reportToGroups(err error) {
+	for _, group := range c.groups {
+		group.addResult(c.core, err)
+	}
+	c.groups = nil
+}

@@ -1,0 +1,54 @@
+package clientcore
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// Query is a request that needs no session and has one response: GET,
+// VALIDATE_TOKEN, LIST, FORCE_RELEASE, PING or ADMIN.
+type Query struct {
+	// Request belongs to the core until the query completes.
+	Request *meridianv1.Request
+	// WaitForAvailability retries instead of reporting ErrUnavailable or
+	// ErrResourceExhausted.
+	WaitForAvailability bool
+
+	// The results, set on success.
+	State        *meridianv1.LockState
+	Page         *meridianv1.ListPage
+	Admin        *meridianv1.AdminResponse
+	Capabilities []string
+	// ValidUntil is the instant before which a validated token cannot expire.
+	ValidUntil clock.Instant
+
+	call
+}
+
+// StartQuery sends query.Request. done receives nil if the status is OK.
+func (c *Core) StartQuery(query *Query, done Handler) {
+	query.call = call{core: c, operation: query, done: done}
+	if c.admitCall(&query.call) {
+		c.transmit(&query.call)
+	}
+}
+
+// Cancel fails the query with cause, unless it has a result.
+func (q *Query) Cancel(cause error) { q.finish(cause) }
+
+func (q *Query) buildRequest() *meridianv1.Request { return q.Request }
+
+func (q *Query) handleResponse(response *meridianv1.Response) {
+	if response.Status == meridianv1.Status_STATUS_OK {
+		q.State, q.Page, q.Admin, q.Capabilities = response.State, response.Page, response.Admin, response.Capabilities
+		q.ValidUntil = q.sentAt.Add(clock.FromMilliseconds(response.ValidityMs))
+	}
+	q.finish(GetResponseError(response))
+}
+
+func (q *Query) handleUnavailable(err error) bool {
+	if !q.WaitForAvailability {
+		q.finish(err)
+	}
+	return q.WaitForAvailability
+}

@@ -1,0 +1,143 @@
+package gatewaylink
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/netio"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// maxRetainedBufferSize bounds each write buffer that is kept after a burst.
+	maxRetainedBufferSize = 256 << 10
+	// After delayedAcknowledgementTimeout without a write, Linux may have gone back
+	// to acknowledging each response in a packet of its own.
+	delayedAcknowledgementTimeout = 40 * time.Millisecond
+)
+
+// connection is one connection to a gateway, with a reader and a writer goroutine.
+type connection struct {
+	region  string
+	isLocal bool
+	// socket is what is closed: closing a TLS stream can block.
+	socket net.Conn
+	// direct is the layer beneath TLS, or nil if socket is not a plain TCP or Unix socket.
+	direct *netio.Conn
+	stream net.Conn
+	frames *protocol.FrameReader
+
+	// Link.mutex guards the fields below.
+	liveness    liveness
+	outputReady sync.Cond
+	// While isWriting, the writer goroutine owns stream's output and both buffers.
+	isWriting               bool
+	itemBuffer, frameBuffer []byte
+}
+
+// adoptConnection makes next the client's connection. The caller holds the mutex.
+func (l *Link) adoptConnection(next *connection) {
+	l.closeConnection()
+	l.connection = next
+	l.hooks.PrepareConnection(next.isLocal)
+	l.core.SetConnected(clock.Now())
+	next.outputReady.L, next.liveness.lastSentAt = l.mutex, l.core.Now()
+	go l.readResponses(next)
+	go l.writeRequests(next)
+}
+
+// dropConnection closes the connection and dials a new one, unless the client is
+// closed. The caller holds the mutex.
+func (l *Link) dropConnection(cause error) {
+	l.closeConnection()
+	l.core.SetDisconnected(cause)
+	l.startDialing()
+}
+
+func (l *Link) closeConnection() {
+	if l.connection != nil {
+		l.connection.socket.Close()
+		l.connection.outputReady.Signal()
+		l.connection = nil
+	}
+}
+
+func (l *Link) readResponses(connection *connection) {
+	for {
+		payload, err := connection.frames.ReadFrame()
+		l.mutex.Lock()
+		if l.connection != connection {
+			l.mutex.Unlock()
+			return
+		}
+		if err == nil {
+			err = l.core.Receive(clock.Now(), payload)
+		}
+		if err != nil {
+			l.dropConnection(err)
+			l.endUpdate()
+			return
+		}
+		connection.liveness.recordReceive(l.core.Now(), l.core.IsAwaitingResponse())
+		l.hooks.FinishReceive()
+		l.mutex.Unlock()
+	}
+}
+
+// startWrite sends the core's output, and never blocks. The caller holds the mutex.
+//
+// If no response is expected, the caller writes, which saves waking a thread.
+// Otherwise more requests are likely to follow, and the writer joins them.
+func (l *Link) startWrite(connection *connection) {
+	now := l.core.Now()
+	if connection.direct != nil && connection.liveness.state == livenessIdle && !connection.isWriting {
+		if !connection.isLocal && now.Sub(connection.liveness.lastSentAt) >= delayedAcknowledgementTimeout {
+			connection.direct.DelayAcknowledgements() // A release then acknowledges its grant.
+		}
+		frames := connection.encodeFrames(l.core.TakeOutput(connection.itemBuffer))
+		if !connection.direct.TryWriteThrough(connection.stream, frames) {
+			l.core.SendPing() // The writer sends the rest ahead of it.
+		}
+	}
+	connection.liveness.recordSend(now)
+	if l.core.HasOutput() {
+		connection.outputReady.Signal()
+	}
+}
+
+// writeRequests sends, in each write, all that was queued during the previous one.
+func (l *Link) writeRequests(connection *connection) {
+	l.mutex.Lock()
+	defer l.endUpdate()
+	for l.connection == connection {
+		if !l.core.HasOutput() {
+			connection.outputReady.Wait()
+			continue
+		}
+		items := l.core.TakeOutput(connection.itemBuffer)
+		connection.liveness.recordSend(l.core.Now())
+		connection.isWriting = true
+		l.mutex.Unlock()
+
+		_, err := connection.stream.Write(connection.encodeFrames(items))
+
+		l.mutex.Lock()
+		connection.isWriting = false
+		if err != nil && l.connection == connection {
+			l.dropConnection(err)
+		}
+	}
+}
+
+// encodeFrames returns frames that are valid until the next call, and keeps items
+// as the core's next buffer.
+func (c *connection) encodeFrames(items []byte) []byte {
+	frames := protocol.AppendItemFrames(c.frameBuffer[:0], items)
+	c.itemBuffer, c.frameBuffer = items, frames
+	if cap(items) > maxRetainedBufferSize {
+		c.itemBuffer, c.frameBuffer = nil, nil
+	}
+	return frames
+}

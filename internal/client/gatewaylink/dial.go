@@ -1,0 +1,185 @@
+package gatewaylink
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/platform/netio"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// initialSilenceTimeout is how long an address may take to accept a connection,
+// and then to send its first byte, before the next address is tried.
+const initialSilenceTimeout = 500 * time.Millisecond
+
+var (
+	errSilentAddress = errors.New("no response")
+	// ErrCertificateRejected needs an operator, so no call waits for it to pass.
+	ErrCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
+)
+
+// dialer opens a client's connections, one attempt at a time. Concurrent attempts
+// would multiply the handshakes of gateways that are slow because of handshakes.
+// It is not safe for concurrent use.
+type dialer struct {
+	config   Config
+	resolver addressResolver
+	// requiredCapability, unless it is empty, excludes the gateways that lack it.
+	requiredCapability string
+}
+
+// dialAnyAddress returns the first connection that answers. It tries every address
+// once. Until DialTimeout has passed it then repeats the silent ones, with twice
+// the timeout in each round, in case the network is slow.
+func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
+	addresses, lookupErr := d.resolver.listAddresses(ctx)
+	errs := make([]error, len(addresses))
+	repeatUntil := time.Now().Add(d.config.DialTimeout)
+	needsAttempt := func(err error) bool {
+		return err == nil || errors.Is(err, errSilentAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
+	}
+	for silenceTimeout := initialSilenceTimeout; slices.ContainsFunc(errs, needsAttempt); silenceTimeout *= 2 {
+		for index, address := range addresses {
+			if !needsAttempt(errs[index]) {
+				continue
+			}
+			connection, err := d.dialAddress(ctx, address, silenceTimeout)
+			if err == nil {
+				d.resolver.lastConnected = address
+				return connection, nil
+			}
+			errs[index] = fmt.Errorf("%s: %w", address, err)
+		}
+	}
+	if lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) }) {
+		errs = append(errs, ErrCertificateRejected)
+	}
+	return nil, errors.Join(append(errs, lookupErr)...)
+}
+
+// isAuthenticationFailure reports that one side has rejected the other's certificate.
+func isAuthenticationFailure(err error) bool {
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	// crypto/tls has no exported type for an alert that it receives.
+	alert, isNetworkError := errors.AsType[*net.OpError](err)
+	return isUnverified || isNetworkError && alert.Op == "remote error"
+}
+
+// dialAddress fails with errSilentAddress if the gateway may be dead. One that has
+// sent a byte is running, and has all of DialTimeout to reach this client's handshake.
+func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenceTimeout time.Duration) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.config.DialTimeout)
+	defer cancel()
+	socket, err := d.openSocket(ctx, address, silenceTimeout)
+	if err != nil {
+		return nil, err
+	}
+	wrapped := netio.WrapConn(socket)
+	connection := &connection{socket: socket, isLocal: address.isLocal(), stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
+	connection.direct, _ = wrapped.(*netio.Conn)
+	if d.config.TLS != nil && !address.isLocal() {
+		tlsConfig := d.config.TLS.Clone()
+		if tlsConfig.ServerName == "" {
+			tlsConfig.ServerName, _, _ = net.SplitHostPort(address.endpoint)
+		}
+		connection.stream = tls.Client(connection.stream, tlsConfig)
+	}
+	connection.frames = protocol.NewFrameReader(connection.stream, protocol.MaxFrameSize)
+
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	err = connection.performHandshake(d.requiredCapability)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		socket.Close()
+		if d.config.TLS == nil && !address.isLocal() && ctx.Err() == nil && !errors.Is(err, errSilentAddress) {
+			err = fmt.Errorf("%w (this client has no TLS configuration)", err)
+		}
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return connection, nil
+}
+
+func (d *dialer) openSocket(ctx context.Context, address gatewayAddress, timeout time.Duration) (net.Conn, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	network, target := "tcp", address.resolved
+	if path, isLocal := CutSocketPath(target); isLocal {
+		network, target = "unix", path
+	}
+	socket, err := d.config.DialContext(ctx, network, target)
+	if err != nil && !time.Now().Before(deadline) {
+		err = fmt.Errorf("%w for %s", errSilentAddress, timeout)
+	}
+	return socket, err
+}
+
+// firstByteConn fails its first Read with errSilentAddress after timeout.
+type firstByteConn struct {
+	net.Conn
+	// timeout is 0 after the first Read.
+	timeout time.Duration
+}
+
+func (c *firstByteConn) Read(data []byte) (int, error) {
+	if c.timeout == 0 {
+		return c.Conn.Read(data)
+	}
+	// On a socket without deadlines, DialTimeout still ends the attempt.
+	_ = c.SetReadDeadline(time.Now().Add(c.timeout))
+	size, err := c.Conn.Read(data)
+	_ = c.SetReadDeadline(time.Time{})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("%w for %s", errSilentAddress, c.timeout)
+	}
+	c.timeout = 0
+	return size, err
+}
+
+// performHandshake exchanges prefaces and a PING, which proves that the gateway
+// process is running and has accepted the client.
+func (c *connection) performHandshake(requiredCapability string) error {
+	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, ListCapabilities: requiredCapability != ""}
+	handshake := protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), protocol.AppendItem(nil, ping))
+	if _, err := c.stream.Write(handshake); err != nil {
+		return err
+	}
+	if err := protocol.ReadPreface(c.stream, protocol.ClientMagic); err != nil {
+		return err
+	}
+	for {
+		var frame meridianv1.ResponseFrame
+		payload, err := c.frames.ReadFrame()
+		if err == nil {
+			err = frame.UnmarshalVT(payload)
+		}
+		if err != nil {
+			return fmt.Errorf("read the response to PING: %w", err)
+		}
+		for _, response := range frame.Responses {
+			if err := clientcore.GetResponseError(response); err != nil {
+				return err
+			}
+			if response.Id == ping.Id {
+				if ping.ListCapabilities && !slices.Contains(response.Capabilities, requiredCapability) {
+					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
+				}
+				c.region = response.Message
+				return nil
+			}
+		}
+	}
+}

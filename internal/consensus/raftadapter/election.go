@@ -1,0 +1,154 @@
+package raftadapter
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	heartbeatsPerTimeout = 6
+	// heartbeatsPerCandidate separates the first campaigns of members that start together.
+	heartbeatsPerCandidate = 2
+	// maxCampaignBackoff multiplies the timeout, for disks that need longer
+	// than one timeout to sync a vote.
+	maxCampaignBackoff = 16
+)
+
+// electionState replaces the library's election timer, which counts ticks and
+// draws from crypto/rand, so it could not be replayed. Only a leader is ticked.
+type electionState struct {
+	campaignAt          clock.Instant
+	lastLeaderContactAt clock.Instant
+	lastHeartbeatAt     clock.Instant
+	lastTickAt          clock.Instant
+	// resumedAt is the first tick after a pause of more than one quorum check interval.
+	resumedAt clock.Instant
+	// retriesEndAt is 0 once the member has seen a leader or an election.
+	retriesEndAt      clock.Instant
+	failedCampaigns   int
+	leaderChangeCount uint64
+}
+
+// HeartbeatInterval returns the time between a leader's heartbeats.
+func (n *Node) HeartbeatInterval() time.Duration {
+	return n.options.ElectionTimeout / heartbeatsPerTimeout
+}
+
+// LastLeaderContactAt returns when the node last led or heard from a leader.
+func (n *Node) LastLeaderContactAt() clock.Instant { return n.election.lastLeaderContactAt }
+
+// LeaderChangeCount returns how often the node has learned of a leader.
+func (n *Node) LeaderChangeCount() uint64 { return n.election.leaderChangeCount }
+
+// StartElectionTimer schedules the first campaigns of a member that has just become
+// active, after those of betterCandidateCount others. They wait for no timeout: where
+// there is a leader, its followers refuse the pre-vote. They are repeated for one
+// timeout, because the other members may become active later.
+func (n *Node) StartElectionTimer(betterCandidateCount int) {
+	now := n.environment.Now()
+	if n.options.CampaignsLast {
+		betterCandidateCount += heartbeatsPerTimeout / heartbeatsPerCandidate
+	}
+	n.election.lastLeaderContactAt = now
+	n.election.campaignAt = now.Add(time.Duration(betterCandidateCount*heartbeatsPerCandidate) * n.HeartbeatInterval())
+	n.election.retriesEndAt = n.election.campaignAt.Add(n.options.ElectionTimeout)
+}
+
+func (n *Node) resetElectionTimer(now clock.Instant) {
+	timeout := n.options.ElectionTimeout * time.Duration(min(max(n.election.failedCampaigns-1, 1), maxCampaignBackoff))
+	delay := timeout + time.Duration(n.environment.Random().Int64N(int64(timeout/2)))
+	if n.options.CampaignsLast {
+		delay += timeout
+	}
+	n.election.campaignAt, n.election.retriesEndAt = now.Add(delay), 0
+}
+
+func (n *Node) recordLeaderContact(message *raftpb.Message) {
+	if raftlog.Term(message.GetTerm()) >= n.hardState.Term {
+		n.election.lastLeaderContactAt = n.environment.Now()
+		n.resetElectionTimer(n.election.lastLeaderContactAt)
+	}
+}
+
+// observeElection is called when the soft state has changed from previous.
+func (n *Node) observeElection(previous raft.SoftState) {
+	if n.Role() == RoleCandidate {
+		n.election.failedCampaigns++
+	}
+	if n.Role() == RoleCandidate || previous.RaftState == RoleLeader {
+		n.resetElectionTimer(n.environment.Now())
+	}
+	if n.LeaderID() != previous.Lead && n.LeaderID() != raft.None {
+		n.election.leaderChangeCount++
+		n.election.failedCampaigns = 0
+	}
+}
+
+// getQuorumCheckInterval returns the duration of the library's ElectionTick.
+func (n *Node) getQuorumCheckInterval() time.Duration { return 2 * n.options.ElectionTimeout }
+
+// hasJustResumed reports whether a leader was paused, and may not have checked its
+// quorum since. The first check after a pause counts responses from before it.
+func (n *Node) hasJustResumed() bool {
+	now, interval := n.environment.Now(), n.getQuorumCheckInterval()
+	return now.Sub(n.election.lastTickAt) > interval || now.Sub(n.election.resumedAt) <= 3*interval
+}
+
+// TickElection sends a leader's heartbeats, or starts a campaign that is due.
+// isWriting delays the campaign, and mayCampaign must be true for it. The result
+// reports that the process itself did not run for half an election timeout.
+func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (wasPaused bool) {
+	timeout := n.options.ElectionTimeout
+	wasPaused = now.Sub(n.election.lastTickAt) > timeout/2
+	if now.Sub(n.election.lastTickAt) > n.getQuorumCheckInterval() && n.Role() == RoleLeader {
+		n.election.resumedAt = now
+	}
+	n.election.lastTickAt = now
+
+	if n.Role() == RoleLeader {
+		n.election.lastLeaderContactAt = now
+		if now.Sub(n.election.lastHeartbeatAt) >= n.HeartbeatInterval()-actor.TickInterval/2 {
+			n.election.lastHeartbeatAt = now
+			n.raw.Tick()
+		}
+		return wasPaused
+	}
+	if wasPaused {
+		// The leader's heartbeats may still be in the socket buffer.
+		return true
+	}
+	if now.Sub(n.election.lastLeaderContactAt) > timeout*3/4 {
+		// A follower that remembers a leader refuses every vote.
+		_ = n.raw.ForgetLeader()
+	}
+	if now >= n.election.campaignAt && !isWriting {
+		if now < n.election.retriesEndAt {
+			n.election.campaignAt = now.Add(n.HeartbeatInterval())
+		} else {
+			n.resetElectionTimer(now)
+		}
+		if mayCampaign {
+			_ = n.raw.Campaign() // A learner ignores it.
+		}
+	}
+	return false
+}
+
+// TransferLeadership starts a leader's handover to the member that selectSuccessor
+// returns, unless that is 0. It reports whether a handover is in progress.
+func (n *Node) TransferLeadership(selectSuccessor func() uint64) bool {
+	if status := n.raw.BasicStatus(); status.RaftState != RoleLeader || status.LeadTransferee != raft.None {
+		return status.LeadTransferee != raft.None
+	}
+	successor := selectSuccessor()
+	if successor != raft.None {
+		n.raw.TransferLeader(successor)
+	}
+	return successor != raft.None
+}

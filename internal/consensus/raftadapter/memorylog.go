@@ -1,0 +1,120 @@
+package raftadapter
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+)
+
+// entryOverhead approximates an entry's memory beyond its data.
+const entryOverhead = 128
+
+func getEntrySize(entry *raftpb.Entry) int { return len(entry.GetData()) + entryOverhead }
+
+func getEntryPosition(entry *raftpb.Entry) raftlog.Position {
+	return raftlog.NewPosition(entry.GetTerm(), entry.GetIndex())
+}
+
+// memoryLog is the raft.Storage: the tail of the log, including entries whose
+// write is still in progress. The disk is read only at startup.
+type memoryLog struct {
+	// compacted is the position of the entry before entries[0].
+	compacted raftlog.Position
+	entries   []*raftpb.Entry
+	size      int
+
+	// hardState and confState are read only when the Raft state machine starts.
+	hardState *raftpb.HardState
+	confState *raftpb.ConfState
+
+	// outgoingSnapshot is built when isSnapshotRequested is set, and used once.
+	outgoingSnapshot    *raftpb.Snapshot
+	isSnapshotRequested bool
+}
+
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return l.hardState, l.confState, nil
+}
+
+func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low < l.getFirstIndex() {
+		return nil, raft.ErrCompacted
+	}
+	entries := l.entries[low-l.getFirstIndex() : high-l.getFirstIndex()]
+	size := uint64(0)
+	for i, entry := range entries {
+		if size += uint64(getEntrySize(entry)); size > maxSize && i > 0 {
+			return entries[:i:i], nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+func (l *memoryLog) Term(index uint64) (uint64, error) {
+	switch index := raftlog.Index(index); {
+	case index < l.compacted.Index:
+		return 0, raft.ErrCompacted
+	case index == l.compacted.Index:
+		return uint64(l.compacted.Term), nil
+	case index > l.getLastPosition().Index:
+		return 0, raft.ErrUnavailable
+	default:
+		return l.entries[index-l.compacted.Index-1].GetTerm(), nil
+	}
+}
+
+func (l *memoryLog) LastIndex() (uint64, error) { return uint64(l.getLastPosition().Index), nil }
+
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.getFirstIndex(), nil }
+
+func (l *memoryLog) getFirstIndex() uint64 { return uint64(l.compacted.Index) + 1 }
+
+func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	snapshot := l.outgoingSnapshot
+	l.outgoingSnapshot = nil
+	l.isSnapshotRequested = snapshot == nil
+	if snapshot == nil {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return snapshot, nil
+}
+
+func (l *memoryLog) getLastPosition() raftlog.Position {
+	if len(l.entries) == 0 {
+		return l.compacted
+	}
+	return getEntryPosition(l.entries[len(l.entries)-1])
+}
+
+// appendEntries replaces the entries at and after entries[0].
+func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if keptCount := int(entries[0].GetIndex() - l.getFirstIndex()); keptCount < len(l.entries) {
+		for _, entry := range l.entries[keptCount:] {
+			l.size -= getEntrySize(entry)
+		}
+		// Clipped, because unsent messages may share the replaced elements.
+		l.entries = slices.Clip(l.entries[:keptCount])
+	}
+	for _, entry := range entries {
+		l.size += getEntrySize(entry)
+	}
+	l.entries = append(l.entries, entries...)
+}
+
+// compact drops entries up to maxIndex while the log exceeds retainedSize. No
+// unsent message may exist.
+func (l *memoryLog) compact(maxIndex raftlog.Index, retainedSize int) {
+	for l.size > retainedSize && l.compacted.Index < maxIndex {
+		first := l.entries[0]
+		l.compacted = getEntryPosition(first)
+		l.size -= getEntrySize(first)
+		l.entries[0] = nil
+		l.entries = l.entries[1:]
+	}
+}

@@ -1,0 +1,219 @@
+package recovery
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// The reasons for which Attest fails.
+var (
+	ErrJoining   = errors.New("its disk is empty or belongs to a replaced member, so it can only rejoin through a leader")
+	ErrHasLeader = errors.New("its group has a leader, so it recovers by itself")
+)
+
+// Options describes a Machine.
+type Options struct {
+	// Node is the name of this node.
+	Node                           string
+	Random                         *rand.Rand
+	ElectionTimeout, QueryInterval time.Duration
+	// Marker is that of the last SaveMarker action, if the disk has reached it.
+	Marker Marker
+}
+
+// Machine is the recovery of one start of a member. It is not safe for concurrent use.
+type Machine struct {
+	options Options
+	// startID is random, and identifies this start of the member.
+	startID  uint64
+	isActive bool
+	// hasMarker is false from the loss of a marker until the next activation.
+	hasMarker bool
+	marker    Marker
+	// provenTerm is the last term whose leader was seen with a proven history.
+	provenTerm raftlog.Term
+	// hasStartedTimeline is set from activateUnproven until the history is proven.
+	hasStartedTimeline bool
+	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
+	reportedMembership Membership
+	reportedCommitted  CommittedEntry
+	round              round
+	// leaderExpiresAt is when the last reply of a leader no longer shows that there is one.
+	leaderExpiresAt clock.Instant
+	// joinRequestID identifies the outstanding JoinRequest, or is 0.
+	joinRequestID uint64
+	// campaigns has each node's latest request for a vote.
+	campaigns             map[string]campaign
+	exchangedAt           map[string]clock.Instant
+	nextDuplicateReportAt clock.Instant
+
+	actions []Action
+}
+
+// New returns the machine of an inactive member.
+func New(options Options) *Machine {
+	m := &Machine{
+		options: options, startID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
+		campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
+	}
+	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.startID
+	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)
+	m.startRound()
+	return m
+}
+
+// StartID returns a random value that identifies this start of the member.
+func (m *Machine) StartID() uint64 { return m.startID }
+
+// IsActive reports whether the member may send and receive Raft messages.
+func (m *Machine) IsActive() bool { return m.isActive }
+
+// IsRecovering reports whether a possible loss of data still restricts the member.
+func (m *Machine) IsRecovering(local Local) bool { return !m.isActive || !m.MayCampaign(local) }
+
+// IsJoining reports whether only a leader can make this node a usable member.
+func (m *Machine) IsJoining(local Local) bool { return m.FindSelf(local) == nil || local.hasEmptyLog() }
+
+// FindSelf returns this member in the newest known membership, or nil.
+func (m *Machine) FindSelf(local Local) *Member {
+	return m.getNewestMembership(local).findID(local.MemberID)
+}
+
+// Tick queries the group while the member is inactive or has no leader: its ID
+// may have been removed, or its vote floor may have become unreachable.
+func (m *Machine) Tick(local Local, now clock.Instant) []Action {
+	m.nextDuplicateReportAt = min(m.nextDuplicateReportAt, now.Add(duplicateReportInterval))
+	// A starting member first applies its own log, which names its group and the members.
+	if !m.isActive && local.Applied.Index < local.Commit || m.resumeFromMarker(local) {
+		return m.takeActions()
+	}
+	needsReplies := !m.isActive || now.Sub(local.LastLeaderContactAt) >= 2*m.options.ElectionTimeout
+	if needsReplies && now.Sub(m.round.lastQueryAt) >= m.options.QueryInterval {
+		m.completeRound(local, now)
+		m.sendQuery(now)
+	}
+	return m.takeActions()
+}
+
+// ReceiveQuery answers the node called from, even while this member is inactive.
+func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, query Query) []Action {
+	m.learnIncarnations(query.Incarnations, now) // Guard INCARNATION_ROUNDS
+	membership := m.getNewestMembership(local)
+	if !local.hasEmptyLog() {
+		membership.Lineage = local.Membership.Lineage
+	}
+	m.addAction(SendReply{from, Reply{
+		Nonce:        query.Nonce,
+		Term:         local.Term,
+		Last:         getReportedPosition(local),
+		Membership:   membership,
+		Committed:    m.getNewestCommitted(local),
+		IsLeader:     local.IsLeader && m.isActive,
+		StartID:      m.startID,
+		Proof:        m.getProof(local),
+		Incarnations: maps.Clone(m.marker.Incarnations),
+	}})
+	return m.takeActions()
+}
+
+// ReceiveReply handles the answer of the node called from.
+func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, reply Reply) []Action {
+	m.checkNonce(reply.Nonce, from, now)
+	if reply.Nonce == m.round.nonce {
+		m.learnIncarnations(reply.Incarnations, now)
+	}
+	// A member that has just learned that it is superseded is in a new round.
+	if reply.Nonce != m.round.nonce {
+		return m.takeActions()
+	}
+	m.round.replies[from] = reply
+	if reply.IsLeader {
+		m.leaderExpiresAt = now.Add(m.options.ElectionTimeout)
+	}
+	// A node without a log passes on what it has heard, possibly from an earlier initialization.
+	correctsLineage := reply.Membership.Lineage != m.reportedMembership.Lineage && (reply.IsLeader || local.Membership.Lineage != 0 && reply.Membership.Lineage != 0)
+	if correctsLineage || m.reportedCommitted.Position.IsBehind(reply.Committed.Position) {
+		m.reportedCommitted, m.reportedMembership = reply.Committed, reply.Membership
+	}
+	m.adoptCommitIndex(local)
+	if !m.resumeFromMarker(local) && !m.completeRejoin(local) {
+		m.completeRound(local, now)
+		if reply.IsLeader && m.needsRejoin(local, now) {
+			m.requestRejoin(local, now, from, reply.Term)
+		}
+	}
+	return m.takeActions()
+}
+
+// learnIncarnations repeats an inactive member's query at once if known has made a reply obsolete.
+func (m *Machine) learnIncarnations(known Incarnations, now clock.Instant) {
+	if m.mergeIncarnations(known) && !m.isActive && len(m.round.replies) > 0 {
+		m.sendQuery(now)
+	}
+}
+
+// Attest ends a recovery on an operator's word, without the missing members. The
+// word may be false, so the history is then unproven. The member has no vote floor:
+// the log that reaches it may be gone.
+func (m *Machine) Attest(local Local, now clock.Instant) ([]Action, error) {
+	if m.IsJoining(local) {
+		return nil, ErrJoining
+	}
+	if m.IsRecovering(local) {
+		if local.HasLeader || now < m.leaderExpiresAt {
+			return nil, ErrHasLeader
+		}
+		m.beginIncarnation(m.drawNextTimelineTerm(local))
+		m.activateUnproven(RuleAttestation, local, raftlog.Position{})
+	}
+	return m.takeActions(), nil
+}
+
+func (m *Machine) activate(rule Rule, memberID uint64, term raftlog.Term, floor raftlog.Position) {
+	m.isActive, m.hasMarker = true, true
+	m.marker.AdoptedTerm, m.marker.VoteFloor = max(m.marker.AdoptedTerm, term), floor // Guard ADOPT_TERM
+	m.CancelRejoin()
+	m.saveMarker()
+	m.addAction(Activate{rule, memberID, m.marker.AdoptedTerm})
+}
+
+func (m *Machine) addAction(action Action) { m.actions = append(m.actions, action) }
+
+func (m *Machine) takeActions() (actions []Action) {
+	actions, m.actions = m.actions, nil
+	return actions
+}
+
+// isReportNewer reports whether reportedCommitted continues the member's own log.
+func (m *Machine) isReportNewer(local Local) bool {
+	lineage := local.Membership.Lineage
+	return local.Applied.IsBehind(m.reportedCommitted.Position) && (lineage == 0 || lineage == m.reportedMembership.Lineage)
+}
+
+func (m *Machine) getNewestMembership(local Local) Membership {
+	if m.reportedMembership.Index > local.Membership.Index && m.isReportNewer(local) {
+		return m.reportedMembership
+	}
+	return local.Membership
+}
+
+func (m *Machine) getNewestCommitted(local Local) CommittedEntry {
+	if m.isReportNewer(local) {
+		return m.reportedCommitted
+	}
+	return CommittedEntry{local.Applied, local.Term}
+}
+
+// adoptCommitIndex lets a leaderless member apply a membership change that another
+// node has applied. It could otherwise wait forever for the vote of a member that
+// knows of its own removal.
+func (m *Machine) adoptCommitIndex(local Local) {
+	if !local.HasLeader && m.getNewestMembership(local).Index > local.Membership.Index && m.reportedCommitted.Position.Index > local.Commit {
+		m.addAction(AdoptCommit{m.reportedCommitted})
+	}
+}

@@ -1,0 +1,195 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// FoundingIndex is the log index of a group's first snapshot.
+const FoundingIndex = 1
+
+// Member is one entry of a Membership.
+type Member struct {
+	ID        uint64
+	Node      string
+	IsLearner bool
+	// RejoinRequestID names the member's last JoinRequest, and RejoinTerm is the
+	// term of the entry that recorded it.
+	RejoinRequestID uint64
+	RejoinTerm      raftlog.Term
+}
+
+// Membership is a group's committed list of members. It is zero on an empty disk.
+type Membership struct {
+	// Index is that of the last change.
+	Index   raftlog.Index
+	Members []Member
+	// FoundingHash is passed on to other nodes, and not interpreted.
+	FoundingHash uint64
+	// Lineage identifies one initialization of the group. It is 0 until a leader has set it.
+	Lineage uint64
+}
+
+func (m Membership) findMember(matches func(Member) bool) *Member {
+	if index := slices.IndexFunc(m.Members, matches); index >= 0 {
+		return &m.Members[index]
+	}
+	return nil
+}
+
+func (m Membership) findID(id uint64) *Member {
+	return m.findMember(func(member Member) bool { return member.ID == id })
+}
+
+// HasMajority reports whether the nodes that match are a majority of the voters.
+func (m Membership) HasMajority(matches func(node string) bool) bool {
+	var voterCount, matchCount int
+	for _, member := range m.Members {
+		if !member.IsLearner {
+			voterCount++
+			if matches(member.Node) {
+				matchCount++
+			}
+		}
+	}
+	return 2*matchCount > voterCount
+}
+
+// Local describes the member at the time of an input.
+type Local struct {
+	// MemberID is 0 on an empty disk.
+	MemberID uint64
+	Term     raftlog.Term
+	Commit   raftlog.Index
+	// Last includes unsynced entries.
+	Last, Applied raftlog.Position
+	// Membership is the applied one.
+	Membership          Membership
+	IsLeader, HasLeader bool
+	LastLeaderContactAt clock.Instant
+}
+
+func (l Local) hasEmptyLog() bool { return l.Applied.Index == 0 }
+
+// Query asks a member for the state that the sender may have acknowledged and lost.
+type Query struct {
+	// Nonce identifies the round.
+	Nonce        uint64
+	Incarnations Incarnations
+}
+
+// Proof is what a member knows that it remembers. The values are those of the peer protocol.
+type Proof int
+
+const (
+	// ProofUnknown is from a release without markers. It keeps no incarnations, and
+	// counts as current, as that release assumed.
+	ProofUnknown Proof = iota
+	// ProofNone is that of a member without a marker.
+	ProofNone
+	// ProofIncarnations covers the incarnations that the member has acknowledged.
+	ProofIncarnations
+	// ProofCurrent also covers every committed entry that the member has acknowledged.
+	ProofCurrent
+)
+
+// Reply answers a Query.
+type Reply struct {
+	Nonce uint64
+	// Term covers every message that the sender has sent, and Last every entry
+	// that it has helped to commit.
+	Term raftlog.Term
+	Last raftlog.Position
+	// Membership and Committed are the newest that the sender has applied or heard of.
+	Membership Membership
+	Committed  CommittedEntry
+	IsLeader   bool
+	StartID    uint64
+	Proof      Proof
+	// Incarnations include those of the Query.
+	Incarnations Incarnations
+}
+
+// CommittedEntry is an entry that was committed in CommitTerm or an earlier term.
+type CommittedEntry struct {
+	Position   raftlog.Position
+	CommitTerm raftlog.Term
+}
+
+// JoinRequest asks a leader whose membership is at MembershipIndex to commit a
+// membership that names RequestID.
+type JoinRequest struct {
+	RequestID       uint64
+	MembershipIndex raftlog.Index
+	Incarnation     Incarnation
+}
+
+// Action is an output of the Machine. The member performs the actions in order.
+type Action interface{ isAction() }
+
+// SendQuery sends Query to the node To, or to every other node of the group if To is empty.
+type SendQuery struct {
+	To    string
+	Query Query
+}
+
+// SendReply sends Reply to the node To.
+type SendReply struct {
+	To    string
+	Reply Reply
+}
+
+// SendJoinRequest sends Request to the node To.
+type SendJoinRequest struct {
+	To      string
+	Request JoinRequest
+}
+
+// Rule names the reason that a member may take part in Raft.
+type Rule string
+
+// The rules of the package comment.
+const (
+	RuleMarker          Rule = "the disk has reached its marker"
+	RuleAllReplies      Rule = "every member replied"
+	RuleRejoin          Rule = "the group committed a rejoin entry"
+	RuleAttestation     Rule = "an operator attested the disk"
+	RuleUnknownTimeline Rule = "the term is from a timeline that this log lacks"
+)
+
+// Activate makes the member a follower with MemberID that casts no new vote in any
+// term up to Term.
+type Activate struct {
+	Rule     Rule
+	MemberID uint64
+	Term     raftlog.Term
+}
+
+// AdoptCommit raises the commit index to Entry if the log has that entry, and the
+// term to Entry.CommitTerm with it.
+type AdoptCommit struct{ Entry CommittedEntry }
+
+// SaveMarker replaces what the next start receives in Options.Marker.
+type SaveMarker struct{ Marker Marker }
+
+// Deactivate reports that the member is superseded by a later incarnation. It ends
+// its leadership or campaign, and drops its unsent votes and acknowledgements.
+type Deactivate struct{}
+
+// AbandonCampaign ends a campaign, which may have counted a superseded member's vote.
+type AbandonCampaign struct{}
+
+// ReportDuplicate reports that Witness has had a query from another process with this node's name.
+type ReportDuplicate struct{ Witness string }
+
+func (SaveMarker) isAction()      {}
+func (Deactivate) isAction()      {}
+func (AbandonCampaign) isAction() {}
+func (ReportDuplicate) isAction() {}
+func (SendQuery) isAction()       {}
+func (SendReply) isAction()       {}
+func (SendJoinRequest) isAction() {}
+func (Activate) isAction()        {}
+func (AdoptCommit) isAction()     {}

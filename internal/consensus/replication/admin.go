@@ -1,0 +1,150 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+var errUnknownNode = errors.New("unknown node")
+
+// HandleAdminCall forwards a call that is for the leader, and answers the
+// actions that concern consensus. If it reports false, the caller must answer.
+// A call that cannot be served yet is dropped, and its gateway sends it again.
+func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
+	if call.Request.GetNode() == "" && !m.isLeader {
+		if leader := m.Leader(); leader != "" && !call.Forwarded {
+			forwarded := call.CloneVT()
+			forwarded.Forwarded = true
+			m.environment.Send(&peerpb.Envelope{To: leader, ToRole: m.options.Role, Body: &peerpb.Envelope_AdminCall{AdminCall: forwarded}})
+		}
+		return true
+	}
+	if precondition := m.getPrecondition(call.Request); precondition != 0 && call.Precondition == 0 {
+		m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Precondition: precondition})
+		return true
+	}
+
+	var err error
+	switch action := call.Request.GetAction().(type) {
+	case *meridianv1.AdminRequest_AddMember:
+		err = m.addNode(call, action.AddMember.GetNode())
+	case *meridianv1.AdminRequest_RemoveMember:
+		err = m.removeNode(call, action.RemoveMember.GetNode())
+	case *meridianv1.AdminRequest_TransferLeadership:
+		err = m.transferLeadershipTo(call, action.TransferLeadership.GetNode())
+	case *meridianv1.AdminRequest_AttestDiskCurrent:
+		err = m.attestDiskCurrent(call)
+	default:
+		return false
+	}
+	if err != nil {
+		status := meridianv1.Status_STATUS_FAILED_PRECONDITION
+		if errors.Is(err, errUnknownNode) {
+			status = meridianv1.Status_STATUS_NOT_FOUND
+		}
+		m.ReplyToAdminCall(call, &meridianv1.Response{Status: status, Message: err.Error()})
+	}
+	return true
+}
+
+// ReplyToAdminCall sends response to the gateway of call.
+func (m *Member) ReplyToAdminCall(call *peerpb.AdminCall, response *meridianv1.Response) {
+	m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Response: response})
+}
+
+func (m *Member) sendAdminReply(gateway string, reply *peerpb.AdminReply) {
+	m.environment.Send(&peerpb.Envelope{
+		To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: peerpb.Lane_LANE_DATA,
+		Body: &peerpb.Envelope_AdminReply{AdminReply: reply},
+	})
+}
+
+func (m *Member) addNode(call *peerpb.AdminCall, name string) error {
+	node := m.environment.Config().FindNode(name)
+	if node == nil || m.options.Role == meridianv1.Role_ROLE_VOTER && !node.Voter ||
+		m.options.Role == meridianv1.Role_ROLE_REPLICA && node.Group != m.options.Group {
+		return fmt.Errorf("%w: the configuration of %s has no node %q in group %s; add it to the file and reload every server",
+			errUnknownNode, m.environment.Node().Name, name, m.options.Group)
+	}
+	nodes := append(slices.Clone(m.Membership().Nodes), name)
+	slices.Sort(nodes)
+	return m.proposeNodes(call, slices.Compact(nodes))
+}
+
+func (m *Member) removeNode(call *peerpb.AdminCall, name string) error {
+	if !slices.Contains(m.Membership().Nodes, name) && m.environment.Config().FindNode(name) == nil {
+		return fmt.Errorf("%w: group %s has no member %q", errUnknownNode, m.options.Group, name)
+	}
+	now := m.environment.Now()
+	var voterCount, responsiveCount int
+	for _, member := range m.Membership().Members {
+		if !member.Learner && member.Node != name && slices.Contains(m.Membership().Nodes, member.Node) {
+			voterCount++
+			if m.isResponsive(member.Id, now) {
+				responsiveCount++
+			}
+		}
+	}
+	if m.isLeader && responsiveCount <= voterCount/2 {
+		return fmt.Errorf("without %s, group %s would have %d responsive voters of %d, which is no quorum",
+			name, m.options.Group, responsiveCount, voterCount)
+	}
+	return m.proposeNodes(call, slices.DeleteFunc(slices.Clone(m.Membership().Nodes), func(node string) bool { return node == name }))
+}
+
+// proposeNodes changes the set of nodes; reconcileMembership does the rest.
+func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
+	if !m.isLeader {
+		return fmt.Errorf("%s does not lead group %s", m.environment.Node().Name, m.options.Group)
+	}
+	if m.isStale(call) {
+		if !slices.Equal(nodes, m.Membership().Nodes) {
+			return fmt.Errorf("another request changed the members of group %s during this one; they are now %v", m.options.Group, m.Membership().Nodes)
+		}
+		m.ReplyToAdminCall(call, &meridianv1.Response{})
+		return nil
+	}
+	// An unchanged set is logged too, which invalidates the delayed calls before it.
+	membership := m.Membership().CloneVT()
+	membership.Nodes = nodes
+	membership.NodesVersion++
+	if m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership) {
+		m.changes.call = call
+	}
+	return nil
+}
+
+func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error {
+	isDone := m.isLeader && name == m.environment.Node().Name
+	if !isDone && m.isStale(call) {
+		return fmt.Errorf("group %s had an election during this request; its leader is now %q", m.options.Group, m.Leader())
+	}
+	if !isDone && !m.TransferLeadership(func(node string) bool { return name == "" || node == name }) {
+		return fmt.Errorf("group %s has no responsive voter %q to hand leadership to", m.options.Group, name)
+	}
+	m.ReplyToAdminCall(call, &meridianv1.Response{})
+	return nil
+}
+
+func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
+	if m.isStale(call) {
+		return fmt.Errorf("%s restarted during this request, so its present disk is not attested", m.environment.Node().Name)
+	}
+	local := m.describeLocal()
+	wasRecovering, awaitedNodes := m.recovery.IsRecovering(local), m.recovery.ListAwaitedNodes(local)
+	actions, err := m.recovery.Attest(local, m.environment.Now())
+	if err != nil {
+		return fmt.Errorf("%s of group %s was not attested: %w", m.environment.Node().Name, m.options.Group, err)
+	}
+	if wasRecovering {
+		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", awaitedNodes)
+	}
+	m.performActions(actions)
+	m.ReplyToAdminCall(call, &meridianv1.Response{})
+	return nil
+}

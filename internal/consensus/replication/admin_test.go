@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// prepareCall returns the call that a gateway sends once it has the precondition.
+func (n *testNode) prepareCall(request *meridianv1.AdminRequest) *peerpb.AdminCall {
+	call := &peerpb.AdminCall{Id: n.random.Uint64(), Request: request}
+	n.member.HandleAdminCall(call.CloneVT())
+	call.Precondition = n.adminReplies[call.Id].GetPrecondition()
+	return call
+}
+
+func (n *testNode) requireCallStatus(call *peerpb.AdminCall, expected meridianv1.Status) {
+	n.t.Helper()
+	delete(n.adminReplies, call.Id)
+	n.member.HandleAdminCall(call)
+	n.runFor(5 * time.Second)
+	response := n.adminReplies[call.Id].GetResponse()
+	require.NotNil(n.t, response)
+	require.Equal(n.t, expected, response.Status, response.Message)
+}
+
+func (n *testNode) executeRequest(request *meridianv1.AdminRequest) *peerpb.AdminCall {
+	n.t.Helper()
+	call := n.prepareCall(request)
+	n.requireCallStatus(call, meridianv1.Status_STATUS_OK)
+	return call
+}
+
+func newAddition(node *testNode) *meridianv1.AdminRequest {
+	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: node.name}}}
+}
+
+func newRemoval(node *testNode) *meridianv1.AdminRequest {
+	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: node.name}}}
+}
+
+func newTransfer(node *testNode) *meridianv1.AdminRequest {
+	transfer := &meridianv1.TransferLeadership{Node: node.name}
+	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_TransferLeadership{TransferLeadership: transfer}}
+}
+
+func TestDelayedMembershipCallUndoesNoLaterChange(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	removal := leader.executeRequest(newRemoval(followers[0]))
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_OK)
+
+	addition := leader.executeRequest(newAddition(followers[0]))
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	require.Len(t, leader.member.GetStatus().Voters, 3)
+
+	leader.executeRequest(newRemoval(followers[0]))
+	leader.executeRequest(newTransfer(followers[1]))
+	followers[1].requireCallStatus(addition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	require.Len(t, followers[1].member.Membership().Nodes, 2)
+}
+
+func TestAddingExistingMemberInvalidatesDelayedRemoval(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	removal := leader.prepareCall(newRemoval(followers[0]))
+	leader.executeRequest(newAddition(followers[0]))
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+}
+
+func TestMembershipCallSurvivesLeaderChange(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	removal := leader.prepareCall(newRemoval(followers[0]))
+	leader.executeRequest(newTransfer(followers[1]))
+	followers[1].requireCallStatus(removal, meridianv1.Status_STATUS_OK)
+	require.Len(t, leader.member.Membership().Nodes, 2)
+}
+
+func TestDelayedTransferUndoesNoLaterTransfer(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	transfer := leader.executeRequest(newTransfer(followers[0]))
+	followers[0].requireCallStatus(transfer, meridianv1.Status_STATUS_OK)
+	followers[0].executeRequest(newTransfer(leader))
+	leader.requireCallStatus(transfer, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	require.True(t, leader.member.IsLeader())
+}
+
+func TestDelayedAttestationDoesNotCoverLaterStart(t *testing.T) {
+	_, node, _ := startGroup(t)
+	node.isIsolated = true
+	node.restartMember()
+	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
+	attestation := node.executeRequest(&meridianv1.AdminRequest{Node: node.name, Action: action})
+	require.NotEqual(t, "recovering", node.member.GetStatus().State)
+
+	node.restartMember()
+	node.prepareCall(attestation.Request)
+	node.requireCallStatus(attestation, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	require.Equal(t, "recovering", node.member.GetStatus().State)
+}

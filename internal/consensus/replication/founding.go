@@ -1,0 +1,77 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// Raft assumes that equal log positions hold equal states. Each founder builds
+// the state at foundingIndex from its own configuration file, so members compare
+// a hash of it before they take part in Raft.
+
+const foundingIndex = recovery.FoundingIndex
+
+// computeFoundingHash never returns 0, which stands for an empty disk.
+func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write(append(encodeSnapshotHeader(founders), state...))
+	return hash.Sum64() | 1
+}
+
+// checkFoundingHash reports whether the node called from, which has membership,
+// can be in this member's group. If not, a member that has no entry yet stops.
+func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) bool {
+	own, other := m.Membership().FoundingHash, membership.GetFoundingHash()
+	if own == other || own == 0 || other == 0 {
+		return true
+	}
+	if m.node.LastPosition().Index == foundingIndex {
+		m.fail(fmt.Errorf("this node and %s were initialized from different configuration or backup files; "+
+			"to join a running group, remove %s and start without init; to found one, initialize every member again from the same files",
+			from, m.options.Directory))
+	}
+	return false
+}
+
+// isOtherLineage reports whether a node's lineage and timeline show that its log is
+// from another initialization, or another restore. Such logs differ at equal positions.
+func (m *Member) isOtherLineage(lineage uint64, timeline *peerpb.Timeline) bool {
+	own := m.Membership()
+	return own.Lineage != lineage && own.Lineage != 0 && lineage != 0 ||
+		own.Timeline.GetNumber() == timeline.GetNumber() && own.Timeline.GetId() != timeline.GetId()
+}
+
+// checkLineage reports whether reply is from this member's own group. A member
+// stops if the other group has a leader, unless it is inactive and only its timeline
+// differs. It can then join that group (conflict.go).
+func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
+	if !m.isOtherLineage(reply.Membership.GetLineage(), reply.Timeline) {
+		return true
+	}
+	if !m.recovery.IsActive() && reply.Membership.GetLineage() == m.Membership().Lineage {
+		m.resolveTimelineConflict(from, reply)
+	} else if reply.IsLeader {
+		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations or restores of the group; remove %s and start without init",
+			from, m.options.Directory))
+	}
+	return false
+}
+
+// proposeLineage lets a leader name a log, and each timeline of it, that has no name yet.
+func (m *Member) proposeLineage() {
+	timeline := m.node.HardState().Term.Timeline()
+	if m.Membership().Lineage != 0 && m.Membership().Timeline.GetNumber() == timeline {
+		return
+	}
+	membership, id := m.Membership().CloneVT(), m.environment.Random().Uint64()|1
+	membership.Lineage = cmp.Or(membership.Lineage, id)
+	if timeline != 0 {
+		membership.Timeline = &peerpb.Timeline{Number: timeline, Id: id}
+	}
+	m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
+}

@@ -1,0 +1,38 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// diskStallTimeout is how long a write may take before a leader hands over.
+const diskStallTimeout = time.Second
+
+// TransferLeadership starts a handover to the responsive voter with the longest
+// log among the eligible nodes, or among all if isEligible is nil. It reports
+// whether a handover is in progress.
+func (m *Member) TransferLeadership(isEligible func(node string) bool) bool {
+	return m.node.TransferLeadership(func() uint64 {
+		now := m.environment.Now()
+		var successor raftadapter.Progress
+		m.node.VisitProgress(func(progress raftadapter.Progress) {
+			node := m.peers[progress.MemberID].node
+			if progress.MemberID != m.getID() && !progress.IsLearner && progress.Match > successor.Match && m.isResponsive(progress.MemberID, now) &&
+				slices.Contains(m.Membership().Nodes, node) && (isEligible == nil || isEligible(node)) {
+				successor = progress
+			}
+		})
+		if successor.MemberID != 0 {
+			m.environment.Logger().Info("handing over leadership", "successor", m.peers[successor.MemberID].node)
+		}
+		return successor.MemberID
+	})
+}
+
+// isResponsive reports whether a leader has heard from the member id recently.
+func (m *Member) isResponsive(id uint64, now clock.Instant) bool {
+	return id == m.getID() || now.Sub(m.peers[id].lastHeardAt) < m.options.ElectionTimeout
+}

@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// markerFile keeps the member's marker: what its disk has synced, and what package
+// recovery must remember. A disk that has not reached its marker was rolled back.
+//
+// Invariant: the stored value covers every vote and acknowledgement that has left
+// the member. It is written only once the member has recovered.
+type markerFile struct {
+	memory vfs.Marker
+	value  *peerpb.Marker
+	buffer []byte
+}
+
+// openMarker returns what recovery remembers, which is zero unless the loaded log
+// has reached the marker. A member without a marker is safe, but restarts as after a reboot.
+func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
+	memory, err := m.options.FS.OpenMarker(m.options.Directory, fmt.Sprintf("%#v", []any{identity.Cluster, identity.Generation, identity.Node}))
+	if err != nil {
+		m.environment.Logger().Error("cannot keep a marker, so each restart counts as a reboot; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
+		memory = &vfs.MemoryMarker{}
+	}
+	m.marker = markerFile{memory: memory, value: &peerpb.Marker{}}
+	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), m.node.FindCommittedLineage())
+
+	stored := &peerpb.Marker{}
+	if stored.UnmarshalVT(memory.Load()) != nil || stored.Incarnation == 0 {
+		return recovery.Marker{}
+	}
+	if !m.hasReachedMarker(stored) { // Guard MARKER_POSITION
+		m.counters.diskRollbacks++
+		m.environment.Logger().Error("the disk lacks data that this machine has synced, so it counts as lost",
+			"term", m.Term(), "last_index", m.node.LastPosition().Index, "synced_term", stored.Term, "synced_index", stored.LastIndex)
+		return recovery.Marker{}
+	}
+	return recovery.Marker{
+		Incarnation: recovery.Incarnation(stored.Incarnation), Incarnations: decodeIncarnations(stored.Incarnations),
+		AdoptedTerm: raftlog.Term(stored.AdoptedTerm), VoteFloor: raftlog.NewPosition(stored.FloorTerm, stored.FloorIndex),
+		IsHistoryUnproven: stored.IsHistoryUnproven,
+	}
+}
+
+// hasReachedMarker allows for a process that was killed between a sync and its marker.
+func (m *Member) hasReachedMarker(marker *peerpb.Marker) bool {
+	if marker.Lineage != m.node.FindCommittedLineage() {
+		return false // Positions from different initializations are not comparable.
+	}
+	state, last := m.node.HardState(), m.node.LastPosition()
+	term, synced := raftlog.Term(marker.Term), raftlog.NewPosition(marker.LastTerm, marker.LastIndex)
+	hasVote := state.Term > term || state.Term == term && (marker.Vote == 0 || marker.Vote == state.Vote)
+	// A leader that replaces entries has every committed one.
+	isReplaced := last.Term > synced.Term && last.Term >= term
+	isCompacted := m.node.Applied().Index > synced.Index && last.Term.Timeline() >= synced.Term.Timeline()
+	return hasVote && (m.node.HasEntry(synced) || isCompacted || isReplaced)
+}
+
+// recordSync must precede the responses to the write that it records.
+func (f *markerFile) recordSync(state storage.HardState, last raftlog.Position, lineage uint64) {
+	f.value.Lineage = lineage
+	f.value.Term, f.value.Vote = uint64(state.Term), state.Vote
+	f.value.LastTerm, f.value.LastIndex = uint64(last.Term), uint64(last.Index)
+	if f.value.Incarnation != 0 {
+		f.storeValue()
+	}
+}
+
+func (f *markerFile) recordRecovery(marker recovery.Marker) {
+	f.value.Incarnation, f.value.Incarnations = uint64(marker.Incarnation), encodeIncarnations(marker.Incarnations)
+	f.value.AdoptedTerm, f.value.IsHistoryUnproven = uint64(marker.AdoptedTerm), marker.IsHistoryUnproven // Guard MARKER_UNPROVEN
+	f.value.FloorTerm, f.value.FloorIndex = uint64(marker.VoteFloor.Term), uint64(marker.VoteFloor.Index) // Guard MARKER_FLOOR
+	f.storeValue()
+}
+
+func (f *markerFile) storeValue() {
+	size := f.value.SizeVT()
+	f.buffer = slices.Grow(f.buffer[:0], size)[:size]
+	if _, err := f.value.MarshalToSizedBufferVT(f.buffer); err != nil {
+		panic(err) // No field of a Marker can be invalid.
+	}
+	f.memory.Store(f.buffer)
+}

@@ -1,0 +1,183 @@
+// Package replication runs one member of a Raft group inside an actor. It adds
+// what the Raft library leaves out: durable storage, snapshots, membership, and
+// safe recovery from an old or empty disk. Both tiers use it.
+//
+// Member connects three parts to the actor's environment: package raftadapter
+// wraps the library, package recovery decides when a starting member may take part,
+// and package storage keeps the log.
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+)
+
+// StateMachine is the replicated state. It is called on the actor's thread.
+type StateMachine interface {
+	// Apply applies a committed entry. data may be retained but not modified.
+	Apply(index uint64, data []byte)
+	// CaptureSnapshot returns a function that writes the current state. That
+	// function runs in the background while later entries are applied.
+	CaptureSnapshot() func(io.Writer) error
+	// StartRestore returns a decoder, to which a snapshot is written in the background,
+	// and a function that then replaces the state with it, if it is called at all.
+	StartRestore() (decoder io.Writer, replaceState func() error)
+	// SetLeadership reports that the member leads and has applied every entry
+	// of earlier terms, or that it no longer leads, which leaves the outcome of
+	// its pending proposals unknown.
+	SetLeadership(isLeader bool)
+}
+
+// Tuning trades memory, disk writes and messages. The zero value suits a small,
+// quiet log.
+type Tuning struct {
+	// SnapshotInterval is the least log size between snapshots, in bytes.
+	SnapshotInterval int
+	// RetainedLogSize is how many bytes of applied entries stay in memory for
+	// lagging members. For a member that is catching up, a leader keeps up to
+	// maxRetentionFactor times as many, or the size of a snapshot if that is more,
+	// plus the entries that were applied while it sent that member a snapshot.
+	RetainedLogSize int
+	SegmentSize     int64
+	// SnapshotChunkSize is the most bytes of a snapshot in one message.
+	SnapshotChunkSize int
+	// DefersCommitNotices lets followers learn the commit index from the next
+	// append or heartbeat, which halves the messages per entry. It is for groups
+	// whose followers act on nothing that they apply (journal/raft-driver.md).
+	DefersCommitNotices bool
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	t.SnapshotInterval = cmp.Or(t.SnapshotInterval, 256<<10)
+	t.RetainedLogSize = cmp.Or(t.RetainedLogSize, 256<<10)
+	t.SegmentSize = cmp.Or(t.SegmentSize, 1<<20)
+	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
+	return t
+}
+
+// Options describes a member.
+type Options struct {
+	Environment     actor.Environment
+	Role            meridianv1.Role
+	Group           string
+	FS              vfs.FS
+	Directory       string
+	StateMachine    StateMachine
+	ElectionTimeout time.Duration
+	// CampaignsLast delays this member's campaigns until the others have tried.
+	CampaignsLast bool
+	Tuning        Tuning
+}
+
+// Member is one node's part in a Raft group. It is not safe for concurrent use.
+type Member struct {
+	options     Options
+	environment actor.Environment
+	store       *storage.Store
+	node        *raftadapter.Node
+	recovery    *recovery.Machine
+	// recoveryMembership is the applied membership, in the types of package recovery.
+	recoveryMembership recovery.Membership
+	peers              map[uint64]*peer
+	isLeader           bool
+	hasFailed          bool
+	// conflictingTimelineIDs has the nodes that replied from another use of this member's timeline.
+	conflictingTimelineIDs map[string]uint64
+	pendingDiskWorkCount   int
+
+	marker    markerFile
+	writer    writerState
+	snapshots snapshotState
+	sender    snapshotSender
+	receiver  snapshotReceiver
+	changes   changeState
+	counters  counters
+}
+
+type counters struct {
+	logSyncs, logEntries, logBytes, snapshots, rejoins, diskRollbacks, nameConflicts uint64
+}
+
+// Propose appends a copy of data to the log. It reports false if the member does not lead,
+// is handing over, or is committing a membership change. The entry commits unless
+// the member loses its leadership.
+func (m *Member) Propose(data []byte) bool {
+	// A member that receives the entry after a membership change thus learns that
+	// the change is committed. A learner's recovery reply relies on that.
+	return m.isLeader && !m.changes.isPending && m.node.Propose(data)
+}
+
+// ReadIndex calls done exactly once. If confirmed is true, a quorum confirmed the
+// leader after this call, and the state machine has every entry that was
+// committed before it.
+func (m *Member) ReadIndex(done func(confirmed bool)) { m.node.ReadIndex(done) }
+
+// Tick checks the member's timeouts.
+func (m *Member) Tick() {
+	now := m.environment.Now()
+	m.performActions(m.recovery.Tick(m.describeLocal(), now))
+	if m.recovery.IsActive() {
+		isWriting := m.writer.startedAt != 0
+		wasPaused := m.node.TickElection(now, isWriting, m.recovery.MayCampaign(m.describeLocal()))
+		if isWriting && now.Sub(m.writer.startedAt) > diskStallTimeout && !wasPaused {
+			m.TransferLeadership(nil)
+		}
+	}
+	m.node.ExpireReads(now)
+	m.retryChunkRequest(now)
+	if m.node.Role() == raftadapter.RoleLeader {
+		// Not only once isLeader is set: the term's first commit may need a snapshot.
+		m.expireSnapshotTransfers(now)
+	}
+	if m.isLeader {
+		m.proposeLineage()
+		m.reconcileMembership(now)
+	}
+}
+
+// Flush sends messages, starts disk writes, and applies committed entries. It
+// applies a bounded size, so that a backlog delays neither heartbeats nor the
+// proposals that keep the disks and the followers busy.
+func (m *Member) Flush() {
+	for appliedSize := 0; !m.hasFailed; {
+		if !m.node.HasReady() {
+			m.startWrite()
+			if m.node.HasReady() {
+				continue
+			}
+			m.maintainSnapshots()
+			return
+		}
+		if appliedSize >= raftadapter.MaxApplySize {
+			// The completion of empty work schedules the next Flush.
+			m.environment.RunInBackground(func() error { return nil }, func(error) {})
+			return
+		}
+		size, err := m.node.HandleReady(m.startWrite)
+		if err != nil {
+			m.fail(err)
+		}
+		appliedSize += size
+		m.snapshots.unsavedLogSize += size
+	}
+}
+
+func (m *Member) getID() uint64 { return m.node.HardState().MemberID }
+
+func (m *Member) fail(err error) {
+	m.hasFailed = true
+	m.environment.Fail(fmt.Errorf("group %s: %w", m.options.Group, err))
+}
+
+// Close releases the store. No background work may be running.
+func (m *Member) Close() error { return errors.Join(m.marker.memory.Close(), m.store.Close()) }

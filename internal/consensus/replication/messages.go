@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// peer is what this process knows about a member ID.
+type peer struct {
+	node              string
+	lastHeardAt       clock.Instant
+	lastEmptyAppendAt clock.Instant
+	// snapshotDeadline is when an unacknowledged snapshot counts as lost.
+	snapshotDeadline clock.Instant
+	// needsWholeSnapshot is set for a release that has neither incarnations nor chunks.
+	needsWholeSnapshot bool
+}
+
+func (m *Member) registerPeer(id uint64, node string) *peer {
+	known := m.peers[id]
+	if known == nil {
+		known = &peer{node: node}
+		m.peers[id] = known
+	}
+	return known
+}
+
+// Receive handles a message from the node called from.
+func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
+	if message.Group != m.options.Group {
+		return
+	}
+	switch body := message.Body.(type) {
+	case *peerpb.ReplicationMessage_Raft:
+		m.receiveRaftMessage(from, body.Raft)
+	case *peerpb.ReplicationMessage_RecoveryQuery:
+		m.receiveRecoveryQuery(from, body.RecoveryQuery)
+	case *peerpb.ReplicationMessage_RecoveryReply:
+		m.receiveRecoveryReply(from, body.RecoveryReply)
+	case *peerpb.ReplicationMessage_JoinRequest:
+		m.receiveJoinRequest(from, body.JoinRequest)
+	case *peerpb.ReplicationMessage_SnapshotChunkRequest:
+		m.answerChunkRequest(from, body.SnapshotChunkRequest)
+	case *peerpb.ReplicationMessage_SnapshotChunk:
+		m.receiveChunk(body.SnapshotChunk)
+	}
+}
+
+func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
+	if !m.admitRaftMessage(from, message) {
+		return
+	}
+	m.observeHistory(message)
+	sender := m.registerPeer(message.From, from)
+	sender.lastHeardAt, sender.needsWholeSnapshot = m.environment.Now(), message.FromIncarnation == 0
+	if message.Snapshot != nil {
+		m.startIncomingSnapshot(from, message)
+		return
+	}
+	m.node.Step(message, nil)
+}
+
+func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
+	destination := m.peers[message.GetTo()]
+	if destination == nil {
+		return
+	}
+	m.addRecoveryFields(destination.node, message)
+	lane := peerpb.Lane_LANE_CONTROL
+	switch raftadapter.MessageType(message.Type) {
+	case raftadapter.MessageAppend:
+		lane = peerpb.Lane_LANE_DATA
+		if len(message.GetEntries()) == 0 && m.options.Tuning.DefersCommitNotices {
+			// Some must pass, since they also detect a lost append.
+			now := m.environment.Now()
+			if now.Sub(destination.lastEmptyAppendAt) < m.node.HeartbeatInterval() {
+				return
+			}
+			destination.lastEmptyAppendAt = now
+		}
+	case raftadapter.MessageSnapshot:
+		m.sendSnapshotMessage(destination, message)
+		return
+	}
+	m.sendMessage(destination.node, lane, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}})
+}
+
+func (m *Member) sendMessage(node string, lane peerpb.Lane, message *peerpb.ReplicationMessage) {
+	message.Group = m.options.Group
+	m.environment.Send(&peerpb.Envelope{
+		To: node, ToRole: m.options.Role, Lane: lane, Body: &peerpb.Envelope_Replication{Replication: message},
+	})
+}

@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// ErrInitialized reports that Initialize found a member's data in the directory.
+var ErrInitialized = errors.New("already initialized")
+
+// Initialize creates the store of a founding member. Every founder must pass the
+// same nodes, in any order, and the same state.
+func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []string, state []byte) (err error) {
+	store, recovered, err := storage.Open(storage.Options{
+		FS: fs, Directory: directory, Identity: identity, SegmentSize: Tuning{}.applyDefaults().SegmentSize,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if recovered.HardState.MemberID != 0 {
+		return fmt.Errorf("%s is %w", directory, ErrInitialized)
+	}
+
+	hardState := storage.HardState{Term: 1, Commit: foundingIndex}
+	membership := &peerpb.Membership{Index: foundingIndex, Nodes: slices.Sorted(slices.Values(nodes))}
+	for i, node := range membership.Nodes {
+		id := uint64(i + 1)
+		membership.Members = append(membership.Members, &peerpb.Member{Id: id, Node: node})
+		if node == identity.Node {
+			hardState.MemberID = id
+		}
+	}
+	membership.FoundingHash = computeFoundingHash(membership, state)
+	data := append(encodeSnapshotHeader(membership), state...)
+	return store.InstallSnapshot(hardState, raftlog.Position{Term: 1, Index: foundingIndex}, data)
+}
+
+// Open loads a member and starts its recovery. A member whose store is empty or
+// corrupt rejoins its group by itself.
+func Open(options Options) (*Member, error) {
+	options.Tuning = options.Tuning.applyDefaults()
+	environment := options.Environment
+	storeOptions := options.buildStoreOptions()
+	store, recovered, err := storage.Open(storeOptions)
+	if errors.Is(err, storage.ErrCorrupt) {
+		environment.Logger().Error("moving a corrupt store aside to recover from the other members", "error", err)
+		if err = storage.Quarantine(storeOptions); err == nil {
+			store, recovered, err = storage.Open(storeOptions)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}, conflictingTimelineIDs: map[string]uint64{}}
+	m.node = raftadapter.New(raftadapter.Options{
+		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
+	}, recovered.HardState)
+	if recovered.Snapshot.Index > 0 {
+		if err := m.loadSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
+		}
+	}
+	m.node.LoadEntries(recovered.Entries)
+	m.writer.durable = m.node.LastPosition()
+	m.startRecovery(m.openMarker(storeOptions.Identity))
+	m.node.Restart()
+	return m, nil
+}
+
+func (o Options) buildStoreOptions() storage.Options {
+	return storage.Options{
+		FS:          o.FS,
+		Directory:   o.Directory,
+		SegmentSize: o.Tuning.SegmentSize,
+		Identity: storage.Identity{
+			Cluster:    o.Environment.Config().Cluster,
+			Generation: o.Environment.Config().Generation,
+			Group:      o.Group,
+			Node:       o.Environment.Node().Name,
+		},
+	}
+}
+
+func (m *Member) startRecovery(marker recovery.Marker) {
+	m.recovery = recovery.New(recovery.Options{
+		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker,
+		ElectionTimeout: m.options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
+	})
+}

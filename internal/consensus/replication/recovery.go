@@ -1,0 +1,160 @@
+package replication
+
+// This file connects package recovery to the network and to Raft.
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+func (m *Member) describeLocal() recovery.Local {
+	state := m.node.HardState()
+	return recovery.Local{
+		MemberID: state.MemberID, Term: state.Term, Commit: state.Commit,
+		Last: m.node.LastPosition(), Applied: m.node.Applied(), Membership: m.recoveryMembership,
+		IsLeader: m.isLeader, HasLeader: m.node.LeaderID() != 0, LastLeaderContactAt: m.node.LastLeaderContactAt(),
+	}
+}
+
+func (m *Member) receiveRecoveryQuery(from string, encoded *peerpb.RecoveryQuery) {
+	query := decodeQuery(encoded)
+	if m.isOtherLineage(encoded.Lineage, encoded.Timeline) {
+		query.Incarnations = nil // The reply tells the sender of the conflict.
+	}
+	m.performActions(m.recovery.ReceiveQuery(m.describeLocal(), m.environment.Now(), from, query))
+}
+
+func (m *Member) receiveRecoveryReply(from string, reply *peerpb.RecoveryReply) {
+	// A reply to another process may be a delayed one from an earlier initialization.
+	if !m.recovery.IsOwnNonce(reply.Nonce) || m.checkFoundingHash(from, reply.Membership) && m.checkLineage(from, reply) {
+		m.performActions(m.recovery.ReceiveReply(m.describeLocal(), m.environment.Now(), from, decodeReply(reply)))
+	}
+}
+
+func (m *Member) performActions(actions []recovery.Action) {
+	for _, action := range actions {
+		switch action := action.(type) {
+		case recovery.SendQuery:
+			for _, node := range m.listConfiguredNodes() {
+				if node != m.environment.Node().Name && (action.To == "" || action.To == node) {
+					m.sendMessage(node, peerpb.Lane_LANE_CONTROL, encodeQuery(action.Query, m.Membership()))
+				}
+			}
+		case recovery.SendReply:
+			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply, m.Membership()))
+		case recovery.SendJoinRequest:
+			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeJoinRequest(action.Request))
+		case recovery.Activate:
+			m.activate(action)
+		case recovery.SaveMarker:
+			m.marker.recordRecovery(action.Marker)
+		case recovery.AbandonCampaign:
+			m.node.AbandonCampaign()
+		case recovery.Deactivate:
+			m.counters.nameConflicts++
+			m.environment.Logger().Error("a later process has used this node's name, so the group refuses this one until it has recovered; only one may run")
+			m.node.Deactivate()
+		case recovery.ReportDuplicate:
+			m.counters.nameConflicts++
+			m.environment.Logger().Error("another process is running with this node's name, and must be stopped", "witness", action.Witness)
+		case recovery.AdoptCommit:
+			if m.node.HasEntry(action.Entry.Position) {
+				// The library acknowledges its commit index to any leader of its term or a
+				// later one, so that term must not precede the commit.
+				m.node.Abstain(m.getID(), action.Entry.CommitTerm, action.Entry.Position.Index)
+			}
+		}
+	}
+}
+
+func (m *Member) listConfiguredNodes() []string {
+	if m.options.Role == meridianv1.Role_ROLE_VOTER {
+		return m.environment.Config().ListVoters()
+	}
+	return m.environment.Config().ListReplicas(m.options.Group)
+}
+
+func (m *Member) activate(action recovery.Activate) {
+	if action.Rule == recovery.RuleRejoin {
+		m.counters.rejoins++
+	}
+	m.node.Abstain(action.MemberID, action.Term, m.node.HardState().Commit)
+	m.node.StartElectionTimer(m.recovery.CountBetterCandidates(m.describeLocal()))
+	m.environment.Logger().Info("recovered", "rule", action.Rule, "term", m.Term(), "last_index", m.node.LastPosition().Index,
+		"is_history_proven", m.IsHistoryProven())
+}
+
+// admitRaftMessage applies the rules that protect the group from what this member,
+// or the node called from, may have forgotten.
+func (m *Member) admitRaftMessage(from string, message *peerpb.RaftMessage) bool {
+	if !m.recovery.IsActive() || message.To != m.getID() || !m.checkIncarnations(from, message) {
+		return false
+	}
+	candidate := raftlog.NewPosition(message.LogTerm, message.Index)
+	switch raftadapter.MessageType(message.Type) {
+	case raftadapter.MessageVote:
+		return m.recovery.RecordCampaign(from, raftlog.Term(message.Term), message.CandidateStartId, candidate) &&
+			m.recovery.MaySupport(m.describeLocal(), candidate)
+	case raftadapter.MessagePreVote:
+		return m.recovery.MaySupport(m.describeLocal(), candidate)
+	case raftadapter.MessageVoteResponse:
+		return message.CandidateStartId == m.recovery.StartID() || message.CandidateStartId == 0
+	case raftadapter.MessageHandover:
+		return m.recovery.MayCampaign(m.describeLocal())
+	default:
+		return true
+	}
+}
+
+func (m *Member) checkIncarnations(from string, message *peerpb.RaftMessage) bool {
+	isAdmitted, actions := m.recovery.AdmitMessage(from,
+		recovery.Incarnation(message.FromIncarnation), recovery.Incarnation(message.ToIncarnation), decodeIncarnations(message.Incarnations))
+	m.performActions(actions)
+	if !isAdmitted {
+		m.performActions(m.recovery.ExchangeIncarnations(from, m.environment.Now()))
+	}
+	return isAdmitted
+}
+
+// observeHistory passes on what an admitted message says about its sender's history.
+func (m *Member) observeHistory(message *peerpb.RaftMessage) {
+	term := raftlog.Term(message.Term)
+	if message.FromIncarnation == 0 || term < m.node.HardState().Term {
+		return
+	}
+	switch raftadapter.MessageType(message.Type) {
+	case raftadapter.MessageVoteResponse:
+		if message.Reject || m.node.Role() != raftadapter.RoleCandidate {
+			return
+		}
+		if message.IsHistoryUnproven {
+			m.performActions(m.recovery.ObserveUnprovenVote())
+		}
+		m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal()))
+	case raftadapter.MessageAppend, raftadapter.MessageHeartbeat, raftadapter.MessageSnapshot:
+		m.performActions(m.recovery.ObserveLeader(term, !message.IsHistoryUnproven))
+	}
+}
+
+// addRecoveryFields sets what admitRaftMessage and observeHistory read at the node called to.
+func (m *Member) addRecoveryFields(to string, message *peerpb.RaftMessage) {
+	known := m.recovery.Incarnations()
+	message.FromIncarnation, message.ToIncarnation = uint64(known[m.environment.Node().Name]), uint64(known[to])
+	message.IsHistoryUnproven = !m.IsHistoryProven()
+	kind := raftadapter.MessageType(message.Type)
+	switch kind {
+	case raftadapter.MessageVote:
+		message.CandidateStartId = m.recovery.StartID()
+	case raftadapter.MessageVoteResponse:
+		message.CandidateStartId = m.recovery.GetCandidateStartID(to)
+		message.IsHistoryUnproven = !m.recovery.IsVoteProven(m.describeLocal(), to)
+	}
+	// A leader thus knows the incarnations that its voters know, and a member that has
+	// a rejoin entry knows the incarnation that asked for it.
+	if kind == raftadapter.MessageVoteResponse || raftadapter.HasMembership(message) { // Guard INCARNATION_REJOIN
+		message.Incarnations = encodeIncarnations(known)
+	}
+}

@@ -1,0 +1,129 @@
+package replication
+
+// For a member that is too far behind, a leader saves a new snapshot, so that the
+// log before it need not stay in memory. Raft's snapshot message carries the first
+// chunk of that file, and the member requests the others (snapshot_receiver.go).
+// The next save would replace the file, so it waits until no transfer is left. Other
+// members that need a snapshot meanwhile receive the same file.
+
+import (
+	"math"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// A message counts as lost if it is slower than these rates. The second applies if the
+// first would allow more than maxChunkDuration, as it would for a whole snapshot.
+const (
+	minChunkBytesPerSecond    = 512 << 10
+	minSnapshotBytesPerSecond = 4 << 20
+	maxChunkDuration          = 2 * time.Second
+)
+
+type snapshotSender struct {
+	// capture is being saved for a lagging member, or is in the file that is being sent.
+	capture *capture
+	// file identifies the snapshot file, once capture is saved.
+	file *peerpb.SnapshotChunk
+	// offerExpiresAt is when a snapshot that Raft has sent to no member is dropped.
+	offerExpiresAt clock.Instant
+}
+
+func (m *Member) prepareOutgoingSnapshot() {
+	switch sender := &m.sender; {
+	case sender.capture == nil && m.node.IsSnapshotRequested() && !m.snapshots.isSaving:
+		sender.capture = m.captureState()
+		m.snapshots.unsaved, m.snapshots.unsavedLogSize = sender.capture, 0
+	case sender.file == nil:
+	case !m.isSnapshotFileNeeded():
+		*sender = snapshotSender{}
+		m.node.DropOfferedSnapshot()
+	case m.node.IsSnapshotRequested() && m.isCaptureReusable(sender.capture):
+		m.offerSnapshot()
+	}
+}
+
+func (m *Member) isSnapshotFileNeeded() bool {
+	isNeeded := m.node.HasOfferedSnapshot() && m.environment.Now() <= m.sender.offerExpiresAt
+	m.node.VisitProgress(func(progress raftadapter.Progress) { isNeeded = isNeeded || progress.PendingSnapshot != 0 })
+	return isNeeded
+}
+
+// isCaptureReusable reports whether every member would accept captured, and could
+// continue with the log after it.
+func (m *Member) isCaptureReusable(captured *capture) bool {
+	return captured.membership.Index == m.Membership().Index && captured.position.Term == m.node.Applied().Term && m.node.HasEntry(captured.position)
+}
+
+// offerSnapshot requires that sender.capture is the snapshot that was last saved.
+func (m *Member) offerSnapshot() {
+	sender := &m.sender
+	sender.capture.writeState = nil // It retains the state's replaced pages.
+	sender.file, sender.offerExpiresAt = m.store.DescribeSnapshot(), m.getChunkDeadline(0)
+	m.node.OfferSnapshot(sender.capture.position, sender.capture.membership)
+}
+
+// getChunkDeadline returns when a transfer fails unless size more bytes have arrived.
+func (m *Member) getChunkDeadline(size int) clock.Instant {
+	unitRateDuration := time.Duration(size) * time.Second
+	duration := max(min(unitRateDuration/minChunkBytesPerSecond, maxChunkDuration), unitRateDuration/minSnapshotBytesPerSecond)
+	return m.environment.Now().Add(4*m.options.ElectionTimeout + duration)
+}
+
+func getChunkEnd(chunk *peerpb.SnapshotChunk) int64 { return chunk.Offset + int64(len(chunk.Data)) }
+
+// sendSnapshotMessage delays message until its first chunk has been read.
+func (m *Member) sendSnapshotMessage(destination *peer, message *peerpb.RaftMessage) {
+	if m.sender.file == nil {
+		return // The member was deposed, and has restored its successor's snapshot.
+	}
+	size := len(encodeSnapshotHeader(m.sender.capture.membership)) + m.options.Tuning.SnapshotChunkSize
+	if destination.needsWholeSnapshot {
+		size = math.MaxInt
+	}
+	m.sendChunk(destination, m.sender.file, size, func(chunk *peerpb.SnapshotChunk) *peerpb.ReplicationMessage {
+		if getChunkEnd(chunk) == chunk.TotalSize {
+			message.Snapshot.Data = chunk.Data
+		} else {
+			message.Snapshot.FirstChunk = chunk
+		}
+		return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}}
+	})
+}
+
+func (m *Member) answerChunkRequest(from string, request *peerpb.SnapshotChunk) {
+	for _, member := range m.Membership().Members {
+		if destination := m.peers[member.Id]; destination.node == from && destination.snapshotDeadline != 0 {
+			m.sendChunk(destination, request, m.options.Tuning.SnapshotChunkSize, func(chunk *peerpb.SnapshotChunk) *peerpb.ReplicationMessage {
+				return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_SnapshotChunk{SnapshotChunk: chunk}}
+			})
+		}
+	}
+}
+
+// sendChunk sends nothing if the file that request identifies has been replaced.
+func (m *Member) sendChunk(destination *peer, request *peerpb.SnapshotChunk, maxSize int, buildMessage func(*peerpb.SnapshotChunk) *peerpb.ReplicationMessage) {
+	destination.snapshotDeadline = m.getChunkDeadline(min(maxSize, int(request.TotalSize)))
+	var chunk *peerpb.SnapshotChunk
+	m.runDiskWork("read the snapshot", func() (err error) {
+		chunk, err = m.store.ReadSnapshotChunk(request, maxSize)
+		return err
+	}, func() {
+		if chunk != nil {
+			destination.snapshotDeadline = m.getChunkDeadline(len(chunk.Data))
+			m.sendMessage(destination.node, peerpb.Lane_LANE_BULK, buildMessage(chunk))
+		}
+	})
+}
+
+func (m *Member) expireSnapshotTransfers(now clock.Instant) {
+	for _, member := range m.Membership().Members {
+		if destination := m.peers[member.Id]; destination.snapshotDeadline != 0 && now > destination.snapshotDeadline {
+			destination.snapshotDeadline = 0
+			m.node.ReportSnapshotLost(member.Id)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package replication
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+const (
+	// logToSnapshotRatio keeps snapshots to a fraction of the disk's writes.
+	logToSnapshotRatio = 4
+	// Each member extends its snapshot interval by up to maxJitterPercent. Otherwise
+	// all would save at the same index, and no quorum would have idle disks.
+	maxJitterPercent   = 50
+	maxRetentionFactor = 12
+	// The log that is written during a snapshot's transfer is kept up to
+	// maxBacklogRatio times the size of that snapshot, and at most maxBacklogSize.
+	maxBacklogRatio = 8
+	maxBacklogSize  = 256 << 20
+)
+
+// capture is the state at one log position, not yet encoded.
+type capture struct {
+	position   raftlog.Position
+	membership *peerpb.Membership
+	writeState func(io.Writer) error
+}
+
+func (c *capture) write(writer io.Writer) error {
+	if _, err := writer.Write(encodeSnapshotHeader(c.membership)); err != nil {
+		return err
+	}
+	return c.writeState(writer)
+}
+
+type snapshotState struct {
+	savedIndex     raftlog.Index
+	savedSize      int
+	unsavedLogSize int
+	// unsaved waits for the local log to be durable up to its position.
+	unsaved  *capture
+	isSaving bool
+	// backlogSize is the log that the last transfer left in memory. It falls as the
+	// member catches up, and does not rise again if the member falls further behind.
+	backlogSize int
+}
+
+func (m *Member) captureState() *capture {
+	return &capture{m.node.Applied(), m.Membership(), m.options.StateMachine.CaptureSnapshot()}
+}
+
+// stagedSnapshot is a snapshot that is decoded beside the current state.
+type stagedSnapshot struct {
+	position     raftlog.Position
+	size         int
+	membership   *peerpb.Membership
+	decoder      io.Writer
+	replaceState func() error
+}
+
+func (m *Member) stageSnapshot(position raftlog.Position) *stagedSnapshot {
+	staged := &stagedSnapshot{position: position}
+	staged.decoder, staged.replaceState = m.options.StateMachine.StartRestore()
+	return staged
+}
+
+// decodeChunk may run in the background. The first chunk has the whole membership.
+func (s *stagedSnapshot) decodeChunk(data []byte) (err error) {
+	if s.size += len(data); s.membership == nil {
+		s.membership, data, err = decodeSnapshotHeader(data)
+	}
+	if err == nil {
+		_, err = s.decoder.Write(data)
+	}
+	if err != nil {
+		return fmt.Errorf("decode the snapshot at index %d: %w", s.position.Index, err)
+	}
+	return nil
+}
+
+func (m *Member) loadSnapshot(position raftlog.Position, data []byte) error {
+	staged := m.stageSnapshot(position)
+	if err := staged.decodeChunk(data); err != nil {
+		return err
+	}
+	return m.restoreSnapshot(staged)
+}
+
+func (m *Member) restoreSnapshot(staged *stagedSnapshot) error {
+	if err := staged.replaceState(); err != nil {
+		return fmt.Errorf("restore the snapshot at index %d: %w", staged.position.Index, err)
+	}
+	m.node.ResetLog(staged.position, staged.membership)
+	m.setMembership(staged.membership)
+	m.snapshots.savedIndex, m.snapshots.savedSize = staged.position.Index, staged.size
+	m.snapshots.unsaved, m.snapshots.unsavedLogSize, m.sender = nil, 0, snapshotSender{}
+	return nil
+}
+
+func (m *Member) maintainSnapshots() {
+	m.releaseIncomingSnapshot()
+	m.prepareOutgoingSnapshot()
+	m.saveSnapshot()
+	m.compactMemoryLog()
+}
+
+func (m *Member) saveSnapshot() {
+	state := &m.snapshots
+	if state.isSaving || m.sender.file != nil {
+		return
+	}
+	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
+	interval += interval / 100 * int(m.recovery.StartID()%maxJitterPercent)
+	if state.unsaved == nil && state.unsavedLogSize > interval {
+		state.unsaved, state.unsavedLogSize = m.captureState(), 0
+	}
+	unsaved, durable := state.unsaved, m.writer.durable
+	if unsaved == nil || durable.Index < unsaved.position.Index || durable.Term < unsaved.position.Term {
+		return
+	}
+	state.unsaved, state.isSaving = nil, true
+	var size int64
+	m.runDiskWork("save a snapshot", func() (err error) {
+		size, err = m.store.SaveSnapshot(unsaved.position, unsaved.write)
+		return err
+	}, func() {
+		state.isSaving = false
+		state.savedIndex, state.savedSize = max(state.savedIndex, unsaved.position.Index), int(size)
+		m.counters.snapshots++
+		if m.sender.capture == unsaved {
+			m.offerSnapshot()
+		}
+	})
+}
+
+func (m *Member) compactMemoryLog() {
+	state, retainedSize := &m.snapshots, m.options.Tuning.RetainedLogSize
+	if m.node.LogSize() <= retainedSize+retainedSize/8 {
+		state.backlogSize = 0
+		return
+	}
+	unneededIndex := m.node.Applied().Index
+	if outgoing := m.sender.capture; outgoing != nil {
+		unneededIndex = min(unneededIndex, outgoing.position.Index)
+	}
+	if m.node.Role() == raftadapter.RoleLeader {
+		now := m.environment.Now()
+		m.node.VisitProgress(func(progress raftadapter.Progress) {
+			if progress.PendingSnapshot != 0 || m.isResponsive(progress.MemberID, now) {
+				unneededIndex = min(unneededIndex, max(progress.Match, progress.PendingSnapshot))
+			}
+		})
+	}
+	m.node.CompactLog(unneededIndex, retainedSize)
+	if m.sender.capture != nil {
+		state.backlogSize = min(maxBacklogRatio*state.savedSize, maxBacklogSize)
+	}
+	// A member that lags by more than the size of a snapshot catches up faster from one.
+	// But without the backlog, each transfer under a high load would end in another.
+	limit := max(maxRetentionFactor*retainedSize, state.savedSize)
+	m.node.CompactLog(m.node.Applied().Index, limit+state.backlogSize)
+	state.backlogSize = min(state.backlogSize, m.node.LogSize())
+}

@@ -1,0 +1,86 @@
+package replication
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// IsLeader reports the last value given to StateMachine.SetLeadership. Another
+// member may have been elected since; only ReadIndex or a commit proves not.
+func (m *Member) IsLeader() bool { return m.isLeader }
+
+// Leader returns the node that is believed to lead, or "". It names this node
+// only if IsLeader is true.
+func (m *Member) Leader() string {
+	if m.isLeader {
+		return m.environment.Node().Name
+	}
+	if leader := m.peers[m.node.LeaderID()]; leader != nil && m.node.LeaderID() != m.getID() {
+		return leader.node
+	}
+	return ""
+}
+
+// Term returns the current Raft term, as messages and statuses carry it.
+func (m *Member) Term() uint64 { return uint64(m.node.HardState().Term) }
+
+// Applied returns the position of the last entry that the state machine reflects.
+func (m *Member) Applied() raftlog.Position { return m.node.Applied() }
+
+// Membership returns the applied membership, which must not be modified.
+func (m *Member) Membership() *peerpb.Membership { return m.node.Membership() }
+
+// GetStatus describes the member to an operator.
+func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
+	status := &meridianv1.ConsensusStatus{
+		State:         m.describeState(),
+		Leader:        m.Leader(),
+		Term:          m.Term(),
+		LastIndex:     uint64(m.node.LastPosition().Index),
+		AppliedIndex:  uint64(m.node.Applied().Index),
+		SnapshotIndex: uint64(m.snapshots.savedIndex),
+	}
+	for _, node := range m.Membership().Nodes {
+		if findNodeMember(m.Membership(), node, false) != nil {
+			status.Voters = append(status.Voters, node)
+		} else {
+			status.Learners = append(status.Learners, node)
+		}
+	}
+	if status.State == "recovering" {
+		status.AwaitedNodes = m.recovery.ListAwaitedNodes(m.describeLocal())
+	}
+	return status
+}
+
+func (m *Member) describeState() string {
+	local := m.describeLocal()
+	switch {
+	case m.recovery.IsJoining(local):
+		return "joining"
+	case m.recovery.IsRecovering(local):
+		return "recovering"
+	case m.recovery.FindSelf(local).IsLearner:
+		return "learner"
+	case m.isLeader:
+		return "leader"
+	case m.node.Role() == raftadapter.RoleFollower:
+		return "follower"
+	default:
+		return "candidate"
+	}
+}
+
+// AddCounters adds the member's totals to counters.
+func (m *Member) AddCounters(counters map[string]uint64) {
+	counters["log_syncs"] = m.counters.logSyncs
+	counters["log_entries"] = m.counters.logEntries
+	counters["log_bytes"] = m.counters.logBytes
+	counters["snapshots"] = m.counters.snapshots
+	counters["leader_changes"] = m.node.LeaderChangeCount()
+	counters["rejoins"] = m.counters.rejoins
+	counters["disk_rollbacks"] = m.counters.diskRollbacks
+	counters["node_name_conflicts"] = m.counters.nameConflicts
+}

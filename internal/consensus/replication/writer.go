@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+type writerState struct {
+	// startedAt is zero unless a write is in progress.
+	startedAt          clock.Instant
+	durable            raftlog.Position
+	isPreparingSegment bool
+}
+
+// startWrite starts the pending write unless one is in progress.
+func (m *Member) startWrite() {
+	if m.hasFailed || m.writer.startedAt != 0 || m.node.HasPendingSnapshot() && m.snapshots.isSaving {
+		return
+	}
+	write := m.node.TakeWrite()
+	if !write.NeedsSync {
+		m.node.CompleteWrite(write)
+		return
+	}
+
+	m.counters.logSyncs++
+	m.counters.logEntries += uint64(len(write.Entries))
+	for _, entry := range write.Entries {
+		m.counters.logBytes += uint64(len(entry.Data))
+	}
+	m.writer.startedAt = m.environment.Now()
+	hardState, last, lineage := m.node.HardState(), m.node.LastPosition(), m.Membership().Lineage
+	m.runDiskWork("write the log", func() error {
+		if snapshot := write.Snapshot; snapshot != nil {
+			if err := m.store.InstallIncomingSnapshot(hardState, raftlog.NewPosition(snapshot.Term, snapshot.Index)); err != nil {
+				return err
+			}
+		}
+		return m.store.Append(hardState, write.Entries)
+	}, func() {
+		m.writer.startedAt, m.writer.durable = 0, last
+		if write.Snapshot != nil {
+			m.receiver.incoming = nil
+		}
+		m.marker.recordSync(hardState, last, lineage)
+		m.node.CompleteWrite(write)
+		m.prepareSpareSegment()
+	})
+}
+
+func (m *Member) prepareSpareSegment() {
+	if m.writer.isPreparingSegment || !m.store.NeedsSpareSegment() {
+		return
+	}
+	m.writer.isPreparingSegment = true
+	m.runDiskWork("prepare a log segment", m.store.PrepareSpareSegment, func() { m.writer.isPreparingSegment = false })
+}
+
+// runDiskWork stops the node if work fails: after a failed sync the kernel may
+// have dropped the dirty pages, so a retry could report success for lost data.
+func (m *Member) runDiskWork(description string, work func() error, done func()) {
+	m.pendingDiskWorkCount++
+	m.environment.RunInBackground(work, func(err error) {
+		m.pendingDiskWorkCount--
+		if err != nil {
+			m.fail(fmt.Errorf("%s: %w", description, err))
+			return
+		}
+		done()
+	})
+}

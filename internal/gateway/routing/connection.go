@@ -1,0 +1,205 @@
+package routing
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// maxAttachmentsPerGeneration bounds a connection's record of waiting sessions.
+// The waiters of a session that was evicted from it stay eligible after a
+// disconnect, until the session expires.
+const maxAttachmentsPerGeneration = 16384
+
+// Deferred is what ConnectionOptions.Admit returns for a request that the caller
+// will later answer itself or pass to Submission.AddAdmittedRequest.
+var Deferred = &meridianv1.Response{}
+
+// ConnectionOptions links a Connection to its client. Only Identity and Deliver
+// are required. Unless stated otherwise, the functions run on the router's thread, and
+// must neither block nor call the router.
+type ConnectionOptions struct {
+	Identity protocol.IdentityID
+	// Deliver receives response items, which are valid only during the call. A
+	// request that was sent to two leaders may be answered twice.
+	Deliver func(items []byte)
+	// Admit returns a new Response to refuse a valid request, or nil. It runs
+	// inside Submission.AddFrame, and must not retain any part of request. connection
+	// is this one, or one of its streams.
+	Admit func(connection *Connection, request *meridianv1.Request) *meridianv1.Response
+	// AddStream may reject a new stream, and RemoveStream reverses its success. Any goroutine may call them.
+	AddStream    func() error
+	RemoveStream func()
+	// IsCongested reports that the client is behind, so watch updates are coalesced.
+	IsCongested func() bool
+	// GetWatchLimit bounds the watches of all connections with this Identity.
+	GetWatchLimit func() int
+	// CanRead is consulted by Router.ReauthorizeWatches.
+	CanRead func(namespace string) bool
+	// FinishAdmin sees, and may modify, the response to each admin request.
+	FinishAdmin func(request *meridianv1.AdminRequest, response *meridianv1.Response)
+}
+
+// Connection is the router's state for one client connection.
+type Connection struct {
+	options        ConnectionOptions
+	region         string
+	clusterVersion *atomic.Uint32
+	// localCost is that of the requests that the gateway has rejected or handled itself.
+	localCost atomic.Int64
+	// carrier is nil, and streamID is 0, unless this is a stream of that connection.
+	carrier  *Connection
+	streamID uint64
+	streams  streamSet
+
+	// The other fields belong to the router's thread.
+
+	// id is 0 until the first request is submitted.
+	id       protocol.ConnectionID
+	isClosed bool
+	// waiting holds the attachments that have sent a waiting ACQUIRE, in two
+	// generations. When the first is full, it replaces the second.
+	waiting [2]map[attachment]struct{}
+	watches map[uint64]*watch
+
+	meter flowcontrol.Meter
+}
+
+type attachment struct {
+	namespace string
+	sessionID uint64
+}
+
+// NewConnection returns an open connection. Any goroutine may call it.
+func (r *Router) NewConnection(options ConnectionOptions) *Connection {
+	return &Connection{options: options, region: r.region, clusterVersion: &r.clusterVersion}
+}
+
+// Deliver passes response items to the client. It must run on the router's thread.
+func (c *Connection) Deliver(items []byte) { c.options.Deliver(items) }
+
+func (c *Connection) addLocalCost(cost int) {
+	for ; c != nil; c = c.carrier {
+		c.localCost.Add(int64(cost))
+	}
+}
+
+// TakeLocalCost returns and resets the cost of the requests that went to no leader, once
+// that has reached a quantum. Any goroutine may call it.
+func (c *Connection) TakeLocalCost() int {
+	if c.localCost.Load() < flowcontrol.Quantum {
+		return 0
+	}
+	return int(c.localCost.Swap(0))
+}
+
+// Disconnect ends the watches of connection, and tells the owners to pass over
+// its waiters. Deliver is not called again.
+func (r *Router) Disconnect(connection *Connection) {
+	for _, stream := range connection.removeAllStreams() {
+		r.Disconnect(stream)
+	}
+	connection.isClosed = true
+	delete(r.connections, connection.id)
+	for _, watch := range listByKey(connection.watches) {
+		r.watches.removeWatch(watch)
+	}
+	attachments := slices.AppendSeq(slices.Collect(maps.Keys(connection.waiting[0])), maps.Keys(connection.waiting[1]))
+	clear(connection.waiting[:])
+	slices.SortFunc(attachments, func(a, b attachment) int {
+		return cmp.Or(cmp.Compare(a.namespace, b.namespace), cmp.Compare(a.sessionID, b.sessionID))
+	})
+	for _, attachment := range slices.Compact(attachments) {
+		item := protocol.AppendItem(nil, &meridianv1.Request{
+			Operation: meridianv1.Operation_OPERATION_DISCONNECT,
+			Namespace: attachment.namespace,
+			SessionId: attachment.sessionID,
+		})
+		r.forward(attachment.namespace, peerpb.BatchKind_BATCH_KIND_WRITE, connection.newSegment(item), len(item), 1)
+	}
+}
+
+// sendResync notifies the connections that may have waiters in an affected namespace.
+func (r *Router) sendResync(isAffected func(namespace string) bool) {
+	event := protocol.AppendItem(nil, &meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC})
+	for _, connection := range listByKey(r.connections) {
+		if connection.hasWaiters(isAffected) {
+			connection.options.Deliver(event)
+		}
+	}
+}
+
+// screenRequest returns the response to a request that is not to be routed, or nil.
+func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *meridianv1.Response {
+	err := protocol.ValidateRequest(request)
+	if err == nil {
+		err = cmp.Or(protocol.ValidateRequestFields(request), validatePadding(request, itemSize))
+	}
+	version := protocol.ClusterVersion(c.clusterVersion.Load())
+	switch unsupported := protocol.CheckCapabilities(request, version); {
+	case err != nil:
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: err.Error()}
+	case unsupported != nil && version == 0:
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the gateway has not yet learned the cluster's version"}
+	case unsupported != nil:
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: unsupported.Error()}
+	case request.Operation == meridianv1.Operation_OPERATION_PING && request.ListCapabilities:
+		return &meridianv1.Response{Message: c.region, Capabilities: protocol.ListCapabilities(version)}
+	case request.Operation == meridianv1.Operation_OPERATION_PING:
+		return &meridianv1.Response{Message: c.region}
+	case c.options.Admit != nil:
+		return c.options.Admit(c, request)
+	}
+	return nil
+}
+
+func (c *Connection) newSegment(items []byte) protocol.Segment {
+	return protocol.Segment{Connection: c.id, Identity: c.options.Identity, Items: items}
+}
+
+// sendResponse sets the ID of response and delivers it.
+func (c *Connection) sendResponse(requestID uint64, response *meridianv1.Response) {
+	if !c.isClosed {
+		response.Id = requestID
+		c.options.Deliver(protocol.AppendItem(nil, response))
+	}
+}
+
+func (c *Connection) updateSession(namespace string, update sessionUpdate) {
+	key := attachment{namespace: namespace, sessionID: update.sessionID}
+	if !update.isWaiting {
+		delete(c.waiting[0], key)
+		delete(c.waiting[1], key)
+		return
+	}
+	if c.waiting[0] == nil || len(c.waiting[0]) >= maxAttachmentsPerGeneration {
+		c.waiting[0], c.waiting[1] = map[attachment]struct{}{}, c.waiting[0]
+	}
+	c.waiting[0][key] = struct{}{}
+}
+
+func (c *Connection) hasWaiters(isAffected func(namespace string) bool) bool {
+	for _, generation := range c.waiting {
+		for attachment := range generation {
+			if isAffected(attachment.namespace) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listByKey returns the values of entries in a deterministic order.
+func listByKey[K cmp.Ordered, V any](entries map[K]V) []V {
+	values := make([]V, 0, len(entries))
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		values = append(values, entries[key])
+	}
+	return values
+}

@@ -1,0 +1,289 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// group holds the requests for one regional group. Groups share no queue and no
+// window, so a slow one delays no other.
+type group struct {
+	router *Router
+	name   string
+	region string
+	flow   *flowcontrol.Controller
+	queues [flowcontrol.KindCount]batchQueue
+	// batches is in order of creation. Each tick removes the finished ones.
+	batches []*batch
+	leaderState
+}
+
+// batchQueue builds the next batch of one kind.
+type batchQueue struct {
+	segments []byte
+	// The last segment starts at lastOffset and belongs to lastConnection and lastIdentity.
+	lastOffset     int
+	lastConnection protocol.ConnectionID
+	lastIdentity   protocol.IdentityID
+	// open describes segments.
+	open              batchContent
+	pacer             flowcontrol.Pacer
+	latencies         LatencyHistogram
+	highestAnsweredID uint64
+}
+
+// batchContent sums the runs of a batch.
+type batchContent struct {
+	usage        flowcontrol.Usage
+	requestCount int
+	// backlogDelay is the longest time that one of them waited for a window.
+	backlogDelay time.Duration
+}
+
+type batch struct {
+	group *group
+	// message is nil once the batch is finished.
+	message *peerpb.Batch
+	batchContent
+	createdAt clock.Instant
+	sentAt    clock.Instant
+	// Every batch with an ID above lastIDAtSend was created after sentAt.
+	lastIDAtSend    uint64
+	isRetransmitted bool
+}
+
+func newGroup(router *Router, entry *meridianv1.Group) *group {
+	g := &group{router: router, name: entry.Name, region: entry.Region}
+	g.heardAt, g.flow = router.now, flowcontrol.NewController(!g.isLocal())
+	g.flow.Tick(router.now)
+	g.queryReplicas()
+	return g
+}
+
+func (g *group) isLocal() bool { return g.region == g.router.region }
+
+// appendRun adds a run that the flow controller has admitted to the next batch.
+func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
+	queue := &g.queues[kind]
+	if queue.open.usage[flowcontrol.Sparse]+queue.open.usage[flowcontrol.Bulk]+run.Cost > flowcontrol.MaxBatchCost {
+		g.sealBatch(kind)
+	}
+	if len(queue.segments) > 0 && queue.lastConnection == run.Connection && queue.lastIdentity == run.Identity {
+		queue.segments = append(queue.segments, run.Items...)
+		protocol.ExtendSegment(queue.segments[queue.lastOffset:])
+	} else {
+		queue.lastOffset, queue.lastConnection, queue.lastIdentity = len(queue.segments), run.Connection, run.Identity
+		queue.segments = protocol.AppendSegment(queue.segments, run.Segment)
+	}
+	queue.open.usage[run.Class] += run.Cost
+	queue.open.requestCount += run.RequestCount
+	queue.open.backlogDelay = max(queue.open.backlogDelay, g.router.now.Sub(run.ArrivedAt))
+}
+
+// flushBatches seals the open writes and reads once either is due, so that they share
+// a packet. Otherwise they wait for the next request, reply or tick.
+func (g *group) flushBatches() {
+	if g.isBatchDue(peerpb.BatchKind_BATCH_KIND_WRITE) || g.isBatchDue(peerpb.BatchKind_BATCH_KIND_READ) {
+		g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
+		g.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
+	}
+}
+
+// isBatchDue paces only sparse requests for a local group. Bulk requests have waited
+// for a window already, and a fraction of a remote group's latency is too long.
+func (g *group) isBatchDue(kind peerpb.BatchKind) bool {
+	queue := &g.queues[kind]
+	return len(queue.segments) > 0 && (!g.isLocal() || queue.open.usage[flowcontrol.Bulk] > 0 ||
+		queue.pacer.IsDue(flowcontrol.GetGatewayPacing(g.router.countLocalGateways()), g.router.environment.Now()))
+}
+
+func (r *Router) countLocalGateways() int {
+	if current := r.environment.Config(); current != r.windowConfig {
+		gateways := current.SelectNodes(func(node *config.Node) bool { return node.IsGateway() && node.Region == r.region })
+		r.windowConfig, r.localGatewayCount = current, max(len(gateways), 1)
+	}
+	return r.localGatewayCount
+}
+
+// sealDueBatches runs once per tick. The leader answers renewals once per tick too,
+// so smaller batches of them would gain little.
+func (g *group) sealDueBatches() {
+	g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
+	g.sealBatch(peerpb.BatchKind_BATCH_KIND_READ)
+	if g.router.environment.Now().Sub(g.queues[peerpb.BatchKind_BATCH_KIND_RENEW].pacer.SentAt()) >= g.flow.GetControlInterval() {
+		g.sealBatch(peerpb.BatchKind_BATCH_KIND_RENEW)
+	}
+}
+
+func (g *group) sealBatch(kind peerpb.BatchKind) {
+	if len(g.queues[kind].segments) > 0 {
+		g.createBatch(kind)
+	}
+}
+
+// createBatch turns the open segments, if any, into a batch, and sends it if a
+// leader is known.
+func (g *group) createBatch(kind peerpb.BatchKind) {
+	queue, router := &g.queues[kind], g.router
+	sealed := &batch{group: g, batchContent: queue.open, createdAt: router.environment.Now(), message: &peerpb.Batch{
+		Id:        router.allocateID(),
+		Kind:      kind,
+		Gateway:   router.environment.Node().Name,
+		Segments:  slices.Clone(queue.segments),
+		LinkEpoch: g.linkEpoch,
+		HasBulk:   queue.open.usage[flowcontrol.Bulk] > 0,
+	}}
+	queue.segments, queue.open = queue.segments[:0], batchContent{}
+	queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)
+	g.batches = append(g.batches, sealed)
+	router.batches[sealed.message.Id] = sealed
+	router.counters.batchCount++
+	if g.getRecipient(kind) != "" {
+		g.sendBatch(sealed)
+	}
+}
+
+func (g *group) sendBatch(batch *batch) {
+	if batch.sentAt != 0 {
+		g.router.counters.retransmissionCount++
+		batch.isRetransmitted = true
+	}
+	batch.sentAt, batch.lastIDAtSend = g.router.now, g.router.lastID
+	if batch.message.LinkEpoch != g.linkEpoch {
+		batch.message = batch.message.CloneVT() // The transport may still share the original.
+		batch.message.LinkEpoch = g.linkEpoch
+	}
+	lane := peerpb.Lane_LANE_DATA
+	if batch.message.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
+		lane = peerpb.Lane_LANE_CONTROL
+	}
+	g.router.environment.Send(&peerpb.Envelope{
+		To:     g.getRecipient(batch.message.Kind),
+		ToRole: meridianv1.Role_ROLE_REPLICA,
+		Lane:   lane,
+		Body:   &peerpb.Envelope_Batch{Batch: batch.message},
+	})
+}
+
+// sendBatches sends the unanswered batches of the selected kinds again, in their
+// original order. The state machine discards the commands that it has already applied.
+func (g *group) sendBatches(isSelected func(peerpb.BatchKind) bool) {
+	for _, batch := range g.batches {
+		if batch.message != nil && isSelected(batch.message.Kind) {
+			g.sendBatch(batch)
+		}
+	}
+}
+
+// getOldestBatchID returns an ID below which every batch is finished.
+func (g *group) getOldestBatchID() uint64 {
+	for _, batch := range g.batches {
+		if batch.message != nil {
+			return batch.message.Id
+		}
+	}
+	return g.router.lastID + 1
+}
+
+func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOutcome) {
+	switch {
+	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
+		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
+		queue.latencies.addRequests(batch.backlogDelay+latency, batch.requestCount)
+		queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
+		if batch.isRetransmitted {
+			latency = 0
+		}
+		g.flow.RecordAnswer(batch.message.Kind, batch.usage, latency)
+		g.finishBatch(batch)
+		if from == g.leader {
+			g.heardAt = max(g.heardAt, g.router.now)
+		}
+	case from != g.leader:
+		// The batch has been, or will be, sent to another leader.
+	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER:
+		g.clearLeader()
+	case batch.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE:
+		g.refuseBatch(batch, g.describeRejectedWrite)
+	default:
+		g.refuseBatch(batch, g.describeOverload)
+	}
+}
+
+func (g *group) finishBatch(batch *batch) {
+	g.flow.ReleaseUsage(batch.message.Kind, batch.usage)
+	g.queues[batch.message.Kind].pacer.RemoveBatch(batch.requestCount, g.router.environment.Now().Sub(batch.createdAt))
+	delete(g.router.batches, batch.message.Id)
+	batch.message = nil
+}
+
+func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string) *meridianv1.Response) {
+	segments := batch.message.Segments
+	g.finishBatch(batch)
+	for len(segments) > 0 {
+		segment, rest, err := protocol.CutSegment(segments)
+		if err != nil {
+			panic(fmt.Sprintf("a batch for group %q cannot be decoded: %v", g.name, err))
+		}
+		g.router.refuseSegment(segment, describeFailure)
+		segments = rest
+	}
+}
+
+// refuseAllBatches answers every pending request, and later ones, with UNAVAILABLE.
+func (g *group) refuseAllBatches() {
+	g.leader, g.silentLeader, g.isUnreachable = "", "", true
+	g.refusePendingRequests()
+}
+
+// refusePendingRequests answers the requests of the kinds that isRefused selects
+// with UNAVAILABLE.
+func (g *group) refusePendingRequests() {
+	for kind := range flowcontrol.KindCount {
+		if g.isRefused(kind) {
+			g.sealBatch(kind)
+			g.expireBacklog(kind, clock.Never, g.describeUnreachable)
+		}
+	}
+	for _, batch := range g.batches {
+		if batch.message != nil && g.isRefused(batch.message.Kind) {
+			g.refuseBatch(batch, g.describeUnreachable)
+		}
+	}
+}
+
+func (g *group) ownsNamespace(namespace string) bool { return g.router.routes[namespace].group == g }
+
+func (g *group) describeUnreachable(namespace string) *meridianv1.Response {
+	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+		"namespace %q is owned by region %q, whose group %q is unreachable or has no leader", namespace, g.region, g.name)
+}
+
+// describeRejectedWrite must not answer RESOURCE_EXHAUSTED, which promises that
+// the request has no effect: another copy of its batch may have been applied.
+func (g *group) describeRejectedWrite(namespace string) *meridianv1.Response {
+	failure := g.describeOverload(namespace)
+	failure.Status = meridianv1.Status_STATUS_UNAVAILABLE
+	return failure
+}
+
+// describeFullWindow names the link if that is why the window for kind is small.
+func (g *group) describeFullWindow(kind peerpb.BatchKind, namespace string) *meridianv1.Response {
+	if !g.flow.IsLinkLimited(kind) {
+		return g.describeOverload(namespace)
+	}
+	return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+		"namespace %q is owned by region %q, whose link is slow or whose group %q is overloaded", namespace, g.region, g.name)
+}
+
+func (g *group) describeOverload(namespace string) *meridianv1.Response {
+	return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "group %q, which owns namespace %q, is overloaded", g.name, namespace)
+}

@@ -1,0 +1,237 @@
+// Package routing is the deterministic part of a gateway. It forwards clients'
+// requests, in batches, to the leader of the group that owns each namespace,
+// fans out watches, and relays admin requests.
+//
+// The router keeps state per batch and none per request. It copies request and
+// response bytes without decoding them, unless it has to refuse a request.
+package routing
+
+import (
+	"sync/atomic"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// Router is a gateway's actor.Actor. Except for NewConnection, its methods must
+// run on the actor's thread, and take effect at the next Flush, or for renewals Tick.
+type Router struct {
+	environment actor.Environment
+	region      string
+	// now is the time of the last Tick. No timeout here affects safety, so the
+	// request path reads the clock only to measure the latency of a batch.
+	now      clock.Instant
+	lastID   uint64
+	follower *directory.Follower
+	// clusterVersion is a protocol.ClusterVersion, which connections read on other threads.
+	clusterVersion atomic.Uint32
+	// views are the local groups' parts of directories that are newer than the follower's.
+	views []*meridianv1.Directory
+	// routes and groups mirror the follower's directory and the views.
+	routes       map[string]route
+	groups       []*group
+	unrouted     []unroutedRun
+	unroutedSize int
+	connections  map[protocol.ConnectionID]*Connection
+	// localGatewayCount is derived from windowConfig.
+	localGatewayCount int
+	windowConfig      *config.Config
+	// batches holds the unanswered batches of all groups, by ID.
+	batches       map[uint64]*batch
+	watches       *watchTable
+	prefixes      *prefixTable
+	admin         *adminRelay
+	drain         drain
+	counters      counters
+	counterSource func(counters map[string]uint64)
+	// meter covers the requests that belong to no open connection.
+	meter    flowcontrol.Meter
+	sharing  flowcontrol.SharingTracker
+	overload overloadScratch
+	// refusals is scratch space for response items.
+	refusals []byte
+}
+
+// NewRouter returns a router that has no directory yet.
+func NewRouter(environment actor.Environment) *Router {
+	r := &Router{
+		environment: environment,
+		region:      environment.Node().Region,
+		now:         environment.Now(),
+		lastID:      environment.Random().Uint64() >> 1,
+		follower:    directory.NewFollower(environment),
+		connections: map[protocol.ConnectionID]*Connection{},
+		batches:     map[uint64]*batch{},
+	}
+	r.watches = newWatchTable(r)
+	r.prefixes = newPrefixTable(r)
+	r.admin = newAdminRelay(r)
+	return r
+}
+
+// Submit routes the requests in submission, and does not retain it.
+func (r *Router) Submit(submission *Submission) {
+	data, sessionUpdates := submission.data, submission.sessionUpdates
+	for i := range submission.runs {
+		run := &submission.runs[i]
+		end := run.namespaceSize + run.itemsSize
+		if !run.connection.isClosed {
+			r.submitRun(run, data[:run.namespaceSize], data[run.namespaceSize:end], sessionUpdates[:run.sessionUpdateCount])
+		}
+		data, sessionUpdates = data[end:], sessionUpdates[run.sessionUpdateCount:]
+	}
+}
+
+// SubmitFrame combines Submission.AddFrame and Submit, for a client that runs on
+// the router's thread. It may call Deliver before it returns.
+func (r *Router) SubmitFrame(connection *Connection, frame []byte) error {
+	var submission Submission
+	responses, err := submission.AddFrame(connection, frame)
+	if len(responses) > 0 && !connection.isClosed {
+		connection.options.Deliver(responses)
+	}
+	r.Submit(&submission)
+	return err
+}
+
+func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []sessionUpdate) {
+	connection := run.connection
+	if connection.id == 0 {
+		connection.id = protocol.ConnectionID(r.allocateID())
+		r.connections[connection.id] = connection
+	}
+	r.sharing.AddIdentity(connection.options.Identity, r.now)
+	if run.kind == kindLocal {
+		connection.addLocalCost(flowcontrol.GetLocalCost(len(items), run.requestCount))
+		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })
+		return
+	}
+	// The directory's copy of the name saves an allocation.
+	route := r.routes[string(namespace)]
+	name := route.namespace.GetName()
+	if name == "" {
+		name = string(namespace)
+	}
+	for _, update := range sessionUpdates {
+		connection.updateSession(name, update)
+	}
+	if route.group != nil { // As forward would, without its map lookups.
+		route.group.admitRun(run.kind, &connection.meter, connection.newSegment(items), run.cost, run.requestCount)
+		return
+	}
+	r.forward(name, run.kind, connection.newSegment(items), run.cost, run.requestCount)
+}
+
+func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.Request, item []byte) {
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_WATCH:
+		r.watches.addWatch(connection, request)
+	case meridianv1.Operation_OPERATION_POLL_PREFIX:
+		r.prefixes.addPoll(connection, request)
+	case meridianv1.Operation_OPERATION_UNWATCH:
+		if watch := connection.watches[request.WatchId]; watch != nil {
+			r.watches.removeWatch(watch)
+		}
+	case meridianv1.Operation_OPERATION_SELECT_STREAM: // Only STREAM_ACTION_CLOSE is submitted.
+		r.Disconnect(connection)
+	default:
+		// The call outlives item, so it is decoded from a copy.
+		forEachRequest(append([]byte(nil), item...), func(request *meridianv1.Request, _ []byte) {
+			r.admin.startCall(connection, request.Id, request.Admin)
+		})
+	}
+}
+
+// Receive implements actor.Actor.
+func (r *Router) Receive(envelope *peerpb.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *peerpb.Envelope_BatchReply:
+		r.handleBatchReply(envelope.From, body.BatchReply)
+	case *peerpb.Envelope_LeaderInfo:
+		if group := r.findGroup(body.LeaderInfo.GetGroup()); group != nil {
+			group.handleLeaderInfo(envelope.From, body.LeaderInfo)
+		}
+	case *peerpb.Envelope_Directory:
+		r.acceptDirectory(body.Directory)
+	case *peerpb.Envelope_DirectoryConfirmation:
+		r.acceptConfirmation(body.DirectoryConfirmation)
+	case *peerpb.Envelope_AdoptedView:
+		r.acceptView(body.AdoptedView)
+	case *peerpb.Envelope_AdminCall:
+		r.admin.handleCall(body.AdminCall)
+	case *peerpb.Envelope_AdminReply:
+		r.admin.handleReply(envelope.From, body.AdminReply)
+	}
+}
+
+// Tick implements actor.Actor.
+func (r *Router) Tick() {
+	r.now = r.environment.Now()
+	r.follower.Tick()
+	r.expireUnrouted()
+	for _, group := range r.groups {
+		group.flow.Tick(r.now)
+		group.checkLeader()
+		group.checkBatches()
+		group.checkBacklogs()
+		group.sealDueBatches()
+	}
+	r.watches.tick()
+	r.prefixes.tick()
+	r.admin.tick()
+	r.tickDrain()
+}
+
+// Flush implements actor.Actor.
+func (r *Router) Flush() {
+	r.watches.sendReads()
+	r.prefixes.sendReads()
+	for _, group := range r.groups {
+		group.drainBacklogs()
+		group.flushBatches()
+	}
+}
+
+func (r *Router) handleBatchReply(from string, reply *peerpb.BatchReply) {
+	for _, id := range reply.GetBatchIds() {
+		if batch := r.batches[id]; batch != nil {
+			batch.group.handleOutcome(from, batch, reply.Outcome)
+		}
+	}
+	// Changes go first, because a read in the same reply may have a higher
+	// revision, which would suppress them.
+	for _, change := range reply.GetChanges() {
+		r.watches.handleChange(change)
+	}
+	for segments := reply.GetSegments(); len(segments) > 0; {
+		segment, rest, err := protocol.CutSegment(segments)
+		if err != nil {
+			r.environment.Logger().Error("discarding the rest of a batch reply", "from", from, "error", err)
+			return
+		}
+		r.deliver(segment.Connection, segment.Items)
+		segments = rest
+	}
+}
+
+// deliver passes response items to a connection, if it is still open.
+func (r *Router) deliver(id protocol.ConnectionID, items []byte) {
+	if id == 0 {
+		r.watches.handleResponses(items)
+	} else if connection := r.connections[id]; connection != nil && len(items) > 0 {
+		connection.options.Deliver(items)
+	}
+}
+
+// allocateID returns an ID for a connection, batch, read or admin call. IDs
+// count from a random value, so a reply to an earlier process matches nothing.
+func (r *Router) allocateID() uint64 {
+	r.lastID++
+	return r.lastID
+}

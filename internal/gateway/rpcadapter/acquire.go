@@ -1,0 +1,159 @@
+package rpcadapter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const maxWait = time.Hour
+
+var (
+	errWaitElapsed      = errors.New("wait_ms has elapsed")
+	errAcquisitionEnded = errors.New("the acquisition was aborted, canceled, released or removed from the queue; use a new acquire_id")
+)
+
+// Acquire implements LockService.
+func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) (*meridianv1.AcquireResponse, error) {
+	request, err := buildLockCommand(meridianv1.Operation_OPERATION_ACQUIRE, call, call.AdditionalLocks)
+	if err != nil {
+		return nil, err
+	}
+	wait := clock.FromMilliseconds(call.WaitMs)
+	if wait > maxWait {
+		return nil, newArgumentError("wait_ms (%d) must not exceed %d", call.WaitMs, maxWait.Milliseconds())
+	}
+	request.AcquireId, request.Wait, request.Value = cmp.Or(call.AcquireId, generateID()), wait > 0, call.Value
+	// With the caller's ID, a call at any gateway can end the acquisition first.
+	request.SingleUse = call.AcquireId != 0
+
+	caller := getCaller(ctx)
+	ctx, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	started, err := caller.acquisitions.addAcquisition(request, interrupt)
+	if err != nil {
+		return nil, err
+	}
+	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed}, wait)
+
+	// Only an ID that the caller does not know may be canceled. With its own ID,
+	// the caller may have repeated the call elsewhere and be using the grant,
+	// which a CANCEL would release.
+	if err != nil && call.AcquireId == 0 && getStatus(err) != meridianv1.Status_STATUS_LOCKED {
+		if cancelErr := s.cancelAbandoned(caller.identity, started, request); cancelErr != nil && errors.Is(err, errWaitElapsed) {
+			return nil, cancelErr
+		}
+	} else {
+		caller.acquisitions.removeAcquisition(started)
+	}
+	switch {
+	case call.AcquireId == 0 && errors.Is(err, errWaitElapsed):
+		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId),
+			newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs))
+	case call.AcquireId == 0 && getStatus(err) == meridianv1.Status_STATUS_LOCKED:
+		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId), err)
+	case errors.Is(err, errWaitElapsed):
+		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
+			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
+	}
+	return grant, err
+}
+
+// checkNoOwnGrant fails unless it can confirm that the session does not hold lock.
+//
+// A call without acquire_id may be the copy of one whose response was lost, so its
+// caller must not conclude that the holder is someone else. It may equally be
+// another thread's call, so it must not get the grant.
+func checkNoOwnGrant(ctx context.Context, lock string, sessionID uint64) error {
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_GET, lock, 0)
+	if state := response.GetState(); state.GetHeld() && state.SessionId == sessionID {
+		return newStatusError(meridianv1.Status_STATUS_ALREADY_EXISTS,
+			"lock is taken by this session, with token %d; set acquire_id, so that a resent Acquire returns its grant", state.Token)
+	}
+	return err
+}
+
+// waiter follows one acquisition through the queue.
+type waiter struct {
+	connection *connection
+	poller     *poller
+	request    *meridianv1.Request
+	changed    <-chan struct{}
+	// timeout is nil until the acquisition has been queued.
+	timeout <-chan time.Time
+	// notificationCount was read before the latest transmission of request.
+	notificationCount uint64
+}
+
+// awaitGrant takes a grant only from the response to an ACQUIRE, which has the
+// token and a validity from the same instant. Events only prompt a transmission.
+func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration) (*meridianv1.AcquireResponse, error) {
+	receivedAt := clock.Now()
+	for {
+		elapsed := clock.Now().Sub(receivedAt)
+		response, err := w.connection.execute(ctx, w.request)
+		switch {
+		case ctx.Err() != nil:
+			return nil, getContextError(ctx)
+		case err != nil && getStatus(err) == meridianv1.Status_STATUS_NOT_HELD:
+			return nil, connect.NewError(connect.CodeCanceled, errAcquisitionEnded)
+		case err != nil && (w.timeout == nil || !isTransient(err)):
+			return nil, err
+		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
+			// The caller sent its request before receivedAt, so its clock had advanced
+			// by at least Shrink(elapsed) at this transmission.
+			validity := s.getDrift().Shrink(elapsed) + clock.FromMilliseconds(response.ValidityMs)
+			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
+		case w.timeout == nil:
+			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
+			w.request.ExistingOnly = w.request.SingleUse
+		}
+		if err := w.waitForChange(ctx, err != nil); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForChange renews the session until the ACQUIRE should be sent again.
+// hasFailed says that its latest transmission was not answered by the owner.
+func (w *waiter) waitForChange(ctx context.Context, hasFailed bool) error {
+	for {
+		if needsTransmission, err := w.waitForPoll(ctx, hasFailed); needsTransmission || err != nil {
+			return err
+		}
+	}
+}
+
+// waitForPoll is one round of waitForChange.
+func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmission bool, err error) {
+	session := sessionKey{w.request.SessionId, w.request.Incarnation}
+	joined := w.poller.joinPoll(w.request.Namespace, session)
+	defer w.poller.leavePoll(joined, session)
+	select {
+	case <-w.changed:
+		return true, nil
+	case <-w.timeout:
+		return false, errWaitElapsed
+	case <-ctx.Done():
+		return false, getContextError(ctx)
+	case <-joined.done:
+	}
+	switch renewal := joined.renewals[session]; {
+	case isTransient(joined.err) && !w.connection.isClosed():
+		return false, nil // The queue outlasts an outage.
+	case joined.err != nil:
+		return false, joined.err
+	case hasFailed || renewal != w.notificationCount+1:
+		// If the session has expired, the ACQUIRE reports that.
+		w.notificationCount = max(renewal, 1) - 1
+		return true, nil
+	default:
+		return false, nil
+	}
+}

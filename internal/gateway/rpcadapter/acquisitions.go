@@ -1,0 +1,76 @@
+package rpcadapter
+
+import (
+	"context"
+	"sync"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// maxAcquisitionsPerNamespace bounds an identity's Acquire calls and pending
+// cancellations. An unreachable namespace cannot use the share of another.
+const maxAcquisitionsPerNamespace = 32768
+
+type acquisitionKey struct{ sessionID, acquireID uint64 }
+
+// acquisition is an Acquire call in progress, or its pending cancellation.
+type acquisition struct {
+	key       acquisitionKey
+	namespace string
+	interrupt context.CancelCauseFunc
+	// changed holds an element after a grant, a probe or a Cancel.
+	changed chan struct{}
+}
+
+// acquisitionTable holds the acquisitions of one identity.
+type acquisitionTable struct {
+	mutex             sync.Mutex
+	byKey             map[acquisitionKey]*acquisition
+	countsByNamespace map[string]int
+}
+
+func newAcquisitionTable() *acquisitionTable {
+	return &acquisitionTable{byKey: map[acquisitionKey]*acquisition{}, countsByNamespace: map[string]int{}}
+}
+
+// addAcquisition registers request until removeAcquisition. It interrupts an
+// earlier call with the same key, so that one call receives the notifications.
+func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt context.CancelCauseFunc) (*acquisition, error) {
+	added := &acquisition{acquisitionKey{request.SessionId, request.AcquireId}, request.Namespace, interrupt, make(chan struct{}, 1)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.countsByNamespace[added.namespace] >= maxAcquisitionsPerNamespace {
+		return nil, newStatusError(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+			"the identity has reached this gateway's limit of %d unfinished acquisitions in namespace %q", maxAcquisitionsPerNamespace, added.namespace)
+	}
+	if earlier := t.byKey[added.key]; earlier != nil {
+		earlier.interrupt(newStatusError(meridianv1.Status_STATUS_UNAVAILABLE,
+			"a later call with acquire_id %d has replaced this call; the acquisition continues", request.AcquireId))
+	}
+	t.byKey[added.key] = added
+	t.countsByNamespace[added.namespace]++
+	return added, nil
+}
+
+func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byKey[removed.key] == removed {
+		delete(t.byKey, removed.key)
+	}
+	if t.countsByNamespace[removed.namespace]--; t.countsByNamespace[removed.namespace] == 0 {
+		delete(t.countsByNamespace, removed.namespace)
+	}
+}
+
+// notifyChange makes a waiting call ask the owner for its outcome.
+func (t *acquisitionTable) notifyChange(key acquisitionKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if waiting := t.byKey[key]; waiting != nil {
+		select {
+		case waiting.changed <- struct{}{}:
+		default:
+		}
+	}
+}

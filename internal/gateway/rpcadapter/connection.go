@@ -1,0 +1,131 @@
+package rpcadapter
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// connection matches the responses on an in-process connection to their requests.
+type connection struct {
+	local  *gateway.LocalConnection
+	closed chan struct{}
+
+	// sendMutex makes requests reach the gateway in the order of their IDs.
+	sendMutex sync.Mutex
+	ids       *requestIDAllocator
+
+	mailboxMutex sync.Mutex
+	mailboxes    map[uint64]mailbox
+}
+
+// mailbox holds the latest unread response to one request.
+type mailbox chan *meridianv1.Response
+
+func (s *Service) openConnection(identity, address string, acquisitions *acquisitionTable) (*connection, error) {
+	local, err := s.gateway.OpenLocalConnection(identity, address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{local: local, closed: make(chan struct{}), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
+	go c.receiveResponses(s.lifetime, acquisitions)
+	return c, nil
+}
+
+func (c *connection) receiveResponses(ctx context.Context, acquisitions *acquisitionTable) {
+	defer close(c.closed)
+	defer c.local.Close()
+	for {
+		responses, err := c.local.Receive(ctx)
+		if err != nil {
+			return
+		}
+		for _, response := range responses {
+			if response.Event != meridianv1.Event_EVENT_UNSPECIFIED {
+				acquisitions.notifyChange(acquisitionKey{response.SessionId, response.AcquireId})
+			} else {
+				c.deliverResponse(response)
+			}
+		}
+	}
+}
+
+// deliverResponse never blocks, because it is the only sender on a mailbox.
+func (c *connection) deliverResponse(response *meridianv1.Response) {
+	c.mailboxMutex.Lock()
+	responses := c.mailboxes[response.Id]
+	c.mailboxMutex.Unlock()
+	if responses == nil {
+		return
+	}
+	select {
+	case <-responses:
+	default:
+	}
+	responses <- response
+}
+
+// sendRequest gives request a new ID and sends it, unless ctx has ended. After
+// a success, the caller must call removeMailbox.
+func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Request) (mailbox, error) {
+	responses := make(mailbox, 1)
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, getContextError(ctx)
+	}
+	id, err := c.ids.allocateID(request, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	request.Id = id
+	c.mailboxMutex.Lock()
+	c.mailboxes[request.Id] = responses
+	c.mailboxMutex.Unlock()
+	if err := c.local.Send(ctx, request); err != nil {
+		c.removeMailbox(request.Id)
+		return nil, convertGatewayError(err)
+	}
+	return responses, nil
+}
+
+// raiseLastID makes the later IDs of the session of request exceed sessionLastID
+// by lead. A stored session's last ID may exceed protocol.MaxRequestID.
+func (c *connection) raiseLastID(request *meridianv1.Request, sessionLastID uint64, lead time.Duration) {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.ids.raiseLastID(request, min(sessionLastID, protocol.MaxRequestID)+uint64(lead.Microseconds()))
+}
+
+func (c *connection) removeMailbox(requestID uint64) {
+	c.mailboxMutex.Lock()
+	defer c.mailboxMutex.Unlock()
+	delete(c.mailboxes, requestID)
+}
+
+// awaitResponse has no timeout if timeout is nil.
+func (c *connection) awaitResponse(ctx context.Context, responses mailbox, timeout <-chan time.Time) (*meridianv1.Response, error) {
+	select {
+	case response := <-responses:
+		return response, nil
+	case <-timeout:
+		return nil, newStatusError(meridianv1.Status_STATUS_UNAVAILABLE, "the owner's response was lost")
+	case <-c.closed:
+		return nil, convertGatewayError(gateway.ErrClosed)
+	case <-ctx.Done():
+		return nil, getContextError(ctx)
+	}
+}
+
+func (c *connection) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}

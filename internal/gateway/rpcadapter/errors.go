@@ -1,0 +1,83 @@
+package rpcadapter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Metadata keys of an error.
+const (
+	statusKey     = "Meridian-Status"
+	retryAfterKey = "Meridian-Retry-After-Ms"
+)
+
+var codesByStatus = map[meridianv1.Status]connect.Code{
+	meridianv1.Status_STATUS_QUEUED:              connect.CodeDeadlineExceeded,
+	meridianv1.Status_STATUS_LOCKED:              connect.CodeAborted,
+	meridianv1.Status_STATUS_NOT_HELD:            connect.CodeFailedPrecondition,
+	meridianv1.Status_STATUS_SESSION_EXPIRED:     connect.CodeFailedPrecondition,
+	meridianv1.Status_STATUS_RETRY:               connect.CodeUnavailable,
+	meridianv1.Status_STATUS_UNAVAILABLE:         connect.CodeUnavailable,
+	meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:  connect.CodeResourceExhausted,
+	meridianv1.Status_STATUS_INVALID_ARGUMENT:    connect.CodeInvalidArgument,
+	meridianv1.Status_STATUS_NOT_FOUND:           connect.CodeNotFound,
+	meridianv1.Status_STATUS_ALREADY_EXISTS:      connect.CodeAlreadyExists,
+	meridianv1.Status_STATUS_PERMISSION_DENIED:   connect.CodePermissionDenied,
+	meridianv1.Status_STATUS_FAILED_PRECONDITION: connect.CodeFailedPrecondition,
+}
+
+func convertRefusal(refusal *meridianv1.Response) error {
+	message := cmp.Or(refusal.Message, clientcore.GetResponseError(refusal).Error())
+	err := connect.NewError(cmp.Or(codesByStatus[refusal.Status], connect.CodeUnknown), errors.New(message))
+	err.Meta().Set(statusKey, refusal.Status.String())
+	if refusal.RetryAfterMs > 0 {
+		err.Meta().Set(retryAfterKey, strconv.Itoa(int(refusal.RetryAfterMs)))
+	}
+	return err
+}
+
+func newStatusError(status meridianv1.Status, format string, arguments ...any) error {
+	return convertRefusal(&meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func newArgumentError(format string, arguments ...any) error {
+	return newStatusError(meridianv1.Status_STATUS_INVALID_ARGUMENT, format, arguments...)
+}
+
+func convertGatewayError(err error) error {
+	switch {
+	case errors.Is(err, access.ErrTooManyConnections), errors.Is(err, protocol.ErrFrameTooLarge):
+		return newStatusError(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "%v", err)
+	case errors.Is(err, gateway.ErrClosed):
+		return newStatusError(meridianv1.Status_STATUS_UNAVAILABLE, "%v", err)
+	default:
+		return err
+	}
+}
+
+// getStatus returns the status that err stems from, or STATUS_OK if there is none.
+func getStatus(err error) meridianv1.Status {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok {
+		return meridianv1.Status(meridianv1.Status_value[refusal.Meta().Get(statusKey)])
+	}
+	return meridianv1.Status_STATUS_OK
+}
+
+func isTransient(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnavailable || code == connect.CodeResourceExhausted
+}
+
+// getContextError returns UNAVAILABLE if the cause of ctx is gateway.ErrClosed.
+func getContextError(ctx context.Context) error { return convertGatewayError(context.Cause(ctx)) }

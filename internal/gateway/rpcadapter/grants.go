@@ -1,0 +1,29 @@
+package rpcadapter
+
+import (
+	"context"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// Release implements LockService.
+func (*Service) Release(ctx context.Context, call *meridianv1.ReleaseRequest) (*meridianv1.ReleaseResponse, error) {
+	request, err := buildLockCommand(meridianv1.Operation_OPERATION_RELEASE, call, call.AdditionalLocks)
+	if err != nil {
+		return nil, err
+	}
+	request.Token, request.Successor = call.Token, call.Successor
+	_, err = getCaller(ctx).sessions.execute(ctx, request)
+	return &meridianv1.ReleaseResponse{}, err
+}
+
+// Proclaim implements LockService.
+func (*Service) Proclaim(ctx context.Context, call *meridianv1.ProclaimRequest) (*meridianv1.ProclaimResponse, error) {
+	request, err := buildLockCommand(meridianv1.Operation_OPERATION_PROCLAIM, call, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Token, request.Value, request.ValueSequence = call.Token, call.Value, call.Sequence
+	_, err = getCaller(ctx).sessions.execute(ctx, request)
+	return &meridianv1.ProclaimResponse{}, err
+}

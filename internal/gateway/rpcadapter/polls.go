@@ -1,0 +1,92 @@
+package rpcadapter
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// pollInterval is how often a waiting call renews its session. It bounds the
+// delay of a grant whose event was lost or went to another gateway.
+const pollInterval = protocol.MinSessionTTL / protocol.RenewalsPerTTL
+
+// poller renews the sessions of one identity's waiting calls, with one RENEW per
+// namespace and pollInterval, however many calls and sessions wait.
+type poller struct {
+	connection *connection
+
+	mutex sync.Mutex
+	// openPolls has, by namespace, the poll that further calls can join.
+	openPolls map[string]*poll
+}
+
+type sessionKey struct{ id, incarnation uint64 }
+
+// poll is one RENEW request.
+type poll struct {
+	// callCounts has the calls that wait for the result. poller.mutex guards it.
+	callCounts map[sessionKey]int
+	// done is closed once renewals or err is set.
+	done chan struct{}
+	// renewals has each session's element of Response.renewals.
+	renewals map[sessionKey]uint64
+	err      error
+}
+
+func newPoller(sessions *connection) *poller {
+	return &poller{connection: sessions, openPolls: map[string]*poll{}}
+}
+
+// joinPoll returns a poll that is sent within pollInterval. The caller must call leavePoll.
+func (p *poller) joinPoll(namespace string, session sessionKey) *poll {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	joined := p.openPolls[namespace]
+	if joined == nil || len(joined.callCounts) >= protocol.MaxSessionsPerRenewal {
+		joined = &poll{callCounts: map[sessionKey]int{}, done: make(chan struct{})}
+		p.openPolls[namespace] = joined
+		time.AfterFunc(pollInterval, func() { p.sendPoll(namespace, joined) })
+	}
+	joined.callCounts[session]++
+	return joined
+}
+
+// leavePoll keeps a session from being renewed after its last call has ended.
+func (p *poller) leavePoll(joined *poll, session sessionKey) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if joined.callCounts[session]--; joined.callCounts[session] == 0 {
+		delete(joined.callCounts, session)
+	}
+}
+
+func (p *poller) sendPoll(namespace string, due *poll) {
+	defer close(due.done)
+	request := p.sealPoll(namespace, due)
+	if len(request.SessionIds) == 0 {
+		return
+	}
+	// The call ends by its own timeouts, or when the connection closes.
+	response, err := p.connection.execute(context.Background(), request)
+	due.renewals, due.err = map[sessionKey]uint64{}, err
+	for index, renewal := range response.GetRenewals() {
+		due.renewals[sessionKey{request.SessionIds[index], request.Incarnations[index]}] = renewal
+	}
+}
+
+// sealPoll lets no further call join due, and returns its request.
+func (p *poller) sealPoll(namespace string, due *poll) *meridianv1.Request {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.openPolls[namespace] == due {
+		delete(p.openPolls, namespace)
+	}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: namespace}
+	for session := range due.callCounts {
+		request.SessionIds, request.Incarnations = append(request.SessionIds, session.id), append(request.Incarnations, session.incarnation)
+	}
+	return request
+}

@@ -1,0 +1,74 @@
+package rpcadapter
+
+import (
+	"cmp"
+	"context"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Get implements LockService.
+func (*Service) Get(ctx context.Context, call *meridianv1.GetRequest) (*meridianv1.LockState, error) {
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_GET, call.Lock, 0)
+	return response.GetState(), err
+}
+
+// ValidateToken implements LockService.
+func (*Service) ValidateToken(ctx context.Context, call *meridianv1.ValidateTokenRequest) (*meridianv1.ValidateTokenResponse, error) {
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, call.Lock, call.Token)
+	return &meridianv1.ValidateTokenResponse{ValidityMs: response.GetValidityMs()}, err
+}
+
+// ForceRelease implements LockService.
+func (s *Service) ForceRelease(ctx context.Context, call *meridianv1.ForceReleaseRequest) (*meridianv1.LockState, error) {
+	token := call.Token
+	if token == 0 {
+		// Without a token, a retransmission could revoke the next holder.
+		holder, err := s.Get(ctx, &meridianv1.GetRequest{Lock: call.Lock})
+		if err != nil {
+			return nil, err
+		}
+		if token = holder.GetToken(); token == 0 {
+			return nil, newStatusError(meridianv1.Status_STATUS_NOT_HELD, "lock %q is not held", call.Lock)
+		}
+	}
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock, token)
+	return response.GetState(), err
+}
+
+// List implements LockService.
+func (*Service) List(ctx context.Context, call *meridianv1.ListRequest) (*meridianv1.ListPage, error) {
+	response, err := getCaller(ctx).queries.execute(ctx, &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_LIST,
+		Namespace: call.Namespace,
+		List: &meridianv1.ListQuery{
+			Kind: cmp.Or(call.Kind, meridianv1.ListKind_LIST_KIND_LOCKS), Prefix: call.Prefix, PageSize: call.PageSize, PageToken: call.PageToken,
+		},
+	})
+	return cmp.Or(response.GetPage(), &meridianv1.ListPage{}), err
+}
+
+// Admin implements LockService.
+func (*Service) Admin(ctx context.Context, call *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+	call = protocol.AddCreationID(call, generateID())
+	response, err := getCaller(ctx).queries.execute(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: call})
+	return cmp.Or(response.GetAdmin(), &meridianv1.AdminResponse{}), err
+}
+
+func queryLock(ctx context.Context, operation meridianv1.Operation, path string, token int64) (*meridianv1.Response, error) {
+	request, err := buildLockQuery(operation, path)
+	if err != nil {
+		return nil, err
+	}
+	request.Token = token
+	return getCaller(ctx).queries.execute(ctx, request)
+}
+
+func buildLockQuery(operation meridianv1.Operation, path string) (*meridianv1.Request, error) {
+	namespace, name, err := protocol.SplitPath(path)
+	if err != nil {
+		return nil, newArgumentError("%v", err)
+	}
+	return &meridianv1.Request{Operation: operation, Namespace: namespace, Name: name}, nil
+}

@@ -1,0 +1,85 @@
+package rpcadapter
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const startID uint64 = 1 << 50
+
+var startTime = time.UnixMicro(int64(startID))
+
+func TestRequestIDsAreUniqueAndRiseInEachSession(t *testing.T) {
+	for seed := range uint64(20) {
+		ids, random, now := newRequestIDAllocator(), rand.New(rand.NewPCG(seed, 0)), startTime
+		isAllocated, lastIDs := map[uint64]bool{}, map[uint64]uint64{}
+		for range 2000 {
+			now = now.Add(time.Duration(random.IntN(3000)-1000) * time.Microsecond)
+			request := &meridianv1.Request{SessionId: random.Uint64N(20)}
+			if request.SessionId > 0 && random.IntN(20) == 0 {
+				// The sessions collide near the boundaries of a few blocks.
+				raisedID := startID + random.Uint64N(4)*idBlockSize - random.Uint64N(30)
+				ids.raiseLastID(request, raisedID)
+				lastIDs[request.SessionId] = max(lastIDs[request.SessionId], raisedID)
+			}
+			id, err := ids.allocateID(request, now)
+			require.NoError(t, err)
+			require.False(t, isAllocated[id], "seed %d", seed)
+			require.Greater(t, id, lastIDs[request.SessionId], "seed %d", seed)
+			isAllocated[id], lastIDs[request.SessionId] = true, id
+		}
+	}
+}
+
+func TestRaisedSessionDoesNotAffectAnother(t *testing.T) {
+	for lastID, expected := range map[uint64]meridianv1.Status{
+		2 * startID:               meridianv1.Status_STATUS_OK,
+		protocol.MaxRequestID - 1: meridianv1.Status_STATUS_OK,
+		protocol.MaxRequestID:     meridianv1.Status_STATUS_FAILED_PRECONDITION,
+		math.MaxUint64:            meridianv1.Status_STATUS_FAILED_PRECONDITION,
+	} {
+		c, raised := &connection{ids: newRequestIDAllocator()}, &meridianv1.Request{SessionId: 1, Namespace: "orders"}
+		c.raiseLastID(raised, lastID, 0)
+		_, err := c.ids.allocateID(raised, startTime)
+		require.Equal(t, expected, getStatus(err))
+		for index, other := range []*meridianv1.Request{{SessionId: 2, Namespace: "orders"}, {SessionId: 1, Namespace: "payroll"}} {
+			id, err := c.ids.allocateID(other, startTime)
+			require.NoError(t, err)
+			require.Equal(t, startID+2*uint64(index+1), id)
+		}
+	}
+}
+
+func TestRaisedIDStateIsBounded(t *testing.T) {
+	ids := newRequestIDAllocator()
+	allocateInBlock := func(blockIndex uint64, now time.Time) (request *meridianv1.Request, err error) {
+		request = &meridianv1.Request{SessionId: blockIndex}
+		ids.raiseLastID(request, startID+blockIndex*idBlockSize)
+		request.Id, err = ids.allocateID(request, now)
+		return request, err
+	}
+	var evicted *meridianv1.Request
+	var err error
+	for index := range uint64(maxIDBlocks) {
+		evicted, err = allocateInBlock(index+1, startTime)
+		require.NoError(t, err)
+	}
+	_, err = allocateInBlock(maxIDBlocks+1, startTime)
+	require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, getStatus(err))
+	require.NotContains(t, ids.lastIDsBySession, getSessionKey(evicted))
+
+	id, err := ids.allocateID(evicted, startTime)
+	require.NoError(t, err)
+	require.Greater(t, id, evicted.Id)
+	_, err = ids.allocateID(&meridianv1.Request{SessionId: math.MaxUint64}, startTime)
+	require.NoError(t, err)
+	_, err = allocateInBlock(maxIDBlocks+1, startTime.Add(time.Minute))
+	require.NoError(t, err)
+}

@@ -1,0 +1,66 @@
+package rpcadapter
+
+import (
+	"context"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+const (
+	// responseTimeout exceeds the time for which the router retransmits a batch.
+	responseTimeout = 20 * time.Second
+	// The delay after a STATUS_RETRY grows by retryDelayStep with each attempt, so
+	// maxAttempts take 5 s, which is several times the pause of a planned move.
+	retryDelayStep = 2 * time.Millisecond
+	maxAttempts    = 72
+	// maxLeadDoublings bounds how far a retry's ID leads the session's last.
+	maxLeadDoublings = 5
+)
+
+// execute sends request until its status is not STATUS_RETRY. A status other
+// than OK and QUEUED is returned as an error.
+func (c *connection) execute(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	for attemptIndex := 0; ; attemptIndex++ {
+		sentAt := time.Now()
+		response, err := c.transmit(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if response.Status == meridianv1.Status_STATUS_OK || response.Status == meridianv1.Status_STATUS_QUEUED {
+			return response, nil
+		}
+		if response.LastRequestId >= request.Id {
+			// Another gateway's IDs advance by about a round trip before the retry arrives.
+			c.raiseLastID(request, response.LastRequestId, time.Since(sentAt)<<min(attemptIndex+1, maxLeadDoublings))
+		}
+		if err := waitForRetry(ctx, response, attemptIndex); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	responses, err := c.sendRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer c.removeMailbox(request.Id)
+	timeout := time.NewTimer(responseTimeout)
+	defer timeout.Stop()
+	return c.awaitResponse(ctx, responses, timeout.C)
+}
+
+// waitForRetry returns nil when the refused request should be sent again, and
+// otherwise the error for the caller.
+func waitForRetry(ctx context.Context, refusal *meridianv1.Response, attemptIndex int) error {
+	if refusal.Status != meridianv1.Status_STATUS_RETRY || attemptIndex+1 >= maxAttempts {
+		return convertRefusal(refusal)
+	}
+	select {
+	case <-time.After(time.Duration(attemptIndex) * retryDelayStep):
+		return nil
+	case <-ctx.Done():
+		return getContextError(ctx)
+	}
+}

@@ -1,0 +1,119 @@
+package delegation
+
+import (
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// maxCallHashCount bounds the successful admin calls whose repetition is recognized.
+const maxCallHashCount = 4096
+
+// NewAdminCommand validates an operator's call and returns its command. What
+// depends on the directory is checked when the command is applied.
+func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *peerpb.AdminCall, now clock.Instant) (*Command, *Rejection) {
+	if err := validateAdminRequest(call.Request); err != nil {
+		return nil, newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
+	}
+	if added := call.Request.GetAddGroup(); added != nil {
+		if !slices.ContainsFunc(cfg.Nodes, func(node config.Node) bool { return node.Group == added.Name && node.Region == added.Region }) {
+			return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
+		}
+	}
+	if call.Request.GetAttestDestroyed().GetGroup() != "" && state.Version < tokenRangeVersion {
+		return nil, rejectPrecondition("a single group can be attested only once every node is upgraded")
+	}
+	if call.Request.GetSetFailoverRegions() != nil && state.Version < failoverVersion {
+		return nil, rejectPrecondition("failover regions can be changed only once every node is upgraded")
+	}
+	// Checked here, because voters of format version 1 would accept the entry.
+	if groups := state.listGroups(call.Request.GetDrainRegion().GetRegion()); len(groups) > 0 &&
+		!slices.ContainsFunc(groups, func(group *meridianv1.Group) bool { return !group.Destroyed }) {
+		return nil, rejectPrecondition("region %q is attested as destroyed: remove its groups, and add it again with empty disks", groups[0].Region)
+	}
+	original := &peerpb.AdminCall{Id: call.Id, Gateway: call.Gateway, Request: call.Request}
+	return &Command{Action: &Command_Admin{&AdminCommand{Call: original, Renewing: c.listRenewingLeases(state, now)}}}, nil
+}
+
+func validateAdminRequest(request *meridianv1.AdminRequest) error {
+	if err := protocol.ValidateRequest(&meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: request}); err != nil {
+		return err
+	}
+	switch action := request.Action.(type) {
+	case *meridianv1.AdminRequest_CreateNamespace:
+		if action.CreateNamespace.GetRegion() == "" && action.CreateNamespace.GetGroup() == "" {
+			return errors.New("create_namespace must set region or group")
+		}
+	case *meridianv1.AdminRequest_MoveNamespace:
+		if move := action.MoveNamespace; move.GetRegion() == "" && move.GetGroup() == "" && move.GetPolicy() == meridianv1.Policy_POLICY_UNSPECIFIED {
+			return errors.New("move_namespace must set region, group or policy")
+		}
+	case *meridianv1.AdminRequest_AddGroup:
+		if action.AddGroup.GetName() == "" || action.AddGroup.GetRegion() == "" {
+			return errors.New("add_group must set name and region")
+		}
+	case *meridianv1.AdminRequest_AttestDestroyed:
+		subjects := []string{action.AttestDestroyed.GetVoter(), action.AttestDestroyed.GetGroup(), action.AttestDestroyed.GetRegion()}
+		if len(slices.DeleteFunc(subjects, func(subject string) bool { return subject == "" })) != 1 {
+			return errors.New("attest_destroyed must set exactly one of voter, group and region")
+		}
+	case *meridianv1.AdminRequest_SetDuration:
+		return validateDuration(action.SetDuration.GetDurationMs())
+	}
+	return nil
+}
+
+func validateDuration(milliseconds uint32) error {
+	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > protocol.MaxValidity {
+		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, protocol.MaxValidity)
+	}
+	return nil
+}
+
+// applyAdminCommand applies a call at most once. A gateway repeats a call until
+// it is answered, and a delayed copy must neither fail nor undo a later call.
+func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
+	// Call IDs are unique across restarts of a gateway.
+	hash := fnv.New64a()
+	fmt.Fprintf(hash, "%d %s", command.Call.GetId(), command.Call.GetGateway())
+	if slices.Contains(t.CallHashes, hash.Sum64()) {
+		return nil
+	}
+	t.CallHashes = append(t.CallHashes[max(len(t.CallHashes)+1-maxCallHashCount, 0):], hash.Sum64())
+
+	request := command.Call.GetRequest()
+	if t.Restoring && (request.GetCreateNamespace() != nil || request.GetDeleteNamespace() != nil || request.GetMoveNamespace() != nil) {
+		return t.rejectDuringRecovery()
+	}
+	switch action := request.GetAction().(type) {
+	case *meridianv1.AdminRequest_CreateNamespace:
+		return t.createNamespace(action.CreateNamespace, newPlacement(t.State, command.Renewing))
+	case *meridianv1.AdminRequest_DeleteNamespace:
+		return t.deleteNamespace(action.DeleteNamespace.Name)
+	case *meridianv1.AdminRequest_MoveNamespace:
+		return t.moveNamespace(action.MoveNamespace, newPlacement(t.State, command.Renewing))
+	case *meridianv1.AdminRequest_SetFailoverRegions:
+		return t.setFailoverRegions(action.SetFailoverRegions)
+	case *meridianv1.AdminRequest_DrainRegion:
+		return t.drainRegion(action.DrainRegion)
+	case *meridianv1.AdminRequest_AddGroup:
+		return t.addGroup(action.AddGroup.Name, action.AddGroup.Region)
+	case *meridianv1.AdminRequest_RemoveGroup:
+		return t.removeGroup(action.RemoveGroup.Name)
+	case *meridianv1.AdminRequest_AttestDestroyed:
+		return t.attestDestroyed(action.AttestDestroyed)
+	case *meridianv1.AdminRequest_SetDuration:
+		t.Directory.DurationMs = action.SetDuration.DurationMs
+		t.Directory.LongestDurationMs = max(t.Directory.LongestDurationMs, t.Directory.DurationMs)
+		return nil
+	default:
+		return newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "admin action %T does not change the directory", action)
+	}
+}

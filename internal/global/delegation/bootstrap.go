@@ -1,0 +1,117 @@
+package delegation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// initialIndex is the log index of the first snapshot.
+const initialIndex = 1
+
+// NewState returns the first state of a cluster, whatever the order of cfg.Nodes.
+//
+// previous describes the cluster that it may replace: a backup, which supplies the
+// namespaces and the duration instead of cfg, or an empty directory if nothing is
+// known. No namespace has an owner until every grant of that cluster has expired.
+// previous is nil only if the caller knows that no earlier cluster exists.
+func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error) {
+	generation := max(cfg.Generation, previous.GetGeneration())
+	if generation >= protocol.MaxGeneration {
+		return nil, fmt.Errorf("generation (%d) must be below %d, or no tokens are left", generation, protocol.MaxGeneration)
+	}
+	duration := cmp.Or(min(previous.GetDurationMs(), clock.ToMilliseconds(protocol.MaxValidity)), clock.ToMilliseconds(cfg.Timing.DelegationDuration))
+	if err := validateDuration(duration); err != nil {
+		return nil, err
+	}
+	t := &transition{index: initialIndex, State: &State{
+		Version: directory.LatestVersion,
+		Directory: &meridianv1.Directory{
+			Version: directory.LatestVersion, Index: initialIndex, Generation: generation, DurationMs: duration, LongestDurationMs: duration,
+		},
+	}}
+	if rejection := t.addTopology(cfg); rejection != nil {
+		return nil, errors.New(rejection.Message)
+	}
+	if err := t.addNamespaces(cfg, previous); err != nil {
+		return nil, err
+	}
+	if previous != nil {
+		// The first leader completes this with startLog, because founders cannot draw one random ID.
+		t.Directory.Recovery = &meridianv1.Recovery{TokenFloor: int64(getGenerationLimit(generation))}
+		directory.OutlastDirectory(t.Directory.Recovery, previous)
+		t.clearOwners(func(*meridianv1.Namespace) bool { return false })
+	}
+	return t.State, nil
+}
+
+func (t *transition) addNamespaces(cfg *config.Config, previous *meridianv1.Directory) error {
+	if len(previous.GetVoters()) > 0 {
+		if err := t.restoreNamespaces(previous); err != nil {
+			return fmt.Errorf("restore from backup: %w", err)
+		}
+		return nil
+	}
+	p := newPlacement(t.State, nil)
+	for _, namespace := range cfg.Namespaces {
+		if err := t.addConfiguredNamespace(namespace, p); err != nil {
+			return fmt.Errorf("create namespace %q: %w", namespace.Name, err)
+		}
+	}
+	return nil
+}
+
+func (t *transition) addTopology(cfg *config.Config) *Rejection {
+	var voters []*meridianv1.Voter
+	for _, name := range cfg.ListVoters() {
+		voters = append(voters, newVoter(cfg.FindNode(name)))
+	}
+	rejection := t.setVoters(voters)
+	for _, node := range cfg.Nodes {
+		if node.Group != "" && rejection == nil {
+			rejection = t.addGroup(node.Group, node.Region)
+		}
+	}
+	t.setFoundingMembers(cfg)
+	return rejection
+}
+
+func (t *transition) addConfiguredNamespace(namespace config.Namespace, p *placement) (err error) {
+	request := &meridianv1.CreateNamespace{Name: namespace.Name, Group: namespace.Group, FailoverRegions: namespace.FailoverRegions}
+	if namespace.Policy != "" {
+		if request.Policy, err = protocol.ParsePolicy(namespace.Policy); err != nil {
+			return err
+		}
+	}
+	if rejection := t.createNamespace(request, p); rejection != nil {
+		return errors.New(rejection.Message)
+	}
+	return nil
+}
+
+func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
+	for _, saved := range backup.Namespaces {
+		if saved.Deleted {
+			continue
+		}
+		if err := protocol.ValidateNamespace(saved.Name); err != nil {
+			return err
+		}
+		if !slices.Contains(policies, saved.Policy) {
+			return fmt.Errorf("policy (%d) of namespace %q is unknown", saved.Policy, saved.Name)
+		}
+		namespace, rejection := t.insertNamespace(saved.Name, saved.Policy, saved.FailoverRegions)
+		if rejection != nil {
+			return errors.New(rejection.Message)
+		}
+		namespace.HomeGroup = cmp.Or(directory.FindGroup(t.Directory, saved.HomeGroup), directory.FindGroup(t.Directory, saved.Group)).GetName()
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package delegation
+
+// Directory.longest_duration_ms bounds every lease and client deadline that may
+// still be valid. Waits for grants of unknown length use it, so it rises with the
+// duration at once. This file lowers it again when the longer grants have expired.
+
+import (
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// durationChange is the leader's knowledge of the current duration.
+type durationChange struct {
+	milliseconds uint32
+	// A change of groupCount restarts the wait. The terms of a removed group are gone,
+	// but the holders that it has transferred may still have deadlines from them.
+	groupCount int
+	// Every directory from index on has this duration.
+	index protocol.DirectoryIndex
+	// adoptedAt is when every owner of a pinned namespace was first known to
+	// have adopted such a directory, or clock.Never.
+	adoptedAt clock.Instant
+}
+
+func (d *durationChange) observeDirectory(current *meridianv1.Directory) {
+	if d.milliseconds != current.DurationMs || d.groupCount != len(current.Groups) {
+		*d = durationChange{milliseconds: current.DurationMs, groupCount: len(current.Groups), index: protocol.DirectoryIndex(current.Index), adoptedAt: clock.Never}
+	}
+}
+
+// planLongestDuration needs two proofs. Grants under a renewed lease have expired
+// once no terms, current or previous, have a longer duration. A pinned lease has no
+// terms, so its owner must adopt the duration, and its last grants must run out.
+func (p *planner) planLongestDuration() {
+	current := p.state.Directory
+	if current.LongestDurationMs == current.DurationMs {
+		return
+	}
+	if !slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool {
+		return p.reports.adoptedIndexes[group.Name] < p.duration.index && p.state.isLeaseUsed(LeaseID{group.Name, policyPinned})
+	}) {
+		p.duration.adoptedAt = min(p.duration.adoptedAt, p.now)
+	}
+	if p.now.Sub(p.duration.adoptedAt) >= p.state.getLongestWait(p.timing.MaxClockDrift) && !p.state.hasLongerTerms() {
+		p.addCommand(&Command_LowerLongestDuration{current.Index})
+	}
+}
+
+func (s *State) hasLongerTerms() bool {
+	for _, lease := range s.iterateLeases() {
+		if max(lease.Terms.GetDurationMs(), lease.PreviousTerms.GetDurationMs()) > s.Directory.DurationMs {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transition) lowerLongestDuration(index protocol.DirectoryIndex) *Rejection {
+	if protocol.DirectoryIndex(t.Directory.Index) != index {
+		return rejectPrecondition("the directory is at index %d, expected %d", t.Directory.Index, index)
+	}
+	if t.hasLongerTerms() {
+		return rejectPrecondition("the terms of a lease exceed the duration (%d ms)", t.Directory.DurationMs)
+	}
+	t.Directory.LongestDurationMs = t.Directory.DurationMs
+	return nil
+}

@@ -1,0 +1,107 @@
+package delegation
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	policyAnyPeer  = meridianv1.Policy_POLICY_ANY_PEER
+	policyMajority = meridianv1.Policy_POLICY_MAJORITY
+	policyPinned   = meridianv1.Policy_POLICY_PINNED
+)
+
+// policies lists the policy of each of a group's leases.
+var policies = []meridianv1.Policy{policyAnyPeer, policyMajority, policyPinned}
+
+// LeaseID identifies a lease across its epochs.
+type LeaseID directory.LeaseID
+
+func (s *State) findLease(id LeaseID) *meridianv1.Lease {
+	return directory.LeaseID(id).FindIn(s.Directory)
+}
+
+// iterateLeases yields every lease in directory order. A nil state has none.
+func (s *State) iterateLeases() iter.Seq2[LeaseID, *meridianv1.Lease] {
+	return func(yield func(LeaseID, *meridianv1.Lease) bool) {
+		directory.IterateLeases(s.GetDirectory())(func(id directory.LeaseID, lease *meridianv1.Lease) bool { return yield(LeaseID(id), lease) })
+	}
+}
+
+func (s *State) getLongestWait(drift clock.Drift) time.Duration {
+	return directory.GetLongestWait(s.Directory, drift)
+}
+
+// isLeaseUsed reports whether the lease has a namespace or an incoming move.
+func (s *State) isLeaseUsed(id LeaseID) bool {
+	return slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
+		return getOwnerLease(namespace) == id || getDestinationLease(namespace) == id
+	})
+}
+
+func getOwnerLease(namespace *meridianv1.Namespace) LeaseID {
+	return LeaseID{namespace.Group, namespace.Policy}
+}
+
+// getDestinationLease has an empty Group for a deletion, and if no move is pending.
+func getDestinationLease(namespace *meridianv1.Namespace) LeaseID {
+	return LeaseID{namespace.Move.GetDestinationGroup(), namespace.Move.GetPolicy()}
+}
+
+// resolveLeaseEpoch rejects a command that was decided for another lease epoch.
+func (t *transition) resolveLeaseEpoch(target *LeaseEpoch) (*meridianv1.Group, *meridianv1.Lease, *Rejection) {
+	group := directory.FindGroup(t.Directory, target.GetGroup())
+	lease := directory.FindLease(group, target.GetPolicy())
+	if lease == nil || lease.Epoch != target.Epoch { // Guard CONFIRM_EPOCH.
+		return nil, nil, rejectPrecondition("lease of group %q is at epoch %d, expected %d", target.GetGroup(), lease.GetEpoch(), target.GetEpoch())
+	}
+	return group, lease, nil
+}
+
+func (t *transition) revokeLease(target *LeaseEpoch) *Rejection {
+	group, lease, rejection := t.resolveLeaseEpoch(target)
+	switch {
+	case rejection != nil:
+		return rejection
+	case lease.Policy == policyPinned && !group.Destroyed:
+		return rejectPrecondition("lease of group %q is pinned, and the group is not attested destroyed", group.Name)
+	case !t.isLeaseUsed(LeaseID{group.Name, lease.Policy}):
+		return rejectPrecondition("lease of group %q has no namespace and no incoming move", group.Name)
+	}
+	lease.Revoked = true
+	return nil
+}
+
+func (t *transition) expireLease(command *ExpireCommand) *Rejection {
+	group, lease, rejection := t.resolveLeaseEpoch(command.GetLease())
+	if rejection != nil {
+		return rejection
+	}
+	if !lease.Revoked {
+		return rejectPrecondition("epoch %d of the lease of group %q is not revoked", lease.Epoch, group.Name)
+	}
+	// The proof covers the current and the previous terms, so the next epoch
+	// takes the latest terms with no transition.
+	lease.Epoch++
+	lease.Revoked = false
+	lease.Terms, lease.PreviousTerms = computeTerms(t.Directory, lease.Policy), nil
+	group.LapseCount = max(group.LapseCount, command.LapseCount)
+
+	id := LeaseID{group.Name, lease.Policy}
+	for _, namespace := range t.Directory.Namespaces {
+		switch id {
+		case getOwnerLease(namespace):
+			clearOwner(namespace)
+		case getDestinationLease(namespace):
+			namespace.Move = nil
+		}
+	}
+	t.pruneTombstones()
+	t.assignUnownedNamespaces(command.Renewing)
+	return nil
+}

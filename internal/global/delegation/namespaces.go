@@ -1,0 +1,167 @@
+package delegation
+
+import (
+	"cmp"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// maxTombstoneCount bounds the deleted namespaces that the directory lists.
+	maxTombstoneCount = 256
+	// minAnyPeerRegionCount is the smallest topology in which an any-peer lease
+	// survives the loss of another region.
+	minAnyPeerRegionCount = 3
+	// creationIDVersion is the first global format version with Namespace.creation_id.
+	creationIDVersion = 2
+)
+
+// needsOwner reports whether namespace awaits an assignment.
+//
+// Invariant: unless State.Restoring is set, a namespace with no owner has no
+// valid grant, and no group can serve it.
+func needsOwner(namespace *meridianv1.Namespace) bool {
+	return namespace.Group == "" && !namespace.Deleted
+}
+
+func isDeleting(namespace *meridianv1.Namespace) bool {
+	return namespace.Move != nil && namespace.Move.DestinationGroup == ""
+}
+
+func (s *State) resolveNamespace(name string) (*meridianv1.Namespace, *Rejection) {
+	namespace := directory.FindNamespace(s.Directory, name)
+	if namespace == nil {
+		return nil, newRejection(meridianv1.Status_STATUS_NOT_FOUND, "namespace %q does not exist", name)
+	}
+	return namespace, nil
+}
+
+// assignEmptyTable gives a namespace that has no owner to group.
+func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group string) *Rejection {
+	if rejection := t.startTokenRange(namespace); rejection != nil {
+		return rejection
+	}
+	namespace.Group = group
+	namespace.HomeGroup = cmp.Or(namespace.HomeGroup, group)
+	namespace.TableId, namespace.Imported = uint64(t.index), false // Guard TABLE_ID.
+	return nil
+}
+
+// clearOwner ends the ownership of a namespace that has no holder left, which
+// cancels its move or completes its deletion.
+func clearOwner(namespace *meridianv1.Namespace) {
+	if isDeleting(namespace) {
+		namespace.Deleted, namespace.HomeGroup, namespace.FailoverRegions = true, "", nil
+	}
+	namespace.Group, namespace.Move = "", nil
+}
+
+func (s *State) listTombstones() []*meridianv1.Namespace {
+	return slices.DeleteFunc(slices.Clone(s.Directory.Namespaces), func(namespace *meridianv1.Namespace) bool { return !namespace.Deleted })
+}
+
+// pruneTombstones folds the excess tombstones into the token floor. It takes the
+// lowest ranges, since every new name starts above the floor.
+func (t *transition) pruneTombstones() {
+	tombstones := t.listTombstones()
+	slices.SortStableFunc(tombstones, func(a, b *meridianv1.Namespace) int { return cmp.Compare(getTokenLimit(a), getTokenLimit(b)) })
+	isPruned := map[string]bool{}
+	for _, tombstone := range tombstones[:max(len(tombstones)-maxTombstoneCount, 0)] {
+		t.forgetTokenRange(tombstone)
+		isPruned[tombstone.Name] = true
+	}
+	t.Directory.Namespaces = slices.DeleteFunc(t.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool { return isPruned[namespace.Name] })
+}
+
+// insertNamespace adds a namespace with no owner, and with the last epoch and range
+// of its name.
+func (t *transition) insertNamespace(name string, policy meridianv1.Policy, failoverRegions []string) (*meridianv1.Namespace, *Rejection) {
+	if directory.FindNamespace(t.Directory, name) != nil {
+		return nil, newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "namespace %q already exists", name)
+	}
+	if count := len(t.Directory.Namespaces); count >= protocol.MaxNamespaceCount && count-len(t.listTombstones()) >= protocol.MaxNamespaceCount {
+		return nil, newRejection(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "namespace %q exceeds the limit of %d namespaces", name, protocol.MaxNamespaceCount)
+	}
+	namespace := &meridianv1.Namespace{
+		Name: name, Policy: cmp.Or(policy, t.getDefaultPolicy()), Epoch: t.NamespaceEpochFloor, FailoverRegions: slices.Clone(failoverRegions),
+	}
+	if index, hasTombstone := directory.SearchNamespace(t.Directory, name); hasTombstone {
+		tombstone := t.Directory.Namespaces[index]
+		namespace.Epoch, namespace.TokenFloor, namespace.TokenLimit = tombstone.Epoch, tombstone.TokenFloor, tombstone.TokenLimit
+		t.Directory.Namespaces[index] = namespace
+	} else {
+		t.Directory.Namespaces = slices.Insert(t.Directory.Namespaces, index, namespace)
+	}
+	return namespace, nil
+}
+
+func (s *State) getDefaultPolicy() meridianv1.Policy {
+	if len(quorum.ListSets(computeTerms(s.Directory, policyAnyPeer))) >= minAnyPeerRegionCount {
+		return policyAnyPeer
+	}
+	return policyMajority
+}
+
+func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *placement) *Rejection {
+	index, isListed := directory.SearchNamespace(t.Directory, request.Name)
+	if isListed && request.CreationId != 0 && t.Directory.Namespaces[index].CreationId == request.CreationId {
+		return nil
+	}
+	if rejection := t.checkRegionsExist(request.FailoverRegions); rejection != nil {
+		return rejection
+	}
+	namespace, rejection := t.insertNamespace(request.Name, request.Policy, request.FailoverRegions)
+	if rejection != nil {
+		return rejection
+	}
+	if t.Version >= creationIDVersion {
+		namespace.CreationId = request.CreationId
+	}
+	group, rejection := p.selectRequestedGroup(request.Region, request.Group, namespace.Policy)
+	if rejection != nil {
+		return rejection
+	}
+	return t.assignEmptyTable(namespace, group)
+}
+
+func (t *transition) deleteNamespace(name string) *Rejection {
+	namespace, rejection := t.resolveNamespace(name)
+	if rejection != nil || isDeleting(namespace) {
+		return rejection
+	}
+	if rejection := checkNoMovePending(namespace); rejection != nil {
+		return rejection
+	}
+	namespace.Move = &meridianv1.Move{Id: uint64(t.index)}
+	if needsOwner(namespace) {
+		t.completeDeletion(namespace)
+	}
+	return nil
+}
+
+func (t *transition) completeDeletion(namespace *meridianv1.Namespace) {
+	clearOwner(namespace)
+	t.pruneTombstones()
+}
+
+func (s *State) checkRegionsExist(regions []string) *Rejection {
+	for _, region := range regions {
+		if _, rejection := s.resolveRegion(region); rejection != nil {
+			return rejection
+		}
+	}
+	return nil
+}
+
+func (t *transition) setFailoverRegions(request *meridianv1.SetFailoverRegions) *Rejection {
+	namespace, rejection := t.resolveNamespace(request.Name)
+	if rejection != nil {
+		return rejection
+	}
+	namespace.FailoverRegions = slices.Clone(request.FailoverRegions)
+	return t.checkRegionsExist(request.FailoverRegions)
+}

@@ -1,0 +1,143 @@
+package delegation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// moveTimeout ends a move that has failed, and with it a freeze that its source
+	// cannot end, before the default session TTL. It counts from the last progress
+	// of any first copy at the source, which copies a few tables at a time.
+	moveTimeout = 6 * time.Second
+	// maxConcurrentMoves is the number of pending moves at which no further failback
+	// or drain starts. maxUnbatchedMoves replaces it at format version 1.
+	maxConcurrentMoves = 512
+	maxUnbatchedMoves  = 4
+	// moveRetryDelay follows the first aborted move of a namespace.
+	moveRetryDelay = 3 * time.Second
+	// maxBackoffShift caps the doubling of the retry delay and the hold-down.
+	maxBackoffShift = 6
+	// stableHoldDownCount is how many base hold-downs a group must renew for,
+	// after its own hold-down, before its lapse count is reset.
+	stableHoldDownCount = 10
+)
+
+// moveKey identifies a move. Moves that start in one entry share an ID.
+type moveKey struct {
+	namespace string
+	id        protocol.MoveID
+}
+
+// moveAttempt counts the moves of a namespace at one epoch, all of which but a
+// pending one were aborted.
+type moveAttempt struct {
+	epoch         protocol.NamespaceEpoch
+	moveID        protocol.MoveID
+	count         uint32
+	lastPendingAt clock.Instant
+}
+
+// computeBackoff doubles base for each failure after the first.
+func computeBackoff(base time.Duration, failureCount uint32) time.Duration {
+	return base << min(max(failureCount, 1)-1, maxBackoffShift)
+}
+
+func (p *planner) planNamespaces() {
+	maps.DeleteFunc(p.moveAttempts, func(name string, attempt moveAttempt) bool {
+		return protocol.NamespaceEpoch(directory.FindNamespace(p.state.Directory, name).GetEpoch()) != attempt.epoch
+	})
+	owners := newPlacement(p.state, p.renewing)
+	if slices.ContainsFunc(p.state.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
+		return needsOwner(namespace) && owners.selectFailoverGroup(namespace) != ""
+	}) {
+		p.addCommand(&Command_Assign{&AssignCommand{Renewing: p.renewing}})
+	}
+	for _, namespace := range p.state.Directory.Namespaces {
+		if namespace.Move != nil && !isDeleting(namespace) {
+			p.superviseMove(namespace, owners)
+		}
+	}
+	p.pendingMoves.finishRound()
+
+	moveCount, maxMoveCount := len(p.pendingMoves), maxConcurrentMoves
+	if p.state.Version < moveBatchVersion {
+		maxMoveCount = maxUnbatchedMoves
+	}
+	if moveCount > maxConcurrentMoves/2 {
+		return // The next batch of starts would be small.
+	}
+	for _, namespace := range p.state.Directory.Namespaces {
+		if moveCount >= maxMoveCount {
+			return
+		}
+		if destination := p.selectDestination(namespace, owners); destination != "" {
+			p.addCommand(&Command_StartMove{&StartMoveCommand{Namespace: namespace.Name, Epoch: namespace.Epoch, DestinationGroup: destination}})
+			owners.namespaceCounts[destination]++
+			moveCount++
+		}
+	}
+}
+
+// ObserveCopyProgress restarts the timeout of the moves from sourceGroup.
+func (c *Coordinator) ObserveCopyProgress(sourceGroup string, now clock.Instant) {
+	c.copyProgressAt[sourceGroup] = now
+}
+
+// superviseMove aborts a move that has timed out or lost its destination.
+func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placement) {
+	moveID := protocol.MoveID(namespace.Move.Id)
+	key := moveKey{namespace.Name, moveID}
+	p.pendingMoves.observeKey(key, p.now)
+	attempt := p.moveAttempts[namespace.Name]
+	if attempt.moveID != moveID {
+		attempt.count++
+	}
+	p.moveAttempts[namespace.Name] = moveAttempt{epoch: protocol.NamespaceEpoch(namespace.Epoch), moveID: moveID, count: attempt.count, lastPendingAt: p.now}
+
+	hasLostDestination := p.HasCollectedReports(p.now) && !owners.isRenewing[getDestinationLease(namespace)]
+	hasTimedOut := p.pendingMoves.hasHeld(key, moveTimeout, p.now) && p.now.Sub(p.copyProgressAt[namespace.Group]) >= moveTimeout
+	if hasLostDestination || hasTimedOut {
+		p.addCommand(&Command_AbortMove{&AbortMoveCommand{Namespace: namespace.Name, MoveId: uint64(moveID)}})
+	}
+}
+
+// selectDestination returns the group that a drain or a failback moves namespace
+// to now, or "".
+func (p *planner) selectDestination(namespace *meridianv1.Namespace, owners *placement) string {
+	if namespace.Move != nil || !owners.isRenewing[getOwnerLease(namespace)] || p.state.checkEpochAvailable(namespace) != nil {
+		return ""
+	}
+	if attempt, found := p.moveAttempts[namespace.Name]; found && p.now.Sub(attempt.lastPendingAt) < computeBackoff(moveRetryDelay, attempt.count) {
+		return ""
+	}
+	if directory.FindGroup(p.state.Directory, namespace.Group).Draining {
+		return owners.selectFailoverGroup(namespace)
+	}
+	if namespace.HomeGroup == namespace.Group {
+		return ""
+	}
+	home := directory.FindGroup(p.state.Directory, namespace.HomeGroup)
+	if owners.isAvailable(home, namespace.Policy) && p.renewingLeases.hasHeld(LeaseID{home.Name, namespace.Policy}, p.computeHoldDown(home), p.now) {
+		return home.Name
+	}
+	return ""
+}
+
+func (p *planner) computeHoldDown(group *meridianv1.Group) time.Duration {
+	return computeBackoff(p.timing.FailbackHoldDown, group.LapseCount)
+}
+
+// isStable reports whether the past lapses of group no longer count.
+func (p *planner) isStable(group *meridianv1.Group) bool {
+	duration := p.computeHoldDown(group) + stableHoldDownCount*p.timing.FailbackHoldDown
+	return !slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool {
+		return !p.renewingLeases.hasHeld(LeaseID{group.Name, policy}, duration, p.now)
+	})
+}

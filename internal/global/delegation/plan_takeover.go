@@ -1,0 +1,103 @@
+package delegation
+
+import (
+	"maps"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// outage makes the expiries of a group's leases count as one lapse.
+type outage struct {
+	lapseCount uint32
+	// endsAt is the earliest instant at which a lease that was renewed after
+	// the first expiry can have lapsed again.
+	endsAt clock.Instant
+}
+
+func (p *planner) planTakeovers() {
+	maps.DeleteFunc(p.outages, func(_ string, latest outage) bool { return p.now >= latest.endsAt })
+	for _, group := range p.state.Directory.Groups {
+		for _, lease := range group.Leases {
+			p.planLease(group, lease)
+		}
+		if group.LapseCount > 0 && p.isStable(group) {
+			p.addCommand(&Command_ResetLapseCount{group.Name})
+		}
+	}
+}
+
+func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
+	id := LeaseID{group.Name, lease.Policy}
+	newTarget := func() *LeaseEpoch { return &LeaseEpoch{Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch} }
+	switch {
+	case lease.Revoked && p.hasProofOfExpiry(id, lease):
+		p.addCommand(&Command_Expire{&ExpireCommand{Lease: newTarget(), Renewing: p.renewing, LapseCount: p.countLapse(group)}})
+	case !lease.Revoked && p.hasLapsed(group, lease) && p.state.isLeaseUsed(id):
+		p.addCommand(&Command_Revoke{newTarget()})
+	case lease.PreviousTerms != nil && p.havePreviousTermsLapsed(id, lease):
+		p.addCommand(&Command_RetireTerms{newTarget()})
+	}
+}
+
+// hasLapsed decides when to revoke. It needs the same acceptors as the proof of
+// expiry, because a revoked lease cannot be renewed until that proof exists.
+func (p *planner) hasLapsed(group *meridianv1.Group, lease *meridianv1.Lease) bool {
+	if lease.Policy == policyPinned {
+		return group.Destroyed
+	}
+	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
+		return p.reports.isLapsed(sender, LeaseID{group.Name, lease.Policy}, protocol.LeaseEpoch(lease.Epoch), p.now) || p.isAcceptorAttested(sender)
+	})
+}
+
+// hasProofOfExpiry reports whether no grant under the revoked lease is valid or
+// can become valid.
+func (p *planner) hasProofOfExpiry(id LeaseID, lease *meridianv1.Lease) bool {
+	// Guard CONFIRM_BY_VOTER: replicas and attestations cover renewals, but not
+	// transfers. The confirmation of any one voter covers every transfer.
+	if !slices.ContainsFunc(p.state.Directory.Voters, func(voter *meridianv1.Voter) bool {
+		return p.reports.hasConfirmed(getAcceptorID(voter), id, protocol.LeaseEpoch(lease.Epoch))
+	}) {
+		return false
+	}
+	if lease.Policy == policyPinned {
+		return p.isAttestationEffective(p.destroyedGroups, id.Group)
+	}
+	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
+		return p.reports.hasConfirmed(sender, id, protocol.LeaseEpoch(lease.Epoch)) || p.isAcceptorAttested(sender)
+	})
+}
+
+// havePreviousTermsLapsed reports whether every renewal quorum of the previous
+// terms contains an acceptor that has left the previous epoch and outlasted its
+// promises to it. Guard RETIRE_LAPSED.
+func (p *planner) havePreviousTermsLapsed(id LeaseID, lease *meridianv1.Lease) bool {
+	return quorum.IntersectsEveryQuorum(lease.PreviousTerms, func(sender quorum.AcceptorID) bool {
+		return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousLapsed() || p.isAcceptorAttested(sender)
+	})
+}
+
+func (p *planner) isAcceptorAttested(id quorum.AcceptorID) bool {
+	if id.Group == "" {
+		return p.isAttestationEffective(p.destroyedVoters, id.Node)
+	}
+	return p.isAttestationEffective(p.destroyedGroups, id.Group)
+}
+
+// isAttestationEffective reports whether everything that the voter or group
+// called name granted before its destruction has expired.
+func (p *planner) isAttestationEffective(destroyed conditionTimer[string], name string) bool {
+	return destroyed.hasHeld(name, p.state.getLongestWait(p.timing.MaxClockDrift), p.now)
+}
+
+func (p *planner) countLapse(group *meridianv1.Group) uint32 {
+	if _, found := p.outages[group.Name]; !found {
+		wait := p.timing.MaxClockDrift.Stretch(clock.FromMilliseconds(p.state.Directory.DurationMs))
+		p.outages[group.Name] = outage{lapseCount: group.LapseCount + 1, endsAt: p.now.Add(wait)}
+	}
+	return p.outages[group.Name].lapseCount
+}

@@ -1,0 +1,199 @@
+package delegation
+
+// A global log that is new, or whose voters cannot prove that their disks are current,
+// may coexist with grants that it knows nothing about. It recovers in rounds. In each,
+// it publishes a directory and changes nothing until every group has adopted that
+// directory and reported, or is attested as destroyed. A group that has adopted it
+// accepts no directory of an earlier log or a lost branch. spec/restore.pml is the model.
+//
+// A verifying round follows an election with an unproven history. It also follows the
+// upgrade from format version 1, under which a rollback may have gone unnoticed.
+//
+//   - If a group has adopted an entry that the log lacks, the log starts again with a
+//     new ID, like one that was just initialized.
+//   - If every group is intact, no lost entry had any effect, and the log continues.
+//     That includes a lost addition of a group: see Coordinator.IsGroupRecorded.
+//   - Otherwise a group may have lost the same entries. A namespace keeps its owner
+//     only if that group is intact and its lease is still running: the expiry of the
+//     lease would have needed an acceptor that now contradicts the log or is silent.
+//
+// A fencing round follows whenever namespaces have lost their owners. It also awaits the
+// groups that only the configuration file lists. After the last report no unknown grant
+// can be extended, so the leader waits for protocol.MaxValidity. It then assigns empty
+// tables, with tokens from the wall clock.
+
+import (
+	"cmp"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// hasLogID is false from init until the first leader has drawn the log's ID.
+func (s *State) hasLogID() bool { return s.Directory.Recovery == nil || s.Directory.Recovery.Id != 0 }
+
+// HasStartedTerm reports whether the leader of term has had its chance to start a
+// recovery. Until then, the state may end in entries that a lost leader had replaced.
+func (s *State) HasStartedTerm(term uint64) bool {
+	return s.GetVersion() < tokenRangeVersion || s.LeaderTerm == term
+}
+
+// IsFrozen reports whether a round of recovery awaits a group.
+func (s *State) IsFrozen() bool {
+	return len(directory.ListAwaitedGroups(s.GetDirectory().GetRecovery())) > 0
+}
+
+// checkUnfrozen admits only the commands that a frozen log needs to finish its round.
+func (s *State) checkUnfrozen(command *Command) *Rejection {
+	if !s.IsFrozen() || command.GetStartTerm() != nil || command.GetRecoveryReport() != nil ||
+		command.GetAdmin().GetCall().GetRequest().GetAttestDestroyed() != nil {
+		return nil
+	}
+	return s.rejectDuringRecovery()
+}
+
+func (s *State) rejectDuringRecovery() *Rejection {
+	recovery := cmp.Or(s.Directory.Recovery, &meridianv1.Recovery{WaitMs: s.Directory.LongestDurationMs})
+	return newRejection(meridianv1.Status_STATUS_UNAVAILABLE, "%s", directory.DescribeRecovery(recovery))
+}
+
+func (t *transition) startTerm(command *StartTermCommand) {
+	t.LeaderTerm, t.BranchId = command.Term, command.BranchId
+	isUpgraded := t.Directory.Version < t.Version
+	if isUpgraded {
+		t.Directory.Version = t.Version
+		t.Directory.TokenLimit = max(t.Directory.TokenLimit, int64(getGenerationLimit(t.Directory.Generation)))
+	}
+	switch {
+	case !t.hasLogID():
+		t.startLog()
+	case command.Unproven, isUpgraded: // Guard VERIFY_HISTORY.
+		t.startRound(true)
+		t.ConfiguredGroups = command.ConfiguredGroups
+	}
+}
+
+// startRound also awaits the groups that an unfinished round still awaits.
+func (t *transition) startRound(isVerifying bool) {
+	// The branch ID is random and the index rises, so the sum is unique.
+	recovery := &meridianv1.Recovery{Id: cmp.Or(t.BranchId+uint64(t.index), 1), Verifying: isVerifying, WaitMs: clock.ToMilliseconds(protocol.MaxValidity)} // Guard COMPILED_WAIT.
+	directory.OutlastDirectory(recovery, t.Directory)
+	if !isVerifying {
+		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
+	}
+	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
+}
+
+// startLog gives the log a new ID, so that every group discards its tables.
+func (t *transition) startLog() {
+	t.clearOwners(func(*meridianv1.Namespace) bool { return false })
+	t.startRound(false)
+	t.Directory.LogId = t.Directory.Recovery.Id
+	for _, group := range t.Directory.Groups {
+		group.LogId, group.HistoryId = 0, 0
+	}
+}
+
+func (t *transition) clearOwners(keepsOwner func(*meridianv1.Namespace) bool) {
+	for _, namespace := range t.Directory.Namespaces {
+		if !keepsOwner(namespace) {
+			clearOwner(namespace)
+		}
+	}
+	t.Restoring = true
+}
+
+// CheckRecoveryReport rejects a report that is stale or repeated.
+func (s *State) CheckRecoveryReport(report *peerpb.RecoveryReport) *Rejection {
+	recovery := s.Directory.Recovery
+	switch awaited := directory.FindRecoveryGroup(recovery, report.GetGroup().GetName()); {
+	case s.Version < tokenRangeVersion:
+		return rejectPrecondition("format version %d has no recovery", s.Version)
+	case report.GetContradicted() != nil:
+		if !directory.Includes(s.Directory, directory.GetPosition(report.Contradicted)) {
+			return rejectPrecondition("the contradicted directory is not part of log %016x", s.Directory.LogId)
+		}
+	case awaited == nil || awaited.Reported || report.Recovery.GetId() != recovery.Id: // Guard REPORT_ROUND.
+		return rejectPrecondition("round %016x does not await group %q", report.GetRecovery().GetId(), report.GetGroup().GetName())
+	}
+	return nil
+}
+
+func (t *transition) applyRecoveryReport(report *peerpb.RecoveryReport) *Rejection {
+	if rejection := t.CheckRecoveryReport(report); rejection != nil {
+		return rejection
+	}
+	if report.Contradicted != nil {
+		t.startLog()
+		return nil
+	}
+	group := directory.FindRecoveryGroup(t.Directory.Recovery, report.Group.Name)
+	group.Reported, group.Intact, group.RunningPolicies = true, report.Group.Intact, slices.Clone(report.Group.RunningPolicies)
+	directory.MergeRecovery(t.Directory.Recovery, report.Recovery)
+	return nil
+}
+
+// excuseDestroyedGroups counts an attestation as the report of the groups that it covers.
+func (t *transition) excuseDestroyedGroups(request *meridianv1.AttestDestroyed) (found bool) {
+	for _, group := range t.Directory.Recovery.GetGroups() {
+		if group.Name == request.Group || group.Region == request.Region {
+			group.Reported, found = true, true
+		}
+	}
+	return found
+}
+
+// concludeVerification follows every command, and acts once a verifying round is complete.
+func (t *transition) concludeVerification() {
+	recovery := t.Directory.Recovery
+	if !recovery.GetVerifying() || t.IsFrozen() {
+		return
+	}
+	if !t.Restoring && !slices.ContainsFunc(recovery.Groups, func(group *meridianv1.RecoveryGroup) bool { return !group.Intact }) { // Guard KEEP_INTACT.
+		t.Directory.Recovery, t.ConfiguredGroups = nil, nil
+		return
+	}
+	t.clearOwners(func(namespace *meridianv1.Namespace) bool {
+		// A lost entry may have completed a pending move.
+		return namespace.Move == nil &&
+			slices.Contains(directory.FindRecoveryGroup(recovery, namespace.Group).GetRunningPolicies(), namespace.Policy) // Guard KEEP_RUNNING.
+	})
+	t.startRound(false)
+}
+
+// planRestore runs while State.Restoring is set and the log is not frozen. A log
+// that was restored under format version 1 has no Recovery.
+func (p *planner) planRestore() {
+	recovery := p.state.Directory.Recovery
+	p.completedRounds.observeKey(recovery.GetId(), p.now)
+	p.completedRounds.finishRound()
+	wait := clock.FromMilliseconds(max(recovery.GetWaitMs(), p.state.Directory.LongestDurationMs))
+	if p.completedRounds.hasHeld(recovery.GetId(), p.timing.MaxClockDrift.Stretch(wait), p.now) {
+		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: recovery.GetId()}})
+	}
+}
+
+func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
+	recovery := t.Directory.Recovery
+	switch {
+	case !t.Restoring || command.GetRecoveryId() != recovery.GetId():
+		return rejectPrecondition("round %016x is not in progress", command.GetRecoveryId())
+	case recovery != nil && t.clockToken == 0:
+		return rejectPrecondition("no majority of the voters has a plausible wall clock")
+	}
+	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken)) // Guard CLOCK_FLOOR.
+	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
+	for _, namespace := range t.Directory.Namespaces {
+		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {
+			continue
+		}
+		if rejection := t.assignEmptyTable(namespace, namespace.HomeGroup); rejection != nil {
+			return rejection
+		}
+	}
+	return nil
+}

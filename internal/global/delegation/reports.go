@@ -1,0 +1,96 @@
+package delegation
+
+import (
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/lease/acceptor"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+const (
+	// ReportInterval is the longest time between an acceptor's reports.
+	ReportInterval = acceptor.ReportInterval
+	// maxLapseReportAge bounds the age of a report that triggers a revocation.
+	// The acceptor may have acknowledged a renewal since it sent an older one.
+	maxLapseReportAge = 4 * ReportInterval
+	// maxRenewalReportAge bounds the age of a report that counts a lease as
+	// renewing. It outlasts a latency spike of 2 s.
+	maxRenewalReportAge = 10 * ReportInterval
+)
+
+// ReportTable holds the last report received from each acceptor.
+type ReportTable struct {
+	reports map[quorum.AcceptorID]receivedReport
+	// members and roundTrips have, by group, what its leader reported last.
+	roundTrips map[string][]*peerpb.RoundTrip
+	members    map[string]*meridianv1.GroupMembers
+	// adoptedIndexes has, by group, the newest directory that it is known to have adopted.
+	adoptedIndexes map[string]protocol.DirectoryIndex
+}
+
+type receivedReport struct {
+	receivedAt clock.Instant
+	report     *peerpb.AcceptorReport
+	promises   map[LeaseID]*peerpb.PromiseReport
+}
+
+// NewReportTable returns an empty table.
+func NewReportTable() *ReportTable {
+	return &ReportTable{
+		reports: map[quorum.AcceptorID]receivedReport{}, roundTrips: map[string][]*peerpb.RoundTrip{},
+		members: map[string]*meridianv1.GroupMembers{}, adoptedIndexes: map[string]protocol.DirectoryIndex{},
+	}
+}
+
+// Record stores the report of sender, and reports whether its promises changed.
+func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorReport, now clock.Instant) (changed bool) {
+	r.adoptedIndexes[sender.Group] = max(r.adoptedIndexes[sender.Group], protocol.DirectoryIndex(report.GetDirectoryIndex()))
+	if report.GetMembers() != nil {
+		r.members[sender.Group], r.roundTrips[sender.Group] = report.Members, report.RoundTrips
+	}
+	entry := r.reports[sender]
+	if changed = !slices.EqualFunc(report.GetPromises(), entry.report.GetPromises(), (*peerpb.PromiseReport).EqualVT); changed {
+		entry.promises = map[LeaseID]*peerpb.PromiseReport{}
+		for _, reported := range report.GetPromises() {
+			entry.promises[LeaseID{reported.GetGroup(), reported.GetPolicy()}] = reported
+		}
+	}
+	entry.report, entry.receivedAt = report, now
+	r.reports[sender] = entry
+	return changed
+}
+
+// findPromise returns what sender reported about one epoch of a lease, or nil.
+func (r *ReportTable) findPromise(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch) *peerpb.PromiseReport {
+	reported := r.reports[sender].promises[id]
+	if protocol.LeaseEpoch(reported.GetEpoch()) != epoch { // Guard CONFIRM_EPOCH.
+		return nil
+	}
+	return reported
+}
+
+// hasConfirmed reports whether sender has confirmed the revocation of epoch. A
+// confirmation stays true, so its age does not matter.
+func (r *ReportTable) hasConfirmed(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch) bool {
+	reported := r.findPromise(sender, id, epoch)
+	return reported.GetRevoked() && // Guard CONFIRM_APPLIED.
+		reported.GetLapsed() // Guard CONFIRM_LAPSED.
+}
+
+func (r *ReportTable) isLapsed(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch, now clock.Instant) bool {
+	return r.findPromise(sender, id, epoch).GetLapsed() && now.Sub(r.reports[sender].receivedAt) <= maxLapseReportAge
+}
+
+// getRenewingUntil returns until when the report of sender counts the lease as
+// renewing, or 0. It accepts any epoch, so that a change of terms interrupts no
+// move and no hold-down.
+func (r *ReportTable) getRenewingUntil(sender quorum.AcceptorID, id LeaseID) clock.Instant {
+	if entry := r.reports[sender]; entry.promises[id].GetRenewing() {
+		return entry.receivedAt.Add(maxRenewalReportAge)
+	}
+	return 0
+}

@@ -1,0 +1,65 @@
+package delegation
+
+import (
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+)
+
+// anyPeerQuorum is the number of regions that renew an any-peer lease.
+const anyPeerQuorum = 2
+
+// computeTerms returns the terms that follow from the directory's groups, voters
+// and duration, or nil for a pinned lease. Each region is one acceptor set. For the
+// majority policy, so is each witness.
+func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meridianv1.LeaseTerms {
+	if policy == policyPinned {
+		return nil
+	}
+	terms := &meridianv1.LeaseTerms{DurationMs: current.DurationMs, Regions: selectAcceptorSets(current)}
+	hasSet := map[string]bool{}
+	for _, set := range terms.Regions {
+		hasSet[set.Region] = true
+	}
+	for _, voter := range current.Voters {
+		if voter.Destroyed || voter.Witness && policy == policyAnyPeer || !voter.Witness && hasSet[voter.Region] {
+			continue
+		}
+		terms.Voters = append(terms.Voters, voter.Node)
+		if policy == policyAnyPeer {
+			hasSet[voter.Region] = true
+		}
+	}
+	terms.RenewalQuorum = uint32(len(quorum.ListSets(terms))/2 + 1)
+	if policy == policyAnyPeer {
+		terms.RenewalQuorum = min(terms.RenewalQuorum, anyPeerQuorum)
+	}
+	return terms
+}
+
+// updateTerms opens a new epoch for each lease whose terms are out of date. A
+// lease makes one change at a time: the next waits until previous_terms is
+// retired. A revoked lease waits for its expiry, since a new epoch would
+// reinstate it.
+func (t *transition) updateTerms() {
+	latest := map[meridianv1.Policy]*meridianv1.LeaseTerms{}
+	for _, policy := range policies {
+		latest[policy] = computeTerms(t.Directory, policy)
+	}
+	for _, lease := range t.iterateLeases() {
+		if !lease.Revoked && lease.PreviousTerms == nil && !lease.Terms.EqualVT(latest[lease.Policy]) {
+			lease.Epoch++
+			lease.Terms, lease.PreviousTerms = latest[lease.Policy], lease.Terms
+		}
+	}
+	t.FormerVoters = slices.DeleteFunc(t.FormerVoters, func(voter *meridianv1.Voter) bool { return !quorum.IsNamed(t.Directory, getAcceptorID(voter)) })
+}
+
+func (t *transition) retireTerms(target *LeaseEpoch) *Rejection {
+	_, lease, rejection := t.resolveLeaseEpoch(target)
+	if rejection == nil {
+		lease.PreviousTerms = nil
+	}
+	return rejection
+}

@@ -1,0 +1,113 @@
+// Package acceptor acknowledges renewals of delegation leases, and reports to the
+// global leader when the promises that it made for them have expired.
+//
+// Every replica and every voter hosts an acceptor, and the terms of a lease say
+// which of them count. An acceptor has no disk of its own. It acts on the directory
+// that its host's consensus log has committed: a replica's acceptor on the one that
+// its group has adopted. So what it confirms is stored by a majority of that group,
+// and after a restart one linearizable read of that log, with no message to another
+// region, brings back everything that it has confirmed.
+//
+// A comment such as "Guard ACK_EPOCH" names a condition of the models in spec/.
+package acceptor
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// ReportInterval is the longest time between an acceptor's reports.
+const ReportInterval = 250 * time.Millisecond
+
+// Log is the consensus log of an acceptor's host.
+type Log interface {
+	// Leader returns the node that is believed to lead, or "".
+	Leader() string
+	// ReadIndex calls done with true once the host has applied every entry that
+	// was committed before the call, or with false.
+	ReadIndex(done func(confirmed bool))
+}
+
+// Acceptor connects Promises to the network. It runs on the thread of its host.
+type Acceptor struct {
+	*Promises
+	environment      actor.Environment
+	log              Log
+	isCatchUpPending bool
+	// reportedTo is the global leader that received the last report.
+	reportedTo string
+	reportedAt clock.Instant
+
+	requestCount, promiseCount uint64
+}
+
+// New returns the acceptor of promises, whose directory comes from log.
+func New(environment actor.Environment, log Log, promises *Promises) *Acceptor {
+	return &Acceptor{Promises: promises, environment: environment, log: log}
+}
+
+// RequestCatchUp starts a catch-up if one is needed and possible.
+func (a *Acceptor) RequestCatchUp() {
+	if a.isCaughtUp || a.isCatchUpPending || a.directory == nil || a.log.Leader() == "" {
+		return
+	}
+	a.isCatchUpPending = true
+	a.log.ReadIndex(func(confirmed bool) {
+		if a.isCatchUpPending = false; confirmed {
+			a.MarkCaughtUp()
+			a.environment.Logger().Info("the lease acceptor has caught up")
+		}
+	})
+}
+
+// IdentifySender returns the acceptor that the sender of envelope hosts, if it is
+// a voter or a replica.
+func IdentifySender(cfg *config.Config, envelope *peerpb.Envelope) (id quorum.AcceptorID, found bool) {
+	if node := cfg.FindNode(envelope.From); node != nil && node.Group != "" && envelope.FromRole == meridianv1.Role_ROLE_REPLICA {
+		return quorum.AcceptorID{Node: node.Name, Group: node.Group}, true
+	}
+	return quorum.AcceptorID{Node: envelope.From}, envelope.FromRole == meridianv1.Role_ROLE_VOTER
+}
+
+// AnswerLeaseRequest replies to the LeaseRequest in envelope. Only a replica of a
+// group can renew that group's leases.
+func (a *Acceptor) AnswerLeaseRequest(envelope *peerpb.Envelope) {
+	request := envelope.GetLeaseRequest()
+	reply := &peerpb.LeaseReply{
+		BootId: request.BootId, SentAt: request.SentAt, FromAcceptor: true,
+		GlobalLogId: a.directory.GetLogId(), DirectoryIndex: a.directory.GetIndex(),
+	}
+	if sender, _ := IdentifySender(a.environment.Config(), envelope); sender.Group == request.Group {
+		reply.Leases = a.Acknowledge(request, a.environment.Now())
+	}
+	a.requestCount++
+	if !request.Probe {
+		a.promiseCount += uint64(len(reply.Leases))
+	}
+	a.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, Body: &peerpb.Envelope_LeaseReply{LeaseReply: reply}})
+}
+
+// IsReportDue reports whether globalLeader needs a report: periodically, and as
+// soon as the report or the leader changes.
+func (a *Acceptor) IsReportDue(globalLeader string, now clock.Instant) bool {
+	return globalLeader != "" && a.directory != nil &&
+		(globalLeader != a.reportedTo || now >= min(a.reportChangesAt, a.reportedAt.Add(ReportInterval)))
+}
+
+// SendReport reports to globalLeader. members is nil unless the host leads a regional group.
+func (a *Acceptor) SendReport(globalLeader string, members *meridianv1.GroupMembers, roundTrips []*peerpb.RoundTrip, now clock.Instant) {
+	report := a.BuildReport(now)
+	report.Members, report.RoundTrips, a.reportedTo, a.reportedAt = members, roundTrips, globalLeader, now
+	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
+}
+
+// AddCounters adds the acceptor's totals to the counters of its host's status.
+func (a *Acceptor) AddCounters(counters map[string]uint64) {
+	counters["lease_requests"], counters["lease_promises"] = a.requestCount, a.promiseCount
+}

@@ -1,0 +1,197 @@
+package acceptor
+
+import (
+	"maps"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// RenewingIntervalCount is how many renewal intervals after an acknowledgement
+// an acceptor still reports the lease as renewing.
+const RenewingIntervalCount = 4
+
+// Promises is an acceptor's directory and its in-memory promises. A promise is the
+// acceptor's guarantee not to confirm the expiry of a lease before a deadline.
+// Promises does no I/O; callers pass the time.
+type Promises struct {
+	id quorum.AcceptorID
+	// getDrift returns the max_clock_drift in effect, which a peer's setting can raise.
+	getDrift func() clock.Drift
+	// directory is nil until the first SetDirectory.
+	directory *meridianv1.Directory
+	// group is the acceptor's own entry in directory. It is nil for a voter.
+	group      *meridianv1.Group
+	isNamed    bool
+	isCaughtUp bool
+	// allPromisedAt starts a promise to every lease, present or future.
+	allPromisedAt clock.Instant
+	byLease       map[directory.LeaseID]promise
+	// reportChangesAt is the first instant at which the last report may be out of date.
+	reportChangesAt clock.Instant
+}
+
+// promise is keyed by lease, not by lease epoch. Guard PROMISE_SPANS_EPOCHS.
+type promise struct {
+	deadline clock.Instant
+	// previousDeadline is what deadline was when the lease epoch was applied.
+	previousDeadline clock.Instant
+	renewingUntil    clock.Instant
+	// revokedEpoch is the last epoch that was seen revoked since the catch-up.
+	revokedEpoch protocol.LeaseEpoch
+}
+
+// NewPromises returns the promises of an acceptor that starts at now.
+func NewPromises(id quorum.AcceptorID, getDrift func() clock.Drift, now clock.Instant) *Promises {
+	p := &Promises{id: id, getDrift: getDrift, byLease: map[directory.LeaseID]promise{}}
+	p.PromiseEveryLease(now) // Guard RESTART_PROMISE: an earlier process may have promised.
+	return p
+}
+
+// IsNamed reports whether the terms of any lease name the acceptor.
+func (p *Promises) IsNamed() bool { return p.isNamed }
+
+// IsCaughtUp reports whether the acceptor may acknowledge.
+func (p *Promises) IsCaughtUp() bool { return p.isCaughtUp }
+
+// MarkCaughtUp records that the directory is at least as recent as every directory
+// on which this acceptor, in any process, has based a report.
+func (p *Promises) MarkCaughtUp() { p.isCaughtUp = true }
+
+// RequireCatchUp stops acknowledgements until the next MarkCaughtUp.
+func (p *Promises) RequireCatchUp() { p.isCaughtUp = false }
+
+func (p *Promises) getLongestWait() time.Duration {
+	return directory.GetLongestWait(p.directory, p.getDrift())
+}
+
+// PromiseLease makes a promise to one lease that outlasts every existing grant.
+func (p *Promises) PromiseLease(id directory.LeaseID, now clock.Instant) {
+	entry := p.byLease[id]
+	entry.deadline = max(entry.deadline, now.Add(p.getLongestWait()))
+	p.byLease[id], p.reportChangesAt = entry, 0
+}
+
+// PromiseEveryLease makes a promise to all leases that outlasts every existing grant.
+func (p *Promises) PromiseEveryLease(now clock.Instant) { p.allPromisedAt, p.reportChangesAt = now, 0 }
+
+func (p *Promises) getDeadlineFloor() clock.Instant { return p.allPromisedAt.Add(p.getLongestWait()) }
+
+// SetDirectory applies next, which may skip any number of directories. Guard
+// CONFIRM_STORED: next must be committed in the log from which the acceptor
+// catches up, so that a restart cannot undo a report that is based on it.
+func (p *Promises) SetDirectory(next *meridianv1.Directory, now clock.Instant) {
+	previous := p.directory
+	if next == previous {
+		return
+	}
+	if next.Index < previous.GetIndex() || next.LogId != previous.GetLogId() {
+		p.RequireCatchUp() // next may precede a revocation that this acceptor has confirmed.
+	}
+	p.directory, p.isNamed, p.reportChangesAt = next, quorum.IsNamed(next, p.id), 0
+	p.group = directory.FindGroup(next, p.id.Group)
+	for id, lease := range directory.IterateLeases(next) {
+		entry, before := p.byLease[id], id.FindIn(previous)
+		if lease.Epoch != before.GetEpoch() {
+			entry.previousDeadline = entry.deadline
+		}
+		if !p.isCaughtUp || before == nil {
+			entry.revokedEpoch = 0
+		} else if lease.Revoked {
+			entry.revokedEpoch = protocol.LeaseEpoch(lease.Epoch)
+		}
+		p.byLease[id] = entry
+	}
+	maps.DeleteFunc(p.byLease, func(id directory.LeaseID, entry promise) bool { return now >= entry.deadline && id.FindIn(next) == nil })
+}
+
+// isRetired reports whether the acceptor's voter or group is removed or attested
+// as destroyed. A proof of expiry may then do without its confirmation.
+func (p *Promises) isRetired() bool {
+	if p.id.Group == "" {
+		voter := directory.FindVoter(p.directory, p.id.Node)
+		return voter == nil || voter.Destroyed
+	}
+	return p.group == nil || p.group.Destroyed
+}
+
+// Acknowledge returns the leases of request that the acceptor acknowledges, and
+// promises them unless request is a probe. The caller has checked that the sender
+// is a replica of request.Group.
+func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) (grants []*peerpb.LeaseGrant) {
+	group := directory.FindGroup(p.directory, request.Group)
+	if !p.isCaughtUp || // Guards RESTART_CATCH_UP and REPLICA_CATCH_UP.
+		request.GlobalLogId != p.directory.GetLogId() || group.GetDestroyed() || p.isRetired() {
+		return nil
+	}
+	for _, requested := range request.Leases {
+		lease := directory.FindLease(group, requested.GetPolicy())
+		if !quorum.HasAcceptor(lease.GetTerms(), p.id) || quorum.NamesPredecessor(p.group, lease.Terms) ||
+			lease.Epoch != requested.Epoch || // Guard ACK_EPOCH.
+			lease.Revoked { // Guard ACK_UNREVOKED.
+			continue
+		}
+		grant := &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: requested.Epoch}
+		if !request.Probe {
+			grant.DurationMs = lease.Terms.DurationMs
+			p.promiseGrant(directory.LeaseID{Group: group.Name, Policy: lease.Policy}, grant, now)
+		}
+		grants = append(grants, grant)
+	}
+	return grants
+}
+
+func (p *Promises) promiseGrant(id directory.LeaseID, grant *peerpb.LeaseGrant, now clock.Instant) {
+	entry, duration := p.byLease[id], clock.FromMilliseconds(grant.DurationMs)
+	if protocol.LeaseEpoch(grant.Epoch) <= entry.revokedEpoch {
+		invariant.Failf("acceptor %v acknowledges epoch %d of lease %v after the revocation of epoch %d", p.id, grant.Epoch, id, entry.revokedEpoch)
+	}
+	if now >= entry.renewingUntil {
+		p.reportChangesAt = 0
+	}
+	entry.deadline = max(entry.deadline, now.Add(p.getDrift().Stretch(duration)))
+	entry.renewingUntil = now.Add(RenewingIntervalCount * protocol.GetLeaseRenewalInterval(duration))
+	p.byLease[id] = entry
+}
+
+// BuildReport describes the promise to every lease. A report needs no catch-up: it
+// names the lease epochs that it is about, and the start has promised them all.
+func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
+	p.reportChangesAt = clock.Never
+	hasPassed := func(deadline clock.Instant) bool {
+		if now < deadline {
+			p.reportChangesAt = min(p.reportChangesAt, deadline)
+		}
+		return now >= deadline
+	}
+	report, floor := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}, p.getDeadlineFloor()
+	for id, lease := range directory.IterateLeases(p.directory) {
+		entry, knowsPromises := p.byLease[id], !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
+		report.Promises = append(report.Promises, &peerpb.PromiseReport{
+			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
+			Lapsed:         knowsPromises && hasPassed(max(entry.deadline, floor)),
+			PreviousLapsed: knowsPromises && hasPassed(max(entry.previousDeadline, floor)),
+			Renewing:       !hasPassed(entry.renewingUntil),
+		})
+	}
+	return report
+}
+
+// ListPromises returns the time that remains of the promise to each lease that
+// is not pinned.
+func (p *Promises) ListPromises(now clock.Instant) []*meridianv1.LeaseStatus {
+	var statuses []*meridianv1.LeaseStatus
+	for id, lease := range directory.IterateLeases(p.directory) {
+		if lease.Terms != nil {
+			remaining := clock.ToMilliseconds(max(p.byLease[id].deadline, p.getDeadlineFloor()).Sub(now))
+			statuses = append(statuses, &meridianv1.LeaseStatus{Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, RemainingMs: remaining})
+		}
+	}
+	return statuses
+}

@@ -1,0 +1,57 @@
+// Package metrics derives Prometheus metrics and readiness from the status of a
+// node's roles. Nothing is computed between scrapes.
+package metrics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+)
+
+// Sample is the state of one node. Its receiver may modify it.
+type Sample struct {
+	Roles []*meridianv1.NodeStatus
+	// Counters holds the totals that belong to no role, by metric name.
+	Counters map[string]uint64
+	// Latencies is empty unless the node is a gateway.
+	Latencies []routing.LatencyHistogram
+}
+
+// Sampler returns a new Sample, or an error if a role does not answer in time.
+type Sampler func(context.Context) (*Sample, error)
+
+// CheckReadiness returns an error for each role that cannot serve.
+func (s *Sample) CheckReadiness() (err error) {
+	for _, status := range s.Roles {
+		err = errors.Join(err, checkRole(status))
+	}
+	return err
+}
+
+// checkRole does not require a voter to have a leader: in a partition, a node
+// that is also a gateway must keep serving its region.
+func checkRole(status *meridianv1.NodeStatus) error {
+	switch state := status.Consensus.GetState(); {
+	case status.Role == meridianv1.Role_ROLE_GATEWAY:
+		if !slices.ContainsFunc(status.Routes, (*meridianv1.RouteStatus).GetReachable) {
+			return errors.New("the gateway reaches no group's leader")
+		}
+	case !clusterstatus.Member{State: state}.IsVoting():
+		return fmt.Errorf("the %s does not vote yet (%s)", formatRole(status.Role), state)
+	case status.Role == meridianv1.Role_ROLE_REPLICA && status.Consensus.Leader == "":
+		return fmt.Errorf("the replica knows no leader of group %s", status.Group)
+	}
+	return nil
+}
+
+func formatRole(role meridianv1.Role) string { return formatEnum(role, "ROLE_") }
+
+func formatEnum(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
+}

@@ -1,0 +1,72 @@
+package lockstate
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/electionset"
+)
+
+// call is one request in progress, with this replica's local knowledge.
+type call struct {
+	command
+	*Context
+	route Route
+	// leaseMilliseconds is how long the namespace's lease covers a client.
+	leaseMilliseconds uint32
+	electionSets      *electionset.Registry
+	// isLogged is set if the request is from a log entry.
+	isLogged bool
+	// deferredSegments has the reads of the batch that must go through the log.
+	// isDeferred is set if the request is one of them.
+	deferredSegments []byte
+	isDeferred       bool
+}
+
+// deferToLog leaves a read unanswered until it is applied from the log.
+func (c *call) deferToLog() {
+	segment := protocol.Segment{Connection: c.route.Connection, Identity: c.identity, Items: protocol.AppendItem(nil, c.request)}
+	c.deferredSegments, c.isDeferred = protocol.AppendSegment(c.deferredSegments, segment), true
+}
+
+// applyRequest executes a logged request. Its effect on the replicated state
+// depends only on that state and on the log entry, never on the Context.
+func (t *Table) applyRequest(c *call) {
+	switch c.request.Operation {
+	case meridianv1.Operation_OPERATION_RENEW:
+		t.renewSessions(c)
+	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		if t.revokeHolder(&c.command) {
+			c.response.State = t.describeLock(c.request.Name, c.Region)
+		}
+	case meridianv1.Operation_OPERATION_DISCONNECT:
+		if index := t.findSession(c.request.SessionId); index != 0 && t.sessions.get(index).connection == c.route.Connection {
+			t.markDisconnected(index)
+		}
+	default:
+		t.applySessionCommand(c)
+	}
+}
+
+func (t *Table) applySessionCommand(c *call) {
+	index, isNew := t.admitCommand(&c.command, c.route.Connection)
+	if index == 0 {
+		return
+	}
+	if isNew {
+		t.resetPresence(index, t.getFirstCheckTime(c.Now, t.getTTL(index)))
+	}
+	c.response.ValidityMs = min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)
+	t.presences[index].withdrawalTime = 0
+	isRenewed := t.renewPresence(index, c)
+	// isRenewed is local knowledge, so it replaces only the response.
+	t.executeCommand(&c.command, index)
+	if t.sessions.get(index).waiterCount > 0 {
+		t.scheduleCheck(index, t.roundDownToScan(c.Now.Add(staleTimeout+scanInterval)))
+	}
+	if c.response.Status == meridianv1.Status_STATUS_QUEUED {
+		t.retestClient(index, c)
+	}
+	if !isRenewed {
+		c.refuseExpired()
+	}
+}

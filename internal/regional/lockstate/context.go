@@ -1,0 +1,55 @@
+package lockstate
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// GatewayID is a replica's own number for a gateway. 0 is unknown.
+type GatewayID uint32
+
+// Route locates a client connection.
+type Route struct {
+	Gateway    GatewayID
+	Connection protocol.ConnectionID
+}
+
+// Output receives a leader's messages for gateways.
+type Output interface {
+	// SendResponse must not retain response.
+	SendResponse(route Route, response *meridianv1.Response)
+	SendChange(gateway GatewayID, change *peerpb.LockChange)
+	// CompleteBatch follows the last response to a batch.
+	CompleteBatch(gateway GatewayID, batchID uint64)
+	SendImportReply(node string, reply *peerpb.ImportReply)
+}
+
+// PolicyCount is the length of an array that is indexed by policy.
+const PolicyCount = meridianv1.Policy_POLICY_PINNED + 1
+
+// Context is a replica's local knowledge while it applies an entry or answers
+// reads. It shapes responses and session timeouts, never the replicated state.
+type Context struct {
+	// Now must be read after the entry committed or the read was confirmed.
+	Now    clock.Instant
+	Drift  clock.Drift
+	Region string
+	Term   uint64
+	// AppliedIndex is the index of the entry that is being applied, or else of the last one.
+	AppliedIndex uint64
+	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
+	LeaseMilliseconds [PolicyCount]uint32
+	// NoLeaseStatus answers requests for a namespace whose lease does not run.
+	NoLeaseStatus meridianv1.Status
+	GetGatewayID  func(node string) GatewayID
+	// Output is nil unless the replica leads.
+	Output Output
+
+	event meridianv1.Response
+}
+
+func (c *Context) getLeaseMilliseconds(table *Table) uint32 {
+	return c.LeaseMilliseconds[table.namespace.Policy]
+}

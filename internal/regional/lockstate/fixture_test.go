@@ -1,0 +1,177 @@
+package lockstate
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+const (
+	testNamespace = "orders"
+	testTTL       = 10 * time.Second
+
+	statusOK      = meridianv1.Status_STATUS_OK
+	statusQueued  = meridianv1.Status_STATUS_QUEUED
+	statusLocked  = meridianv1.Status_STATUS_LOCKED
+	statusRetry   = meridianv1.Status_STATUS_RETRY
+	statusExpired = meridianv1.Status_STATUS_SESSION_EXPIRED
+)
+
+// fixture is a leader that owns testNamespace and records its output.
+type fixture struct {
+	t             testing.TB
+	state         *State
+	context       *Context
+	identity      protocol.IdentityID
+	connection    protocol.ConnectionID
+	lastRequestID uint64
+	entries       [][]byte
+	response      *meridianv1.Response
+	events        []*meridianv1.Response
+	resyncCount   int
+	changes       []*meridianv1.LockState
+	importReply   *peerpb.ImportReply
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{t: t, state: New(), connection: 1}
+	f.context = &Context{
+		Now: clock.Instant(time.Hour), Drift: 0.1, Output: f, NoLeaseStatus: meridianv1.Status_STATUS_UNAVAILABLE,
+		GetGatewayID: func(string) GatewayID { return 1 },
+	}
+	f.setLease(12_000)
+	f.adopt(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
+	return f
+}
+
+func (f *fixture) SendResponse(_ Route, response *meridianv1.Response) {
+	switch response.Event {
+	case meridianv1.Event_EVENT_RESYNC:
+		f.resyncCount++
+	case meridianv1.Event_EVENT_GRANTED:
+		f.events = append(f.events, response.CloneVT())
+	default:
+		f.response = response.CloneVT()
+	}
+}
+
+func (f *fixture) SendChange(_ GatewayID, change *peerpb.LockChange) {
+	f.changes = append(f.changes, change.State)
+}
+func (f *fixture) CompleteBatch(GatewayID, uint64)                     {}
+func (f *fixture) SendImportReply(_ string, reply *peerpb.ImportReply) { f.importReply = reply }
+
+func (f *fixture) getTable() *Table { return f.state.tablesByName[testNamespace] }
+
+func (f *fixture) setLease(milliseconds uint32) {
+	f.context.LeaseMilliseconds[meridianv1.Policy_POLICY_ANY_PEER] = milliseconds
+}
+
+func (f *fixture) apply(commands ...*statepb.Command) {
+	entry := EncodeEntry(nil, f.state.version, commands)
+	f.entries = append(f.entries, entry)
+	f.context.AppliedIndex = uint64(len(f.entries))
+	require.NoError(f.t, f.state.Apply(f.context, entry))
+}
+
+func (f *fixture) adopt(index uint64, namespace *meridianv1.Namespace) {
+	namespace.Name, namespace.Policy = testNamespace, meridianv1.Policy_POLICY_ANY_PEER
+	f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: BuildView(&meridianv1.Directory{
+		Index: index, DurationMs: 15_000, Groups: []*meridianv1.Group{{Name: "local"}}, Namespaces: []*meridianv1.Namespace{namespace},
+	}, "local")}})
+}
+
+func (f *fixture) reclaim(budget uint32) {
+	f.apply(&statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
+}
+
+// advanceClock returns the commands that the leader would propose afterwards. It applies
+// those that neither expire nor disconnect a session.
+func (f *fixture) advanceClock(duration time.Duration) []*statepb.Command {
+	f.context.Now = f.context.Now.Add(duration)
+	return slices.DeleteFunc(f.state.ListTimeoutCommands(f.context), func(command *statepb.Command) bool {
+		if command.GetExpire() != nil || command.GetDisconnect() != nil {
+			return false
+		}
+		f.apply(command)
+		return true
+	})
+}
+
+func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
+	if request.Id == 0 {
+		f.lastRequestID++
+		request.Id = f.lastRequestID
+	}
+	request.Namespace = cmp.Or(request.Namespace, testNamespace)
+	if request.SessionId != 0 && request.Incarnation == 0 && request.Attach == nil {
+		request.Attach = &meridianv1.Attach{TtlMs: clock.ToMilliseconds(testTTL), Label: getSessionLabel(request.SessionId)}
+	}
+	segment := protocol.Segment{Connection: f.connection, Identity: f.identity, Items: protocol.AppendItem(nil, request)}
+	return &peerpb.Batch{Segments: protocol.AppendSegment(nil, segment)}
+}
+
+func getSessionLabel(sessionID uint64) string { return "session-" + string(rune('a'+sessionID%26)) }
+
+func (f *fixture) write(request *meridianv1.Request) *meridianv1.Response {
+	f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: f.buildBatch(request)}})
+	return f.response
+}
+
+func (f *fixture) read(request *meridianv1.Request) *meridianv1.Response {
+	if rest := f.state.AnswerReads(f.context, f.buildBatch(request)); rest != nil {
+		f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: rest}})
+	}
+	return f.response
+}
+
+func buildAcquire(sessionID uint64, wait bool, names ...string) *meridianv1.Request {
+	return &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_ACQUIRE, SessionId: sessionID, Wait: wait, Name: names[0], AdditionalNames: names[1:],
+	}
+}
+
+func buildRelease(sessionID uint64, token int64, names ...string) *meridianv1.Request {
+	return &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_RELEASE, SessionId: sessionID, Token: token, Name: names[0], AdditionalNames: names[1:],
+	}
+}
+
+func buildRenewal(sessionID, incarnation uint64) *meridianv1.Request {
+	return &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_RENEW, SessionIds: []uint64{sessionID}, Incarnations: []uint64{incarnation},
+	}
+}
+
+func (f *fixture) acquire(sessionID uint64, names ...string) *meridianv1.Response {
+	return f.write(buildAcquire(sessionID, true, names...))
+}
+
+func (f *fixture) answerProbe(sessionID uint64) {
+	f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, SessionId: sessionID})
+}
+
+func (f *fixture) getLock(name string) *meridianv1.LockState {
+	return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Name: name}).State
+}
+
+func (f *fixture) releaseHolder(name string) {
+	state := f.getLock(name)
+	require.Equal(f.t, statusOK, f.write(buildRelease(state.SessionId, state.Token, name)).Status)
+}
+
+func encodeSnapshot(t testing.TB, state *State) []byte {
+	var buffer bytes.Buffer
+	require.NoError(t, state.CaptureSnapshot()(&buffer))
+	return buffer.Bytes()
+}

@@ -1,0 +1,55 @@
+package lockstate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+func TestFirstOutcomeOfAFreezeWins(t *testing.T) {
+	step := &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
+	commands := map[string]*statepb.Command{
+		"freeze":         {Kind: &statepb.Command_Freeze{Freeze: step}},
+		"surrender":      {Kind: &statepb.Command_Surrender{Surrender: step}},
+		"unfreeze":       {Kind: &statepb.Command_Unfreeze{Unfreeze: step}},
+		"stale-unfreeze": {Kind: &statepb.Command_Unfreeze{Unfreeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 4}}},
+	}
+	for _, test := range []struct {
+		log, destinationGroup string
+		version               uint32
+		expectsFrozen         bool
+	}{
+		{"freeze unfreeze surrender freeze", "remote", LatestVersion, false},
+		{"freeze surrender unfreeze", "remote", LatestVersion, true},
+		{"freeze surrender freeze unfreeze", "remote", LatestVersion, true},
+		{"freeze stale-unfreeze", "remote", LatestVersion, true},
+		{"freeze unfreeze", "", LatestVersion, true},
+		{"freeze unfreeze", "remote", unfreezeVersion - 1, true},
+	} {
+		f := newFixture(t)
+		f.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: test.destinationGroup}})
+		f.state.version = test.version
+		for name := range strings.FieldsSeq(test.log) {
+			require.NoError(t, f.state.applyCommand(&Context{}, commands[name]))
+			restored, err := Restore(encodeSnapshot(t, f.state), f.context.Now)
+			require.NoError(t, err)
+			f.state, restored.version = restored, LatestVersion
+		}
+		require.Equal(t, test.expectsFrozen, f.getTable().IsFrozen(), "%+v", test)
+	}
+}
+
+func TestUnfreezeResumesReclaiming(t *testing.T) {
+	f, step := newFixture(t), &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
+	f.acquire(1, "lock")
+	f.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: "remote"}})
+	f.getTable().endSession(f.getTable().findSession(1))
+	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: step}})
+	f.reclaim(10)
+	f.apply(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: step}})
+	require.True(t, f.state.MayNeedReclaim())
+}

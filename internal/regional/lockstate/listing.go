@@ -1,0 +1,117 @@
+package lockstate
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// listRecords scans a slab in slot order, which needs no sorted index on the
+// write path. Slots are local to a replica, so a page token names its scope.
+func (t *Table) listRecords(c *call) {
+	query := c.request.List
+	if query.GetCandidateLabel() != "" {
+		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
+		return
+	}
+	scope := fmt.Sprintf("%d.%d.%d.", t.namespace.TableId, c.Term, query.GetKind())
+	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
+	start, err := strconv.ParseUint(position, 10, 31)
+	if !isInScope || err != nil {
+		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"page_token %q is not from this listing at the current leader of namespace %s; start again", query.GetPageToken(), t.namespace.Name)
+		return
+	}
+
+	page, prefix := &meridianv1.ListPage{}, []byte(query.GetPrefix())
+	var next uint32
+	switch query.GetKind() {
+	case meridianv1.ListKind_LIST_KIND_LOCKS:
+		page.Locks, next = t.scanHeldLocks(uint32(start), query, c.Region)
+	case meridianv1.ListKind_LIST_KIND_WAITERS:
+		page.Waiters, next = scanPage(t.waiters.pages, uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
+			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
+			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
+				return nil, false
+			}
+			return t.describeWaiter(record, string(name)), true
+		})
+	case meridianv1.ListKind_LIST_KIND_SESSIONS:
+		page.Sessions, next = scanPage(t.sessions.pages, uint32(start), query, func(index sessionSlot, record *session) (*meridianv1.SessionState, bool) {
+			label := t.getLabel(record)
+			if record.hasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
+				return nil, false
+			}
+			return &meridianv1.SessionState{
+				SessionId: record.id, Label: label, TtlMs: record.ttlMilliseconds,
+				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
+				LockCount:   record.lockCount, WaiterCount: record.waiterCount,
+				Disconnected: record.isDisconnected, Revoked: record.isRevoked,
+			}, true
+		})
+	}
+	if next != 0 {
+		page.NextPageToken = scope + strconv.Itoa(int(next))
+	}
+	c.response.Page = page
+}
+
+func (t *Table) scanHeldLocks(start uint32, query *meridianv1.ListQuery, region string) (states []*meridianv1.LockState, next uint32) {
+	prefix := []byte(query.GetPrefix())
+	return scanPage(t.locks.pages, start, query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
+		name := t.getLockName(index)
+		if !bytes.HasPrefix(name, prefix) {
+			return nil, false
+		}
+		state := t.describeSlot(index, string(name), region)
+		return state, state.Held
+	})
+}
+
+func (t *Table) describeWaiter(record *waiter, name string) *meridianv1.WaiterState {
+	owner := t.sessions.get(record.session)
+	return &meridianv1.WaiterState{Name: name, SessionId: owner.id, Label: t.getLabel(owner), Revision: int64(record.revision)}
+}
+
+// listCandidate returns the first waiter for the lock name whose session has label, if there is one.
+func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
+	lockIndex := t.findLock(name)
+	if lockIndex == 0 {
+		return nil
+	}
+	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
+		record := t.waiters.get(index)
+		if owner := t.sessions.get(record.session); !owner.hasEnded && equalsBytes(t.cells.pages, owner.label, label) {
+			return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
+		}
+	}
+	return nil
+}
+
+// scanPage returns the matching items from start, and the next slot or 0.
+func scanPage[Record comparable, Item protocol.Message](
+	records pages[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
+) (items []Item, next uint32) {
+	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
+	size, end := 0, start+protocol.MaxScannedRecords
+	for index, record := range records.iterate(slot[Record](start), slot[Record](end)) {
+		item, matches := describe(index, record)
+		if !matches {
+			continue
+		}
+		if len(items) == maxCount || size > protocol.MaxPageBytes {
+			return items, uint32(index)
+		}
+		items, size = append(items, item), size+item.SizeVT()
+	}
+	if end >= uint32(records.getCapacity()) {
+		return items, 0
+	}
+	return items, end
+}

@@ -1,0 +1,174 @@
+package lockstate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// tableImport is a table that is arriving from another group.
+type tableImport struct {
+	table    *Table
+	progress *peerpb.ImportReply
+}
+
+// BuildView returns the part of full that the group called groupName adopts.
+// Lease epochs and namespaces come from one directory, so the group never
+// renews an epoch for namespaces that it lost before that epoch.
+func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directory {
+	view := &meridianv1.Directory{
+		Version: full.Version, LogId: full.LogId, BranchId: full.BranchId, Index: full.Index,
+		DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs, TokenLimit: full.TokenLimit, Recovery: full.Recovery,
+	}
+	if group := directory.FindGroup(full, groupName); group != nil {
+		// The group's own entry comes first. Its replicas are acceptors for the others.
+		others := slices.DeleteFunc(slices.Clone(full.Groups), func(other *meridianv1.Group) bool { return other == group })
+		view.Groups = slices.Insert(others, 0, group)
+	}
+	for _, namespace := range full.Namespaces {
+		if namespace.Group == groupName || namespace.Move.GetDestinationGroup() == groupName {
+			view.Namespaces = append(view.Namespaces, namespace)
+		}
+	}
+	return view
+}
+
+// Group returns the group's entry in the adopted directory, or nil.
+func (s *State) Group() *meridianv1.Group {
+	if len(s.view.Groups) == 0 {
+		return nil
+	}
+	return s.view.Groups[0]
+}
+
+// setView copies view, whose strings alias a log entry or a snapshot.
+func (s *State) setView(view *meridianv1.Directory) error {
+	for _, namespace := range view.GetNamespaces() {
+		if namespace.Policy < 0 || namespace.Policy >= PolicyCount {
+			return fmt.Errorf("namespace %s has the unknown policy %d", namespace.Name, namespace.Policy)
+		}
+	}
+	s.view = &meridianv1.Directory{}
+	return s.view.UnmarshalVT(protocol.Marshal(view))
+}
+
+func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) error {
+	previous := s.view
+	if view.GetLogId() == previous.LogId && view.GetIndex() <= previous.Index {
+		return nil
+	}
+	if err := s.setView(view); err != nil {
+		return err
+	}
+	s.leaveView(previous)
+	previousTables := s.tablesByName
+	s.tables, s.tablesByName = nil, map[string]*Table{}
+	for _, namespace := range s.view.Namespaces {
+		if namespace.Group != s.Group().GetName() {
+			continue
+		}
+		if table := s.selectTable(namespace, previousTables[namespace.Name], now); table != nil {
+			s.addTable(namespace, table)
+		}
+	}
+	maps.DeleteFunc(s.imports, func(name string, arriving *tableImport) bool {
+		return s.hasMoveEnded(name, protocol.MoveID(arriving.progress.MoveId))
+	})
+	s.recountCapacity()
+	return nil
+}
+
+// leaveView discards what is meaningful only in the global log of previous. It adds
+// to the view's recovery what that must outlast, for the group's report.
+func (s *State) leaveView(previous *meridianv1.Directory) {
+	outlasted := &meridianv1.Directory{Recovery: previous.Recovery}
+	if previous.LogId != s.view.LogId {
+		outlasted = previous
+		clear(s.tablesByName)
+	}
+	if previous.LogId != s.view.LogId || s.view.Recovery != nil && !s.view.Recovery.Verifying {
+		clear(s.imports) // No move is pending, and the ID of a lost one may be used again.
+	}
+	if s.view.Recovery != nil {
+		directory.OutlastDirectory(s.view.Recovery, outlasted)
+	}
+}
+
+// selectTable returns the table that namespace.TableId stands for. It returns
+// nil only under a stale directory, whose import a later move has replaced.
+func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now clock.Instant) *Table {
+	switch arriving := s.imports[namespace.Name]; {
+	case current != nil && current.namespace.TableId == namespace.TableId:
+		if current.IsFrozen() && current.frozenMoveID != protocol.MoveID(namespace.Move.GetId()) {
+			current.endFreeze(now)
+		}
+		return current
+	case !namespace.Imported:
+		return newTable()
+	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
+		delete(s.imports, namespace.Name)
+		arriving.table.renewAllPresences(now)
+		return arriving.table
+	default:
+		return nil
+	}
+}
+
+func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
+	table.namespace = namespace
+	floor, _ := directory.GetTokenRange(namespace)
+	table.revision = max(table.revision, floor)
+	s.tables, s.tablesByName[namespace.Name] = append(s.tables, table), table
+	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+}
+
+// NeedsEpoch reports whether a sixteenth of the epoch's tokens is used. The rest
+// lasts while the global group is unreachable.
+func (t *Table) NeedsEpoch() bool {
+	floor, limit := directory.GetTokenRange(t.namespace)
+	return t.revision-floor > (limit-floor)/16
+}
+
+// isOutOfTokens reports whether only the reserve of the epoch's range is left.
+func (t *rules) isOutOfTokens() bool {
+	floor, limit := directory.GetTokenRange(t.namespace)
+	return t.revision > limit-min(sequenceReserve, (limit-floor)/8)
+}
+
+func (s *State) hasMoveEnded(name string, moveID protocol.MoveID) bool {
+	return moveID.GetStartIndex() <= protocol.DirectoryIndex(s.view.Index) && protocol.MoveID(directory.FindNamespace(s.view, name).GetMove().GetId()) != moveID
+}
+
+// importChunk returns the progress of the import, or nil if chunk is obsolete.
+// A complete import is never restarted: the source freezes once for each move,
+// so every stream of that move ends in the same state.
+func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
+	arriving := s.imports[chunk.Namespace]
+	if s.hasMoveEnded(chunk.Namespace, protocol.MoveID(chunk.MoveId)) || arriving != nil && arriving.progress.MoveId > chunk.MoveId {
+		return nil
+	}
+	if arriving == nil || arriving.progress.MoveId < chunk.MoveId || !arriving.progress.Complete && arriving.progress.StreamId < chunk.StreamId {
+		name := strings.Clone(chunk.Namespace)
+		arriving = &tableImport{newTable(), &peerpb.ImportReply{Namespace: name, MoveId: chunk.MoveId, StreamId: chunk.StreamId}}
+		s.imports[name] = arriving
+		s.recountCapacity()
+	}
+	progress := arriving.progress
+	if !progress.Complete && progress.StreamId == chunk.StreamId && progress.ChunkCount == chunk.Sequence {
+		if err := arriving.table.loadRecords(chunk.Data, s.version); err != nil || s.capacity.size > s.capacity.maxSize {
+			// The move makes no progress, so the global group aborts it.
+			delete(s.imports, chunk.Namespace)
+			s.recountCapacity()
+			return nil
+		}
+		progress.ChunkCount, progress.Complete = progress.ChunkCount+1, chunk.Final
+	}
+	return progress.CloneVT()
+}

@@ -1,0 +1,129 @@
+package lockstate
+
+// An acquisition enters the queues of all its locks in one command, so any two
+// acquisitions have the same order in every queue that they share. The oldest is
+// first in all of its queues and waits only for holders: there is no cycle.
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// nameSeparator joins the names of an acquisition. No valid name contains it.
+const nameSeparator = "\x00"
+
+// grantEvent is a grant from a queue that its session has yet to be told about.
+type grantEvent struct {
+	waiterKey
+	notificationCount uint64
+	token             protocol.Token
+	isTentative       bool
+}
+
+func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] {
+	return iterateList(first, func(index waiterSlot) waiterSlot { return waiters.get(index).queueLinks.next })
+}
+
+// releaseLock must be followed by settleLocks.
+func (t *rules) releaseLock(index lockSlot) {
+	if record := t.locks.get(index); record.holder == 0 || record.token > t.revision {
+		// The next token of the lock would not exceed this one.
+		invariant.Failf("released lock %q has token %d, which must be from 1 to the revision %d", t.getLockName(index), record.token, t.revision)
+	}
+	t.advanceRevision()
+	t.clearHolder(index)
+	t.unsettledLocks = append(t.unsettledLocks, index)
+}
+
+// appendAcquisition appends every waiter of the acquisition that index is part of.
+func (t *rules) appendAcquisition(waiters []waiterSlot, index waiterSlot) []waiterSlot {
+	record := t.waiters.get(index)
+	if record.allNames == 0 {
+		return append(waiters, index)
+	}
+	for name := range strings.SplitSeq(string(appendBytes(nil, t.cells.pages, record.allNames)), nameSeparator) {
+		if sibling := t.findWaiter(waiterKey{record.session, t.findLock(name), record.acquireID}); sibling != 0 {
+			waiters = append(waiters, sibling)
+		}
+	}
+	return waiters
+}
+
+// dropAcquisition removes the acquisition that the waiter index is part of. It
+// must be followed by settleLocks.
+func (t *rules) dropAcquisition(index waiterSlot) {
+	for _, sibling := range t.appendAcquisition(make([]waiterSlot, 0, 1), index) {
+		t.unsettledLocks = append(t.unsettledLocks, t.waiters.get(sibling).lock)
+		t.deleteWaiter(sibling)
+	}
+}
+
+// settleLocks restores the invariant of each lock that lost a holder or waiter.
+func (t *rules) settleLocks() {
+	for i := 0; i < len(t.unsettledLocks); i++ { //nolint:intrange // The loop appends to the slice.
+		index := t.unsettledLocks[i]
+		switch record := t.locks.get(index); {
+		case record.name.size == 0 || record.holder != 0:
+			// Deleted or granted since it was queued here.
+		case record.waiters == 0:
+			t.deleteLock(index)
+		case !t.isEligible(record.waiters):
+			t.sessions.edit(t.waiters.get(record.waiters).session).notificationCount++
+			t.dropAcquisition(record.waiters)
+		default:
+			t.grantIfFirst(record.waiters)
+		}
+	}
+	t.unsettledLocks = t.unsettledLocks[:0]
+}
+
+func (t *rules) isEligible(waiterIndex waiterSlot) bool {
+	owner := t.sessions.get(t.waiters.get(waiterIndex).session)
+	return !owner.hasEnded && !owner.isRevoked && !owner.isDisconnected
+}
+
+// grantIfFirst grants an acquisition that is first for each of its locks, if
+// they are all free.
+func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
+	siblings := t.appendAcquisition(make([]waiterSlot, 0, 1), waiterIndex)
+	if slices.ContainsFunc(siblings, func(sibling waiterSlot) bool {
+		awaited := t.locks.get(t.waiters.get(sibling).lock)
+		return awaited.holder != 0 || awaited.waiters != sibling
+	}) {
+		return
+	}
+	token := t.advanceRevision()
+	var key waiterKey
+	for _, sibling := range siblings {
+		record := t.waiters.edit(sibling)
+		value := record.value
+		key, record.value = record.waiterKey, 0
+		t.addSize(key.session, -countBytes(t.cells.pages, value))
+		t.deleteWaiter(sibling)
+		t.grantLock(key, value)
+	}
+	owner := t.sessions.edit(key.session)
+	owner.notificationCount++
+	if owner.isStale {
+		owner.firstTentativeToken = cmp.Or(owner.firstTentativeToken, token)
+	}
+	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale})
+}
+
+// promoteSuccessor moves the first eligible single-lock waiter whose session has
+// label to the front of the queue. It reports whether there is one.
+func (t *rules) promoteSuccessor(lockIndex lockSlot, label string) bool {
+	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
+		record := t.waiters.get(index)
+		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {
+			t.queueList.moveToFront(&t.editLock(lockIndex).waiters, index)
+			return true
+		}
+	}
+	return false
+}

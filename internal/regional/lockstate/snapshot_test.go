@@ -1,0 +1,167 @@
+package lockstate
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+const seedCount = 60
+
+func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
+	for range count {
+		var names []string
+		for _, i := range random.Perm(12)[:1+random.IntN(5)/3*random.IntN(3)] {
+			names = append(names, fmt.Sprint(strings.Repeat("n", i*9), i))
+		}
+		sessionID, holder := 1+random.Uint64N(8), f.getLock(names[0])
+		value := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(2)*random.IntN(150))
+		request := buildAcquire(sessionID, random.IntN(4) > 0, names...)
+		switch choice := random.IntN(24); {
+		case choice < 11:
+			request.Value = value
+		case choice < 17 && holder.GetHeld():
+			request = buildRelease(holder.SessionId, holder.Token, names[0])
+			if choice == 11 {
+				request.Successor = getSessionLabel(sessionID)
+			}
+			if choice == 12 {
+				request.Operation, request.Value = meridianv1.Operation_OPERATION_PROCLAIM, value
+			}
+		case choice < 19:
+			request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_CANCEL, f.lastRequestID-random.Uint64N(3)
+		case choice == 19:
+			request.Operation = meridianv1.Operation_OPERATION_CLOSE_SESSION + meridianv1.Operation(random.IntN(3))
+		case choice == 20:
+			f.apply(f.advanceClock(time.Duration(random.IntN(8)) * time.Second)...)
+			continue
+		default:
+			f.reclaim(1 + random.Uint32N(4))
+			continue
+		}
+		request.SingleUse = sessionID%2 == 0
+		f.write(request)
+	}
+}
+
+// dumpTable returns a table's records in an order that does not depend on slots.
+// Each waiter stays behind its lock.
+func dumpTable(t *testing.T, table *Table) []string {
+	var records []string
+	require.NoError(t, readRecords(encodeChanges(t, table.Capture(), &TableCapture{}), func() *Table { return nil }, func(record *statepb.Record) error {
+		if record.Waiter == nil {
+			records = append(records, "")
+		}
+		records[len(records)-1] += string(protocol.Marshal(record))
+		return nil
+	}))
+	slices.Sort(records)
+	return records
+}
+
+func TestRestoredReplicaStaysEqual(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		f.applyRandomCommands(random, 300)
+		writeSnapshot := f.state.CaptureSnapshot()
+		f.entries = nil
+		f.applyRandomCommands(random, 100)
+
+		var snapshot bytes.Buffer
+		require.NoError(t, writeSnapshot(&snapshot))
+		follower, err := Restore(snapshot.Bytes(), 1)
+		require.NoError(t, err)
+		for _, entry := range f.entries {
+			require.NoError(t, follower.Apply(&Context{GetGatewayID: f.context.GetGatewayID}, entry))
+		}
+		require.Equal(t, dumpTable(t, f.getTable()), dumpTable(t, follower.tables[0]), "seed %d", seed)
+	}
+}
+
+func TestExpiryReclaimsEveryRecord(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		f := newFixture(t)
+		f.applyRandomCommands(rand.New(rand.NewPCG(seed, 1)), 400)
+		f.apply(f.advanceClock(2 * testTTL)...)
+		f.reclaim(10_000)
+		table := f.getTable()
+		require.Zero(t, table.sessions.getCount()+table.locks.getCount()+table.waiters.getCount()+table.cells.getCount(), "seed %d", seed)
+	}
+}
+
+func TestMoveDeliversTheFrozenTable(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		source, destination, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(seed, 2))
+		importChanges := func(capture, base *TableCapture, sequence uint64) {
+			chunk := &statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: &peerpb.ImportChunk{
+				Namespace: testNamespace, MoveId: 5, StreamId: 1, Sequence: sequence, Data: encodeChanges(t, capture, base), Final: sequence == 1,
+			}}}
+			destination.apply(chunk, chunk)
+			var err error
+			destination.state, err = Restore(encodeSnapshot(t, destination.state), destination.context.Now)
+			require.NoError(t, err)
+		}
+
+		source.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5}})
+		source.applyRandomCommands(random, 200)
+		base := source.getTable().Capture()
+		importChanges(base, &TableCapture{}, 0)
+		source.applyRandomCommands(random, random.IntN(80))
+		source.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}}})
+		require.Equal(t, statusRetry, source.read(buildRenewal(1, 1)).Status)
+		importChanges(source.getTable().Capture(), base, 1)
+		require.True(t, destination.importReply.Complete)
+		require.Equal(t, dumpTable(t, source.getTable()), dumpTable(t, destination.state.imports[testNamespace].table), "seed %d", seed)
+
+		destination.advanceClock(time.Hour)
+		destination.adopt(6, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 5, Imported: true})
+		require.Equal(t, source.getTable().LockCount(), destination.getTable().LockCount())
+		require.Empty(t, destination.advanceClock(testTTL/2-1), "imported sessions get a full TTL")
+	}
+}
+
+func TestTakeoverDiscardsTheTable(t *testing.T) {
+	f := newFixture(t)
+	token := f.acquire(1, "a").Token
+	f.adopt(9, &meridianv1.Namespace{Group: "local", Epoch: 3, TableId: 9})
+	require.Greater(t, f.acquire(2, "a").Token, token)
+}
+
+func TestVersion1SnapshotOpens(t *testing.T) {
+	data, err := os.ReadFile("testdata/snapshot-v1")
+	require.NoError(t, err)
+	f := newFixture(t)
+	f.lastRequestID = 100
+	f.state, err = Restore(data, f.context.Now)
+	require.NoError(t, err)
+	require.Equal(t, "primary", string(f.getLock("a").Value))
+	f.releaseHolder("a")
+	require.EqualValues(t, 2, f.getLock("b").SessionId)
+}
+
+func FuzzRestore(f *testing.F) {
+	source := newFixture(f)
+	source.applyRandomCommands(rand.New(rand.NewPCG(1, 3)), 30)
+	f.Add(encodeSnapshot(f, source.state))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		state, err := Restore(data, 1)
+		if err != nil {
+			return
+		}
+		state.reclaimSessions(&Context{}, 1000)
+		_, err = Restore(encodeSnapshot(t, state), 1)
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,287 @@
+// Package lockstate is the state machine of a regional group: one table of
+// sessions, locks and queues for each namespace that the group owns.
+//
+// It does no I/O and reads no clock. The replicated state is a function of the
+// log alone; expiry is a command that the leader proposes.
+package lockstate
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/electionset"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+// State is the state of one replica. It is not safe for concurrent use.
+type State struct {
+	version uint32
+	// view is the adopted directory: this group, its namespaces, and the
+	// namespaces that are moving to it.
+	view *meridianv1.Directory
+	// tables is in the order of view.Namespaces.
+	tables           []*Table
+	tablesByName     map[string]*Table
+	imports          map[string]*tableImport
+	logID, historyID uint64
+	capacity         groupCapacity
+	// unstableTermCount is only passed on in snapshots. Replicas of release 0.1.0 must agree on it.
+	unstableTermCount uint32
+
+	// The fields below are local to this replica.
+
+	// firstAppliedIndex is the first entry after the snapshot that the state was loaded from.
+	firstAppliedIndex uint64
+	historySeenAt     clock.Instant
+	mayNeedReclaim    bool
+	worklist          *worklist
+	window            [prefetchWindow]decodedRequest
+	prefetchSum       uint32
+	call              call
+	counters          Counters
+	electionSets      electionset.Registry
+}
+
+// Counters holds a replica's totals.
+type Counters struct {
+	Writes, Reads, ExpiredSessions uint64
+}
+
+// New returns the state of a new group.
+func New() *State {
+	return &State{
+		view: &meridianv1.Directory{}, tablesByName: map[string]*Table{}, imports: map[string]*tableImport{},
+		capacity: groupCapacity{maxSize: maxGroupSize}, version: LatestVersion,
+	}
+}
+
+// View returns the adopted directory.
+func (s *State) View() *meridianv1.Directory { return s.view }
+
+// LogID returns the identity of the group's log, or 0 before it has one.
+func (s *State) LogID() uint64 { return s.logID }
+
+// HistoryID changes each time that the log may have lost committed entries. It is
+// 0 until then.
+func (s *State) HistoryID() uint64 { return s.historyID }
+
+// HistorySeenAt returns an instant that is no earlier than the commit of HistoryID.
+func (s *State) HistorySeenAt() clock.Instant { return s.historySeenAt }
+
+// Tables returns the tables of the group's namespaces, sorted by name.
+func (s *State) Tables() []*Table { return s.tables }
+
+// Counters returns the totals since the last restored snapshot.
+func (s *State) Counters() Counters { return s.counters }
+
+// MayNeedReclaim is true while ended sessions await a reclaim command.
+func (s *State) MayNeedReclaim() bool { return s.mayNeedReclaim }
+
+// NeedsUrgentReclaim reports whether ended sessions may have elections or
+// contended locks to hand on.
+func (s *State) NeedsUrgentReclaim() bool {
+	return slices.ContainsFunc(s.getWorklist().reclaimable, func(table *Table) bool { return len(table.urgentSessions) > 0 })
+}
+
+// EncodeEntry returns the log entry for commands, for a state with that version.
+// It reuses buffer, which may be nil.
+func EncodeEntry(buffer []byte, version uint32, commands []*statepb.Command) []byte {
+	return protocol.MarshalInto(buffer, &statepb.Entry{Version: version, Commands: commands})
+}
+
+// Apply applies a log entry. After an error the replica must stop.
+func (s *State) Apply(context *Context, data []byte) error {
+	var entry statepb.Entry
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		return err
+	}
+	if err := s.applyEntryVersion(&entry); err != nil {
+		return err
+	}
+	s.firstAppliedIndex = cmp.Or(s.firstAppliedIndex, context.AppliedIndex)
+	for _, command := range entry.Commands {
+		if err := s.applyCommand(context, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) applyCommand(context *Context, command *statepb.Command) error {
+	switch kind := command.Kind.(type) {
+	case *statepb.Command_Batch:
+		s.counters.Writes += s.executeBatch(context, kind.Batch, true)
+	case *statepb.Command_Adopt:
+		return s.adoptDirectory(kind.Adopt, context.Now)
+	case *statepb.Command_Expire:
+		s.applyToSessions(kind.Expire, func(table *Table, index sessionSlot) {
+			s.counters.ExpiredSessions++
+			s.mayNeedReclaim = true
+			table.endSession(index)
+		}, (*Table).cancelExpiry)
+	case *statepb.Command_Disconnect:
+		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectSilentSession(index, context) }, func(*Table, sessionSlot) {})
+	case *statepb.Command_ReportSilence:
+		s.applySilenceReport(kind.ReportSilence, context.Now)
+	case *statepb.Command_SetStale:
+		s.applyToSessions(kind.SetStale, func(table *Table, index sessionSlot) { table.sessions.edit(index).isStale = true }, func(*Table, sessionSlot) {})
+	case *statepb.Command_Reclaim:
+		s.reclaimSessions(context, int(kind.Reclaim))
+	case *statepb.Command_Freeze:
+		s.freezeTable(kind.Freeze)
+	case *statepb.Command_Surrender:
+		s.surrenderTable(kind.Surrender)
+	case *statepb.Command_Unfreeze:
+		s.unfreezeTable(kind.Unfreeze, context.Now)
+	case *statepb.Command_ImportChunk:
+		if reply := s.importChunk(kind.ImportChunk); reply != nil && context.Output != nil {
+			context.Output.SendImportReply(kind.ImportChunk.SourceNode, reply)
+		}
+	case *statepb.Command_SetLogId:
+		s.logID = cmp.Or(s.logID, kind.SetLogId)
+	case *statepb.Command_StartHistory:
+		s.historyID, s.historySeenAt = kind.StartHistory, context.Now
+	case *statepb.Command_TermEvent:
+		s.applyTermEvent(kind.TermEvent, context.Now)
+	default:
+		return fmt.Errorf("log entry has an unknown command: %v", command)
+	}
+	return nil
+}
+
+// AnswerReads answers a batch of reads or renewals. The leader must have
+// confirmed its leadership since it received the batch. It returns nil, or the
+// rest of the batch, which the leader must propose.
+func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) *peerpb.Batch {
+	s.counters.Reads += s.executeBatch(context, batch, false)
+	if s.call.deferredSegments == nil {
+		return nil
+	}
+	return &peerpb.Batch{Id: batch.Id, Gateway: batch.Gateway, Kind: batch.Kind, Segments: s.call.deferredSegments}
+}
+
+// executeBatch returns the number of requests. Gateways send only well-formed
+// batches; the rest of a malformed one is skipped, alike on every replica.
+func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged bool) (requestCount uint64) {
+	c, execute := &s.call, (*Table).answerRead
+	if isLogged {
+		execute = (*Table).applyRequest
+	}
+	c.Context, c.maxTTLMilliseconds, c.isLogged, c.deferredSegments = context, s.view.DurationMs, isLogged, nil
+	c.route.Gateway, c.version, c.electionSets = context.GetGatewayID(batch.Gateway), s.version, &s.electionSets
+
+	var table *Table
+	count := 0
+	for segment, segments, err := protocol.CutSegment(batch.Segments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
+		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
+			decoded := &s.window[count]
+			*decoded = decodedRequest{}
+			if !decodeRequest(&decoded.request, item, s.version) {
+				break
+			}
+			if table == nil || table.namespace.Name != decoded.request.Namespace {
+				table = s.tablesByName[decoded.request.Namespace]
+			}
+			decoded.connection, decoded.identity, decoded.table = segment.Connection, segment.Identity, table
+			if count, requestCount = count+1, requestCount+1; count == prefetchWindow {
+				s.executeWindow(count, execute)
+				count = 0
+			}
+		}
+	}
+	s.executeWindow(count, execute)
+	if context.Output != nil && c.deferredSegments == nil {
+		context.Output.CompleteBatch(c.route.Gateway, batch.Id)
+	}
+	return requestCount
+}
+
+func (s *State) executeWindow(count int, execute func(*Table, *call)) {
+	s.prefetchSum = prefetchRecords(s.window[:count])
+	for i := range count {
+		decoded := &s.window[i]
+		s.call.request, s.call.route.Connection, s.call.identity = &decoded.request, decoded.connection, decoded.identity
+		s.executeRequest(decoded.table, execute)
+	}
+}
+
+func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
+	c := &s.call
+	if table == nil || table.IsFrozen() {
+		c.response = meridianv1.Response{Id: c.request.Id, Status: meridianv1.Status_STATUS_RETRY, Message: "the namespace is changing owner"}
+		c.sendResponse()
+		return
+	}
+	c.response = meridianv1.Response{Id: c.request.Id}
+	c.leaseMilliseconds = c.getLeaseMilliseconds(table)
+	c.isDeferred = false
+	if execute(table, c); c.isDeferred {
+		return
+	}
+	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+	if c.leaseMilliseconds == 0 && c.Output != nil {
+		// Another region may own the namespace by now. Only the response is replaced:
+		// the lease is local knowledge, so skipping execute would make replicas diverge.
+		c.refuse(c.NoLeaseStatus, "region %s has no delegation lease for namespace %s", c.Region, c.request.Namespace)
+	}
+	c.sendResponse()
+	table.sendNotifications(c.Context)
+}
+
+func (c *call) sendResponse() {
+	if c.Output != nil && c.request.Operation != meridianv1.Operation_OPERATION_DISCONNECT {
+		c.Output.SendResponse(c.route, &c.response)
+	}
+}
+
+// applyToSessions calls apply for each live session of list, or skip if its
+// table is frozen.
+func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Table, sessionSlot)) {
+	table := s.findListedTable(list)
+	if table == nil {
+		return
+	}
+	if table.IsFrozen() {
+		apply = skip
+	}
+	for _, index := range table.iterateLiveSessions(list) {
+		apply(table, index)
+	}
+}
+
+func (s *State) findListedTable(list *statepb.SessionList) *Table {
+	if table := s.tablesByName[list.GetNamespace()]; table != nil && table.namespace.TableId == list.GetTableId() {
+		return table
+	}
+	return nil
+}
+
+// iterateLiveSessions yields the position in list and the slot of each session that has not ended.
+func (t *Table) iterateLiveSessions(list *statepb.SessionList) iter.Seq2[int, sessionSlot] {
+	return func(yield func(int, sessionSlot) bool) {
+		for i := range min(len(list.SessionIds), len(list.Incarnations)) {
+			if index := t.findLiveSession(list.SessionIds[i], list.Incarnations[i]); index != 0 && !yield(i, index) {
+				return
+			}
+		}
+	}
+}
+
+func (s *State) reclaimSessions(context *Context, budget int) {
+	tables := s.getWorklist().listReclaimable()
+	for _, isUrgent := range []bool{true, false} {
+		for _, table := range tables {
+			if !table.IsFrozen() {
+				budget = table.reclaimSessions(isUrgent, budget)
+				table.sendNotifications(context)
+			}
+		}
+	}
+	s.mayNeedReclaim = budget <= 0
+}

@@ -1,0 +1,260 @@
+package lockstate
+
+import (
+	"hash/maphash"
+	"iter"
+
+	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// hashSeed is random, so clients cannot choose colliding names. No result
+// depends on it.
+var hashSeed = maphash.MakeSeed()
+
+// session is the attachment of a client's session to one namespace.
+type session struct {
+	id, nonce, incarnation uint64
+	identity               protocol.IdentityID
+	// connection sent the last command.
+	connection        protocol.ConnectionID
+	lastRequestID     uint64
+	notificationCount uint64
+	// firstTentativeToken is 0 unless the session has tentative grants (tentative.go).
+	firstTentativeToken protocol.Token
+	// promotedAcquireID is the last acquisition that used missedLockChecksum (missedturn.go).
+	promotedAcquireID  uint64
+	missedLockChecksum uint32
+	ttlMilliseconds    uint32
+	label              cellSlot
+	usedAcquireIDs     cellSlot
+	// urgentLocks are released before otherLocks once the session has ended.
+	urgentLocks, otherLocks lockSlot
+	waiters                 waiterSlot
+	lockCount, waiterCount  uint32
+	// An ended session holds nothing, though its records may not be reclaimed yet.
+	hasEnded, isRevoked, isDisconnected, isStale bool
+}
+
+// lock exists while it has a holder or waiters.
+//
+// Invariant between commands: if holder is 0, the first waiter is part of a
+// multi-lock acquisition that waits for another of its locks.
+type lock struct {
+	name      lockName
+	token     protocol.Token
+	acquireID uint64
+	// valueSequence is the current grant's highest Request.ValueSequence.
+	valueSequence uint64
+	holder        sessionSlot
+	holderLinks   links[lock]
+	value         cellSlot
+	waiters       waiterSlot
+	waiterCount   uint32
+	// version changes with the value and the waiters, so that two captures of
+	// an equal record describe the same state.
+	version uint32
+	// isUrgent is set once the current grant has had a value or a waiter.
+	isUrgent bool
+}
+
+// waiter is the position of one acquisition in the queue of one lock.
+type waiter struct {
+	waiterKey
+	revision                 protocol.Token
+	queueLinks, sessionLinks links[waiter]
+	value                    cellSlot
+	// allNames is 0 unless the acquisition has several locks.
+	allNames cellSlot
+}
+
+type waiterKey struct {
+	session   sessionSlot
+	lock      lockSlot
+	acquireID uint64
+}
+
+// store holds the records of one namespace, and keeps their indexes, lists and sizes
+// consistent. It decides nothing.
+type store struct {
+	sessions     slab[session]
+	locks        slab[lock]
+	waiters      slab[waiter]
+	cells        slab[cell]
+	sessionIndex hashIndex[session]
+	lockIndex    hashIndex[lock]
+	waiterIndex  hashIndex[waiter]
+
+	// size is the sum of sizesByIdentity, and is included in capacity.size.
+	size            int
+	sizesByIdentity map[protocol.IdentityID]int
+	capacity        *groupCapacity
+
+	holderList                   listEditor[lock]
+	queueList, sessionWaiterList listEditor[waiter]
+	lockVersion                  uint32
+	nameBuffer, idRangeBuffer    []byte
+	// onLockChange is called when the holder or the value of a lock changes.
+	onLockChange func(lockSlot)
+}
+
+func (t *store) initialize(onLockChange func(lockSlot)) {
+	t.sizesByIdentity, t.capacity, t.onLockChange = map[protocol.IdentityID]int{}, &groupCapacity{}, onLockChange
+	t.holderList = func(index lockSlot) *links[lock] { return &t.locks.edit(index).holderLinks }
+	t.queueList = func(index waiterSlot) *links[waiter] { return &t.waiters.edit(index).queueLinks }
+	t.sessionWaiterList = func(index waiterSlot) *links[waiter] { return &t.waiters.edit(index).sessionLinks }
+}
+
+func hashKey[T comparable](key T) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+
+func (t *store) findSession(id uint64) sessionSlot {
+	return t.sessionIndex.find(hashKey(id), func(index sessionSlot) bool { return t.sessions.get(index).id == id })
+}
+
+// findLiveSession returns 0 if that incarnation has ended.
+func (t *store) findLiveSession(id, incarnation uint64) sessionSlot {
+	index := t.findSession(id)
+	if index == 0 || t.sessions.get(index).incarnation != incarnation || t.sessions.get(index).hasEnded {
+		return 0
+	}
+	return index
+}
+
+func (t *store) createSession(id uint64, identity protocol.IdentityID, label string) sessionSlot {
+	index, record := t.sessions.allocate()
+	record.id, record.identity, record.label = id, identity, storeBytes(&t.cells, label)
+	t.addSize(index, t.getSessionSize(record))
+	t.sessionIndex.insert(hashKey(id), index)
+	return index
+}
+
+// deleteSession requires that the session has no locks and no waiters.
+func (t *store) deleteSession(index sessionSlot) {
+	t.storeUsedIDs(index, nil)
+	record := t.sessions.get(index)
+	if record.lockCount+record.waiterCount != 0 {
+		invariant.Failf("session %016x is deleted with %d locks and %d waiters", record.id, record.lockCount, record.waiterCount)
+	}
+	t.sessionIndex.remove(hashKey(record.id), index)
+	if t.addSize(index, -t.getSessionSize(record)); t.sizesByIdentity[record.identity] == 0 {
+		delete(t.sizesByIdentity, record.identity)
+	}
+	freeBytes(&t.cells, record.label)
+	t.sessions.free(index)
+}
+
+func hashName(name string) uint32 { return uint32(maphash.String(hashSeed, name)) }
+
+func hashNameBytes(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
+
+func (t *store) findLock(name string) lockSlot {
+	return t.lockIndex.find(hashName(name), func(index lockSlot) bool { return t.locks.get(index).name.equals(t.cells.pages, name) })
+}
+
+func (t *store) createLock(name string) lockSlot {
+	index, record := t.locks.allocate()
+	record.name.store(&t.cells, name)
+	t.lockIndex.insert(hashName(name), index)
+	return index
+}
+
+// deleteLock requires that the lock has no holder and no waiters.
+func (t *store) deleteLock(index lockSlot) {
+	if record := t.locks.get(index); record.holder != 0 || record.waiters != 0 {
+		invariant.Failf("lock %q is deleted with token %d and %d waiters", t.getLockName(index), record.token, record.waiterCount)
+	}
+	t.lockIndex.remove(hashNameBytes(t.getLockName(index)), index)
+	freeBytes(&t.cells, t.locks.get(index).name.overflow)
+	t.locks.free(index)
+}
+
+// getLockName returns bytes that the next call overwrites.
+func (t *store) getLockName(index lockSlot) []byte {
+	t.nameBuffer = t.locks.get(index).name.appendTo(t.nameBuffer[:0], t.cells.pages)
+	return t.nameBuffer
+}
+
+func (t *store) editLock(index lockSlot) *lock {
+	record := t.locks.edit(index)
+	t.lockVersion++
+	record.version = t.lockVersion
+	return record
+}
+
+func (s *session) getLockList(isUrgent bool) *lockSlot {
+	if isUrgent {
+		return &s.urgentLocks
+	}
+	return &s.otherLocks
+}
+
+func (t *store) iterateHeldLocks(first lockSlot) iter.Seq[lockSlot] {
+	return iterateList(first, func(index lockSlot) lockSlot { return t.locks.get(index).holderLinks.next })
+}
+
+// setHolder records a new or restored grant of key.lock, which takes ownership of value.
+func (t *store) setHolder(key waiterKey, token protocol.Token, value cellSlot) {
+	record, holder := t.editLock(key.lock), t.sessions.edit(key.session)
+	if record.holder != 0 {
+		invariant.Failf("lock %q is granted with token %d while token %d holds it", t.getLockName(key.lock), token, record.token)
+	}
+	record.holder, record.acquireID, record.token, record.value = key.session, key.acquireID, token, value
+	record.isUrgent = value != 0 || record.waiters != 0
+	t.holderList.pushBack(holder.getLockList(record.isUrgent), key.lock)
+	holder.lockCount++
+	t.addSize(key.session, t.getGrantSize(record))
+	t.onLockChange(key.lock)
+}
+
+func (t *store) clearHolder(index lockSlot) {
+	record := t.editLock(index)
+	holder := t.sessions.edit(record.holder)
+	t.holderList.remove(holder.getLockList(record.isUrgent), index)
+	holder.lockCount--
+	t.addSize(record.holder, -t.getGrantSize(record))
+	freeBytes(&t.cells, record.value)
+	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false
+	t.onLockChange(index)
+}
+
+func (t *store) markUrgent(index lockSlot) {
+	if record := t.editLock(index); record.holder != 0 && !record.isUrgent {
+		holder := t.sessions.edit(record.holder)
+		t.holderList.remove(&holder.otherLocks, index)
+		t.holderList.pushBack(&holder.urgentLocks, index)
+		record.isUrgent = true
+	}
+}
+
+func (t *store) findWaiter(key waiterKey) waiterSlot {
+	if key.lock == 0 || t.locks.get(key.lock).waiters == 0 {
+		return 0
+	}
+	return t.waiterIndex.find(hashKey(key), func(index waiterSlot) bool { return t.waiters.get(index).waiterKey == key })
+}
+
+func (t *store) createWaiter(key waiterKey, revision protocol.Token, value []byte, allNames string) {
+	index, record := t.waiters.allocate()
+	*record = waiter{waiterKey: key, revision: revision, value: storeBytes(&t.cells, value), allNames: storeBytes(&t.cells, allNames)}
+	t.waiterIndex.insert(hashKey(key), index)
+	awaited, owner := t.editLock(key.lock), t.sessions.edit(key.session)
+	t.queueList.pushBack(&awaited.waiters, index)
+	t.sessionWaiterList.pushBack(&owner.waiters, index)
+	awaited.waiterCount++
+	owner.waiterCount++
+	t.addSize(key.session, t.getWaiterSize(record))
+}
+
+func (t *store) deleteWaiter(index waiterSlot) {
+	record := *t.waiters.get(index)
+	t.waiterIndex.remove(hashKey(record.waiterKey), index)
+	awaited, owner := t.editLock(record.lock), t.sessions.edit(record.session)
+	t.queueList.remove(&awaited.waiters, index)
+	t.sessionWaiterList.remove(&owner.waiters, index)
+	awaited.waiterCount--
+	owner.waiterCount--
+	t.addSize(record.session, -t.getWaiterSize(&record))
+	freeBytes(&t.cells, record.value)
+	freeBytes(&t.cells, record.allNames)
+	t.waiters.free(index)
+}

@@ -1,0 +1,50 @@
+package lockstate
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// Table is one namespace at one replica: its replicated state, and this replica's
+// tracking of clients and time. The tracking (presence.go, feed.go) affects only
+// responses, and the commands that a leader proposes.
+type Table struct {
+	rules
+
+	// presences and checkTimes are indexed by session slot.
+	presences  []presence
+	checkTimes []clock.Instant
+	// Invariant: nextScanTime <= every element of checkTimes.
+	nextScanTime clock.Instant
+	watchers     *watchers
+
+	// worklist is nil until the state has listed the table, at heapIndex in its scans.
+	worklist  *worklist
+	heapIndex int
+	// scanPhase spreads the scans of a group's tables evenly over scanInterval.
+	scanPhase time.Duration
+
+	// changedNames is empty between commands.
+	changedNames []string
+}
+
+func newTable() *Table {
+	t := &Table{}
+	t.initialize(t.recordChange)
+	t.onSessionEnd = func(index sessionSlot) {
+		t.worklist.addReclaimable(t)
+		t.recordEndedHolder(index)
+	}
+	return t
+}
+
+// Namespace returns the table's entry in the adopted directory.
+func (t *Table) Namespace() *meridianv1.Namespace { return t.namespace }
+
+// Size returns the bytes that the table counts against its group's capacity.
+func (t *Table) Size() int { return t.size }
+
+// LockCount returns the number of locks that have a holder or waiters.
+func (t *Table) LockCount() int { return t.locks.getCount() }

@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/observability/metrics"
+)
+
+// statusRequest is the request whose rights a scrape needs.
+var statusRequest = &meridianv1.Request{
+	Operation: meridianv1.Operation_OPERATION_ADMIN,
+	Admin:     &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetNodeStatus{}},
+}
+
+func (s *Server) serveMetrics(writer http.ResponseWriter, request *http.Request) {
+	identity, err := getPeer(request).getIdentity()
+	if err != nil {
+		s.writeError(writer, request, err)
+		return
+	}
+	// A node without a gateway has no controller to share.
+	rights := access.NewController(s.options.GetConfig(), s.options.Credentials != nil).GetIdentity(identity).Rights()
+	if err := rights.Authorize(statusRequest); err != nil {
+		s.writeError(writer, request, connect.NewError(connect.CodePermissionDenied, err))
+		return
+	}
+	sample, err := s.options.TakeSample(request.Context())
+	if err != nil {
+		s.writeError(writer, request, connect.NewError(connect.CodeUnavailable, err))
+		return
+	}
+	for _, status := range sample.Roles {
+		rights.FilterAdminResponse(&meridianv1.AdminResponse{NodeStatus: status})
+	}
+	metrics.NewHandler(sample).ServeHTTP(writer, request)
+}
+
+func (s *Server) serveLiveness(writer http.ResponseWriter, request *http.Request) {
+	_, err := s.options.TakeSample(request.Context())
+	writeProbeResult(writer, err)
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	writeProbeResult(writer, s.checkReadiness(request.Context()))
+}
+
+func writeProbeResult(writer http.ResponseWriter, err error) {
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+func (s *Server) checkReadiness(ctx context.Context) error {
+	sample, err := s.options.TakeSample(ctx)
+	if err != nil {
+		return err
+	}
+	return sample.CheckReadiness()
+}
+
+// healthChecker reports readiness over the gRPC health protocol.
+type healthChecker struct{ server *Server }
+
+func (c healthChecker) Check(ctx context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if request.Service != "" && (request.Service != meridianv1connect.LockServiceName || c.server.service == nil) {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this node has no service %.128q", request.Service))
+	}
+	response := &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}
+	if c.server.checkReadiness(ctx) == nil {
+		response.Status = grpchealth.StatusServing
+	}
+	return response, nil
+}

@@ -1,0 +1,67 @@
+package httpapi_test
+
+import (
+	"net/http"
+	"os"
+	"regexp"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
+)
+
+func TestMetricsCoverAlertRulesAndDocumentation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.connect("worker", 0).holdLock()
+	var scrapes string
+	for index := range c.servers {
+		status, body := c.connect("worker", index).sendRequest("/metrics", "")
+		require.Equal(t, http.StatusOK, status, body)
+		scrapes += body
+	}
+	require.Contains(t, scrapes, `meridian_namespace_locks{group="east",namespace="orders"} 1`)
+	require.Regexp(t, `meridian_request_duration_seconds_count\{group="east",kind="write",locality="local"\} [1-9]`, scrapes)
+	require.NotContains(t, scrapes, "payroll")
+
+	for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../docs/monitoring.md"} {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		names := regexp.MustCompile(`meridian_\w+`).FindAllString(string(text), -1)
+		require.NotEmpty(t, names)
+		for _, name := range names {
+			require.True(t, regexp.MustCompile(`\n`+name+`[{ ]`).MatchString(scrapes), "%s names the unknown metric %s", path, name)
+		}
+	}
+
+	status, _ := c.connect("unlisted", voterIndex).sendRequest("/metrics", "")
+	require.Equal(t, http.StatusForbidden, status)
+}
+
+func TestReplicaWithoutQuorumIsLiveButNotReady(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	probe := c.connect("unlisted", 0)
+	_, body := probe.sendRequest("/grpc.health.v1.Health/Check", "{}")
+	require.Contains(t, body, "STATUS_SERVING")
+
+	c.stopNode(1)
+	c.stopNode(2)
+	// A stopping leader hands over. Its successor is not ready until its first commit, and
+	// is then ready until it detects the loss of its quorum. This read outlasts both.
+	_, err := c.connect("operator", 0).Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		status, _ := probe.sendRequest("/readyz", "")
+		return status == http.StatusServiceUnavailable
+	})
+	_, body = probe.sendRequest("/grpc.health.v1.Health/Check", "{}")
+	require.Contains(t, body, "NOT_SERVING")
+	status, _ := probe.sendRequest("/healthz", "")
+	require.Equal(t, http.StatusOK, status)
+	status, _ = c.connect("unlisted", voterIndex).sendRequest("/readyz", "")
+	require.Equal(t, http.StatusOK, status)
+}

@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/gateway/rpcadapter"
+	"github.com/cinderholt/meridian/internal/platform/pki"
+)
+
+// peer is the state of one network connection.
+type peer struct {
+	conn net.Conn
+
+	mutex sync.Mutex
+	// caller is nil until a request needs the gateway.
+	caller   *rpcadapter.Caller
+	isClosed bool
+	// stopWatching is nil until a certificate has been presented.
+	stopWatching func() bool
+}
+
+type peerKey struct{}
+
+func getPeer(request *http.Request) *peer { return request.Context().Value(peerKey{}).(*peer) }
+
+func (s *Server) addPeer(ctx context.Context, conn net.Conn) context.Context {
+	added := &peer{conn: conn}
+	s.peers.Store(conn, added)
+	if stream, ok := conn.(*tls.Conn); ok {
+		conn = stream.NetConn()
+	}
+	// After a failure, the listener's slower default probes apply.
+	_ = conn.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: probeCount})
+	return context.WithValue(ctx, peerKey{}, added)
+}
+
+func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
+	switch found, exists := s.peers.Load(conn); {
+	case !exists:
+	case state == http.StateActive: // It follows the TLS handshake, and precedes the first handler.
+		found.(*peer).watchCertificate(s.options.Credentials)
+	case state == http.StateClosed:
+		s.peers.Delete(conn)
+		found.(*peer).close()
+	}
+}
+
+// watchCertificate closes the connection once its certificate is no longer valid.
+func (p *peer) watchCertificate(credentials *pki.Credentials) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stream, usesTLS := p.conn.(*tls.Conn); usesTLS && p.stopWatching == nil {
+		if state := stream.ConnectionState(); len(state.PeerCertificates) > 0 {
+			p.stopWatching = credentials.WatchPeer(state, func() { _ = stream.NetConn().Close() })
+		}
+	}
+}
+
+func (p *peer) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	if p.stopWatching != nil {
+		p.stopWatching()
+	}
+	if p.caller != nil {
+		p.caller.Close()
+	}
+}
+
+// getIdentity reads the connection, because Request.TLS is nil for an HTTP/2
+// request whose scheme is "http".
+func (p *peer) getIdentity() (string, error) {
+	stream, usesTLS := p.conn.(*tls.Conn)
+	if !usesTLS {
+		return access.Anonymous, nil
+	}
+	name, _, err := pki.GetPeerIdentity(stream.ConnectionState())
+	if err != nil {
+		return "", connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return name, nil
+}
+
+func (p *peer) ensureCaller(service *rpcadapter.Service) (*rpcadapter.Caller, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.isClosed:
+		return nil, net.ErrClosed
+	case p.caller == nil:
+	case p.caller.IsClosed():
+		p.caller.Close()
+	default:
+		return p.caller, nil
+	}
+	identity, err := p.getIdentity()
+	if err != nil {
+		return nil, err
+	}
+	p.caller, err = service.OpenCaller(identity, p.conn.RemoteAddr().String())
+	return p.caller, err
+}
+
+// bindCaller lets next call the service with the identity of the connection.
+func (s *Server) bindCaller(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, err := getPeer(request).ensureCaller(s.service)
+		if err != nil {
+			writer.Header().Set("Connection", "close")
+			s.writeError(writer, request, err)
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(caller.BindContext(request.Context())))
+	})
+}

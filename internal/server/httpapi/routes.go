@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/internal/observability/webui"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// minCompressedSize limits gzip to listings and directories. On smaller responses
+// it costs more than it saves: see journal/http-adapter.md.
+const minCompressedSize = 32 << 10
+
+func (s *Server) buildRoutes() http.Handler {
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(protocol.MaxFrameSize),
+		connect.WithCompressMinBytes(minCompressedSize),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+	)
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", s.serveLiveness)
+	routes.HandleFunc("GET /readyz", s.serveReadiness)
+	routes.HandleFunc("GET /metrics", s.serveMetrics)
+	routes.Handle(grpchealth.NewHandler(healthChecker{s}, options))
+	services := []string{grpchealth.HealthV1ServiceName}
+	if s.service != nil {
+		services = append(services, meridianv1connect.LockServiceName)
+		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{}))
+		routes.Handle(path, s.rejectForms(s.bindCaller(handler)))
+		routes.Handle("GET /v1/watch", s.bindCaller(http.HandlerFunc(s.serveWatch)))
+		routes.Handle("GET /v1/watch-prefix", s.bindCaller(http.HandlerFunc(s.servePrefixWatch)))
+		routes.Handle("GET /{$}", s.bindCaller(webui.NewPage(s.service, s.options.TakeSample)))
+		routes.Handle("GET /static/{file}", webui.NewAssetHandler())
+	}
+	reflector := grpcreflect.NewStaticReflector(services...)
+	routes.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	routes.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	return routes
+}
