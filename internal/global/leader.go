@@ -107,7 +107,7 @@ func (l *leader) proposeCommand(command *delegation.Command) {
 	if _, isRecent := l.proposedAt[key]; isRecent || l.mustFollowUpgrade(command) || !l.proposeTermStart() {
 		return
 	}
-	if l.promises.State().Version == directory.LatestVersion {
+	if l.promises.State().Version >= directory.RecoveryVersion {
 		command.WallClock = l.getWallClock()
 	}
 	if command.WallClock == 0 && command.GetFinishRestore().GetRecoveryId() != 0 {

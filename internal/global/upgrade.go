@@ -39,7 +39,8 @@ func (v *Voter) tickUpgrade() {
 		return
 	}
 	voters := slices.DeleteFunc(v.member.ListOtherNodes(), func(node string) bool { return directory.FindVoter(state.Directory, node).GetDestroyed() })
-	if v.upgrade.voters.IncludesAll(voters, now) && (v.upgrade.wasLost || v.upgrade.groups.IncludesAll(listSurvivingGroups(state.Directory), now)) {
+	wasLost := v.upgrade.wasLost && state.Version < directory.RecoveryVersion
+	if v.upgrade.voters.IncludesAll(voters, now) && (wasLost || v.upgrade.groups.IncludesAll(listSurvivingGroups(state.Directory), now)) {
 		v.environment.Logger().Info("raising the global log's format version", "version", state.Version+1)
 		v.leader.proposeCommand(&delegation.Command{Action: &delegation.Command_Upgrade{Upgrade: state.Version + 1}})
 	} else if v.isAwaitingUpgrade() && now >= v.upgrade.nextWarningAt {
@@ -62,7 +63,7 @@ func (v *Voter) receiveVersionReport(envelope *peerpb.Envelope, report *peerpb.V
 // which cannot express a recovery. The voters then act as if it were frozen, until the
 // upgrade starts a verifying round.
 func (v *Voter) isAwaitingUpgrade() bool {
-	return v.promises.State().GetVersion() < directory.LatestVersion && !v.member.IsHistoryProven()
+	return v.promises.State().GetVersion() < directory.RecoveryVersion && !v.member.IsHistoryProven()
 }
 
 // mustFollowUpgrade is false for the commands that the upgrade itself may need.
@@ -73,7 +74,7 @@ func (v *Voter) mustFollowUpgrade(command *delegation.Command) bool {
 // inferReplicaVersion uses a replica's periodic query in place of a version report.
 func (v *Voter) inferReplicaVersion(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
 	switch {
-	case envelope.FromRole != meridianv1.Role_ROLE_REPLICA || v.promises.State().GetVersion() == directory.LatestVersion:
+	case envelope.FromRole != meridianv1.Role_ROLE_REPLICA || v.promises.State().GetVersion() >= directory.RecoveryVersion:
 	case query.GetKnown() == nil:
 		// The replica reads only version 1, so the upgrade was never logged, and must not be awaited.
 		v.member.MarkHistoryHandled()

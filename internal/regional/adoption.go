@@ -27,7 +27,7 @@ func (r *Replica) adoptDirectory() {
 	switch {
 	case newest == nil || directory.GetPosition(newest) == adoption.queued:
 		return
-	case newest.Version > 0 && r.state.Version() < lockstate.LatestVersion:
+	case newest.Version > 0 && r.state.Version() < lockstate.GlobalLogIDVersion:
 		return // A replica of an earlier release would ignore the log ID and the token ranges.
 	case directory.Includes(newest, adoption.queued):
 	case !r.directory.IsConfirmedSince(r.leadership.startedAt): // Guard CONFIRMED_SWITCH.

@@ -22,7 +22,7 @@ import (
 func (r *Replica) replaceUnprovenHistory() (isProven bool) {
 	// The boot ID is random, so no other term of any log has this ID.
 	switch id := r.leases.bootID + r.member.Term(); {
-	case r.member.IsHistoryProven() || r.leadership.version < lockstate.LatestVersion:
+	case r.member.IsHistoryProven() || r.leadership.version < lockstate.HistoryIDVersion:
 	case r.state.HistoryID() == id:
 		r.environment.Logger().Warn("no majority can prove that its disks are current; the group serves again, without its locks, once every earlier grant has expired")
 		r.member.MarkHistoryHandled()

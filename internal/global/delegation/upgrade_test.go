@@ -2,6 +2,7 @@ package delegation
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,7 +48,7 @@ func TestUpgradeRaisesTheVersionOnce(t *testing.T) {
 	unknown, err := upgraded.EncodeCommand(&Command{Action: &Command_Upgrade{Upgrade: directory.LatestVersion + 1}})
 	require.NoError(t, err)
 	_, err = DecodeCommand(unknown)
-	require.ErrorContains(t, err, "version is 3")
+	require.ErrorContains(t, err, fmt.Sprint("version is ", directory.LatestVersion+1))
 }
 
 func TestUpgradeVerifiesTheHistoryOfVersion1(t *testing.T) {

@@ -18,10 +18,18 @@ import (
 
 const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
-	LatestVersion    = 3
-	singleUseVersion = 2
+	// Only the upgrade compares versions with it: each rule has its own constant.
+	LatestVersion = 3
+	// HistoryIDVersion adds Command.start_history.
+	HistoryIDVersion = 3
+	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the
+	// token ranges of an adopted directory.
+	GlobalLogIDVersion = 3
+	singleUseVersion   = 2
 	// valueSequenceVersion adds both fields named value_sequence.
 	valueSequenceVersion = 3
+	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
+	knownFieldsVersion = 3
 )
 
 // Version returns the format version of the state's snapshots and next entry.
@@ -49,12 +57,12 @@ func (s *State) applyEntryVersion(entry *statepb.Entry) error {
 }
 
 // lastRequestFields has the highest field number of Request that each earlier version's release knows.
-var lastRequestFields = [LatestVersion]protowire.Number{1: 20, 2: 21}
+var lastRequestFields = [knownFieldsVersion]protowire.Number{1: 20, 2: 21}
 
 // decodeRequest reports whether the release of version would execute item. Its gateways
 // forward a later field with any wire type, and its replicas ignore that field.
 func decodeRequest(request *meridianv1.Request, item []byte, version uint32) (isValid bool) {
-	if version == LatestVersion {
+	if version >= knownFieldsVersion {
 		return request.UnmarshalVTUnsafe(item) == nil
 	}
 	for len(item) > 0 {

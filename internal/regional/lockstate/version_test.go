@@ -51,7 +51,7 @@ func TestEntryOfAnotherVersionIsRefused(t *testing.T) {
 	}{
 		{1, &statepb.Entry{Version: 2}, "the state has version 1"},
 		{2, &statepb.Entry{Version: 1}, "the state has version 2"},
-		{2, &statepb.Entry{Version: 4, PreviousVersion: 2}, "format version is 4"},
+		{2, &statepb.Entry{Version: 99, PreviousVersion: 2}, "format version is 99"},
 	} {
 		state := New()
 		state.version = test.stateVersion
