@@ -1716,6 +1716,9 @@ type NamespaceStatus struct {
 	// How long the leader has been reporting its surrender of the namespace. It cannot
 	// serve until it learns whether the global group has completed or aborted the move.
 	SurrenderedMs uint32 `protobuf:"varint,20,opt,name=surrendered_ms,json=surrenderedMs,proto3" json:"surrendered_ms,omitempty"`
+	// Set only by the group's leader, in the order of their names. Of a group with more than
+	// 256 sets, those with the most leaderless elections are listed.
+	ElectionSets  []*ElectionSetStatus `protobuf:"bytes,90,rep,name=election_sets,json=electionSets,proto3" json:"election_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1799,6 +1802,13 @@ func (x *NamespaceStatus) GetSurrenderedMs() uint32 {
 	return 0
 }
 
+func (x *NamespaceStatus) GetElectionSets() []*ElectionSetStatus {
+	if x != nil {
+		return x.ElectionSets
+	}
+	return nil
+}
+
 type RouteStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1879,7 +1889,7 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\"\x80\t\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\x80\t\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12\x14\n" +
@@ -1999,7 +2009,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xe3\x01\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xa8\x02\n" +
 	"\x0fNamespaceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2008,7 +2018,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\x05 \x01(\x04R\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\x04R\vwaiterCount\x12%\n" +
-	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\"\x95\x01\n" +
+	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12C\n" +
+	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\"\x95\x01\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2065,6 +2076,7 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	nil,                        // 25: meridian.v1.NodeStatus.CountersEntry
 	(Policy)(0),                // 26: meridian.v1.Policy
 	(*Directory)(nil),          // 27: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 28: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2097,11 +2109,12 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	19, // 27: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
 	0,  // 28: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
 	26, // 29: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 30: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2110,6 +2123,7 @@ func file_api_meridian_v1_admin_proto_init() {
 		return
 	}
 	file_api_meridian_v1_directory_proto_init()
+	file_api_meridian_v1_election_proto_init()
 	file_api_meridian_v1_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_GetDirectory)(nil),
 		(*AdminRequest_CreateNamespace)(nil),

@@ -645,6 +645,13 @@ func (m *NamespaceStatus) CloneVT() *NamespaceStatus {
 	r.LockCount = m.LockCount
 	r.WaiterCount = m.WaiterCount
 	r.SurrenderedMs = m.SurrenderedMs
+	if rhs := m.ElectionSets; rhs != nil {
+		tmpContainer := make([]*ElectionSetStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ElectionSets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1747,6 +1754,23 @@ func (this *NamespaceStatus) EqualVT(that *NamespaceStatus) bool {
 	}
 	if this.SurrenderedMs != that.SurrenderedMs {
 		return false
+	}
+	if len(this.ElectionSets) != len(that.ElectionSets) {
+		return false
+	}
+	for i, vx := range this.ElectionSets {
+		vy := that.ElectionSets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ElectionSetStatus{}
+			}
+			if q == nil {
+				q = &ElectionSetStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3433,6 +3457,20 @@ func (m *NamespaceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ElectionSets) > 0 {
+		for iNdEx := len(m.ElectionSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ElectionSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.SurrenderedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurrenderedMs))
 		i--
@@ -4283,6 +4321,12 @@ func (m *NamespaceStatus) SizeVT() (n int) {
 	}
 	if m.SurrenderedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurrenderedMs))
+	}
+	if len(m.ElectionSets) > 0 {
+		for _, e := range m.ElectionSets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8234,6 +8278,40 @@ func (m *NamespaceStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ElectionSets = append(m.ElectionSets, &ElectionSetStatus{})
+			if err := m.ElectionSets[len(m.ElectionSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12508,6 +12586,40 @@ func (m *NamespaceStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ElectionSets = append(m.ElectionSets, &ElectionSetStatus{})
+			if err := m.ElectionSets[len(m.ElectionSets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

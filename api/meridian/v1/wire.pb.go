@@ -70,7 +70,12 @@ const (
 	// is one. After 5 s it answers OK without one.
 	Operation_OPERATION_POLL_PREFIX Operation = 22
 	// Declares a member of the election set name, and returns its assignment. It is not logged.
-	Operation_OPERATION_POLL_ELECTION_SET Operation = 17 // Operations of the host agent (docs/agent.md).
+	Operation_OPERATION_POLL_ELECTION_SET Operation = 17
+	// Answers OK with the election_set_status of the set name, which is absent if the set is unknown.
+	Operation_OPERATION_GET_ELECTION_SET Operation = 90
+	// Gives election_move to the planner of the set name. It is not logged, so repeat it
+	// until the answer is NOT_HELD: the term under token has then ended.
+	Operation_OPERATION_MOVE_ELECTION Operation = 91
 	// Assigns the connection's following requests to stream_id, which a gateway
 	// treats as a connection of its own. The first use of a stream_id opens it.
 	Operation_OPERATION_SELECT_STREAM Operation = 18
@@ -101,6 +106,8 @@ var (
 		16: "OPERATION_ADMIN",
 		22: "OPERATION_POLL_PREFIX",
 		17: "OPERATION_POLL_ELECTION_SET",
+		90: "OPERATION_GET_ELECTION_SET",
+		91: "OPERATION_MOVE_ELECTION",
 		18: "OPERATION_SELECT_STREAM",
 		19: "OPERATION_BIND_SESSION",
 	}
@@ -124,6 +131,8 @@ var (
 		"OPERATION_ADMIN":             16,
 		"OPERATION_POLL_PREFIX":       22,
 		"OPERATION_POLL_ELECTION_SET": 17,
+		"OPERATION_GET_ELECTION_SET":  90,
+		"OPERATION_MOVE_ELECTION":     91,
 		"OPERATION_SELECT_STREAM":     18,
 		"OPERATION_BIND_SESSION":      19,
 	}
@@ -611,6 +620,7 @@ type Request struct {
 	// PING: also answer with capabilities.
 	ListCapabilities bool             `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
 	ElectionSet      *ElectionSetPoll `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	ElectionMove     *ElectionMove    `protobuf:"bytes,90,opt,name=election_move,json=electionMove,proto3" json:"election_move,omitempty"`
 	StreamId         uint64           `protobuf:"varint,50,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	StreamAction     StreamAction     `protobuf:"varint,51,opt,name=stream_action,json=streamAction,proto3,enum=meridian.v1.StreamAction" json:"stream_action,omitempty"`
 	Process          *ProcessName     `protobuf:"bytes,52,opt,name=process,proto3" json:"process,omitempty"`
@@ -816,6 +826,13 @@ func (x *Request) GetElectionSet() *ElectionSetPoll {
 	return nil
 }
 
+func (x *Request) GetElectionMove() *ElectionMove {
+	if x != nil {
+		return x.ElectionMove
+	}
+	return nil
+}
+
 func (x *Request) GetStreamId() uint64 {
 	if x != nil {
 		return x.StreamId
@@ -935,8 +952,9 @@ type Response struct {
 	// waiter that the namespace had when the request arrived.
 	SessionsLost bool `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	// The features that the gateway and all other servers support.
-	Capabilities []string          `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
-	ElectionSet  *ElectionSetReply `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	Capabilities      []string           `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	ElectionSet       *ElectionSetReply  `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	ElectionSetStatus *ElectionSetStatus `protobuf:"bytes,90,opt,name=election_set_status,json=electionSetStatus,proto3" json:"election_set_status,omitempty"`
 	// Makes this a marker: the following responses belong to stream_id. A status
 	// other than OK means that the stream was not opened.
 	StreamId uint64 `protobuf:"varint,50,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
@@ -1122,6 +1140,13 @@ func (x *Response) GetCapabilities() []string {
 func (x *Response) GetElectionSet() *ElectionSetReply {
 	if x != nil {
 		return x.ElectionSet
+	}
+	return nil
+}
+
+func (x *Response) GetElectionSetStatus() *ElectionSetStatus {
+	if x != nil {
+		return x.ElectionSetStatus
 	}
 	return nil
 }
@@ -1732,7 +1757,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rpid_namespace\x18\x02 \x01(\x04R\fpidNamespace\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\rR\x03pid\x12\x1f\n" +
 	"\vpidfd_inode\x18\x04 \x01(\x04R\n" +
-	"pidfdInode\"\xfe\a\n" +
+	"pidfdInode\"\xbe\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1763,14 +1788,15 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"single_use\x18\x15 \x01(\bR\tsingleUse\x12%\n" +
 	"\x0evalue_sequence\x18\x17 \x01(\x04R\rvalueSequence\x12+\n" +
 	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilities\x12?\n" +
-	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSet\x12\x1b\n" +
+	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSet\x12>\n" +
+	"\relection_move\x18Z \x01(\v2\x19.meridian.v1.ElectionMoveR\felectionMove\x12\x1b\n" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12>\n" +
 	"\rstream_action\x183 \x01(\x0e2\x19.meridian.v1.StreamActionR\fstreamAction\x122\n" +
 	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocessJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xa9\a\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xf9\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1796,7 +1822,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
 	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\x12@\n" +
-	"\felection_set\x18( \x01(\v2\x1d.meridian.v1.ElectionSetReplyR\velectionSet\x12\x1b\n" +
+	"\felection_set\x18( \x01(\v2\x1d.meridian.v1.ElectionSetReplyR\velectionSet\x12N\n" +
+	"\x13election_set_status\x18Z \x01(\v2\x1e.meridian.v1.ElectionSetStatusR\x11electionSetStatus\x12\x1b\n" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12/\n" +
 	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
 	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\"\xeb\x01\n" +
@@ -1849,7 +1876,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"lock_count\x18\x05 \x01(\rR\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked*\x96\x04\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked*\xd3\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -1870,7 +1897,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eOPERATION_PING\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_ADMIN\x10\x10\x12\x19\n" +
 	"\x15OPERATION_POLL_PREFIX\x10\x16\x12\x1f\n" +
-	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11\x12\x1b\n" +
+	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11\x12\x1e\n" +
+	"\x1aOPERATION_GET_ELECTION_SET\x10Z\x12\x1b\n" +
+	"\x17OPERATION_MOVE_ELECTION\x10[\x12\x1b\n" +
 	"\x17OPERATION_SELECT_STREAM\x10\x12\x12\x1a\n" +
 	"\x16OPERATION_BIND_SESSION\x10\x13*e\n" +
 	"\fStreamAction\x12\x1d\n" +
@@ -1918,28 +1947,30 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
-	(Operation)(0),           // 0: meridian.v1.Operation
-	(StreamAction)(0),        // 1: meridian.v1.StreamAction
-	(Status)(0),              // 2: meridian.v1.Status
-	(Event)(0),               // 3: meridian.v1.Event
-	(ListKind)(0),            // 4: meridian.v1.ListKind
-	(*RequestFrame)(nil),     // 5: meridian.v1.RequestFrame
-	(*ResponseFrame)(nil),    // 6: meridian.v1.ResponseFrame
-	(*ProcessName)(nil),      // 7: meridian.v1.ProcessName
-	(*Request)(nil),          // 8: meridian.v1.Request
-	(*Attach)(nil),           // 9: meridian.v1.Attach
-	(*Response)(nil),         // 10: meridian.v1.Response
-	(*LockState)(nil),        // 11: meridian.v1.LockState
-	(*PrefixPoll)(nil),       // 12: meridian.v1.PrefixPoll
-	(*PrefixUpdate)(nil),     // 13: meridian.v1.PrefixUpdate
-	(*ListQuery)(nil),        // 14: meridian.v1.ListQuery
-	(*ListPage)(nil),         // 15: meridian.v1.ListPage
-	(*WaiterState)(nil),      // 16: meridian.v1.WaiterState
-	(*SessionState)(nil),     // 17: meridian.v1.SessionState
-	(*AdminRequest)(nil),     // 18: meridian.v1.AdminRequest
-	(*ElectionSetPoll)(nil),  // 19: meridian.v1.ElectionSetPoll
-	(*AdminResponse)(nil),    // 20: meridian.v1.AdminResponse
-	(*ElectionSetReply)(nil), // 21: meridian.v1.ElectionSetReply
+	(Operation)(0),            // 0: meridian.v1.Operation
+	(StreamAction)(0),         // 1: meridian.v1.StreamAction
+	(Status)(0),               // 2: meridian.v1.Status
+	(Event)(0),                // 3: meridian.v1.Event
+	(ListKind)(0),             // 4: meridian.v1.ListKind
+	(*RequestFrame)(nil),      // 5: meridian.v1.RequestFrame
+	(*ResponseFrame)(nil),     // 6: meridian.v1.ResponseFrame
+	(*ProcessName)(nil),       // 7: meridian.v1.ProcessName
+	(*Request)(nil),           // 8: meridian.v1.Request
+	(*Attach)(nil),            // 9: meridian.v1.Attach
+	(*Response)(nil),          // 10: meridian.v1.Response
+	(*LockState)(nil),         // 11: meridian.v1.LockState
+	(*PrefixPoll)(nil),        // 12: meridian.v1.PrefixPoll
+	(*PrefixUpdate)(nil),      // 13: meridian.v1.PrefixUpdate
+	(*ListQuery)(nil),         // 14: meridian.v1.ListQuery
+	(*ListPage)(nil),          // 15: meridian.v1.ListPage
+	(*WaiterState)(nil),       // 16: meridian.v1.WaiterState
+	(*SessionState)(nil),      // 17: meridian.v1.SessionState
+	(*AdminRequest)(nil),      // 18: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),   // 19: meridian.v1.ElectionSetPoll
+	(*ElectionMove)(nil),      // 20: meridian.v1.ElectionMove
+	(*AdminResponse)(nil),     // 21: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil),  // 22: meridian.v1.ElectionSetReply
+	(*ElectionSetStatus)(nil), // 23: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	8,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
@@ -1950,25 +1981,27 @@ var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	18, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
 	12, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
 	19, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
-	1,  // 8: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
-	7,  // 9: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
-	2,  // 10: meridian.v1.Response.status:type_name -> meridian.v1.Status
-	3,  // 11: meridian.v1.Response.event:type_name -> meridian.v1.Event
-	11, // 12: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	15, // 13: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	20, // 14: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	13, // 15: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
-	21, // 16: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
-	11, // 17: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
-	4,  // 18: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	11, // 19: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	16, // 20: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	17, // 21: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
+	1,  // 9: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
+	7,  // 10: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
+	2,  // 11: meridian.v1.Response.status:type_name -> meridian.v1.Status
+	3,  // 12: meridian.v1.Response.event:type_name -> meridian.v1.Event
+	11, // 13: meridian.v1.Response.state:type_name -> meridian.v1.LockState
+	15, // 14: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	21, // 15: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	13, // 16: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
+	22, // 17: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	23, // 18: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
+	11, // 19: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
+	4,  // 20: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	11, // 21: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	16, // 22: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	17, // 23: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }

@@ -112,6 +112,7 @@ func (m *Request) CloneVT() *Request {
 	r.ValueSequence = m.ValueSequence
 	r.ListCapabilities = m.ListCapabilities
 	r.ElectionSet = m.ElectionSet.CloneVT()
+	r.ElectionMove = m.ElectionMove.CloneVT()
 	r.StreamId = m.StreamId
 	r.StreamAction = m.StreamAction
 	r.Process = m.Process.CloneVT()
@@ -189,6 +190,7 @@ func (m *Response) CloneVT() *Response {
 	r.Redundant = m.Redundant
 	r.SessionsLost = m.SessionsLost
 	r.ElectionSet = m.ElectionSet.CloneVT()
+	r.ElectionSetStatus = m.ElectionSetStatus.CloneVT()
 	r.StreamId = m.StreamId
 	r.StreamAcknowledged = m.StreamAcknowledged
 	r.StreamLocalCost = m.StreamLocalCost
@@ -589,6 +591,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.PrefixPoll.EqualVT(that.PrefixPoll) {
 		return false
 	}
+	if !this.ElectionMove.EqualVT(that.ElectionMove) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -712,6 +717,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.PrefixUpdate.EqualVT(that.PrefixUpdate) {
+		return false
+	}
+	if !this.ElectionSetStatus.EqualVT(that.ElectionSetStatus) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1178,6 +1186,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElectionMove != nil {
+		size, err := m.ElectionMove.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.PrefixPoll != nil {
 		size, err := m.PrefixPoll.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1502,6 +1522,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ElectionSetStatus != nil {
+		size, err := m.ElectionSetStatus.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.PrefixUpdate != nil {
 		size, err := m.PrefixUpdate.MarshalToSizedBufferVT(dAtA[:i])
@@ -2365,6 +2397,10 @@ func (m *Request) SizeVT() (n int) {
 		l = m.PrefixPoll.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ElectionMove != nil {
+		l = m.ElectionMove.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2478,6 +2514,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.PrefixUpdate != nil {
 		l = m.PrefixUpdate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ElectionSetStatus != nil {
+		l = m.ElectionSetStatus.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3797,6 +3837,42 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionMove", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ElectionMove == nil {
+				m.ElectionMove = &ElectionMove{}
+			}
+			if err := m.ElectionMove.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4575,6 +4651,42 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.PrefixUpdate = &PrefixUpdate{}
 			}
 			if err := m.PrefixUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSetStatus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ElectionSetStatus == nil {
+				m.ElectionSetStatus = &ElectionSetStatus{}
+			}
+			if err := m.ElectionSetStatus.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7005,6 +7117,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionMove", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ElectionMove == nil {
+				m.ElectionMove = &ElectionMove{}
+			}
+			if err := m.ElectionMove.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7795,6 +7943,42 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.PrefixUpdate = &PrefixUpdate{}
 			}
 			if err := m.PrefixUpdate.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSetStatus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ElectionSetStatus == nil {
+				m.ElectionSetStatus = &ElectionSetStatus{}
+			}
+			if err := m.ElectionSetStatus.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
