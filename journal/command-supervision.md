@@ -81,3 +81,24 @@ Relaying on the command's exit status alone misses a command that handles SIGINT
 
 The first observer was `/bin/sh` with `SysProcAttr.Pgid`. Within eight runs of the terminal tests, SIGTTIN stopped it between `vfork`
 and `exec`, and the watchdog hung with it. The observer now joins the group after its `exec`; 150 runs then passed.
+
+## Descendants that `/proc` omits
+
+Under `hidepid`, `/proc` omits a non-dumpable process, even one of the same user. In a PID namespace with its parent's `/proc`, every
+ID names another process. In both cases a `setsid` worker survived, and wrote beside the next holder.
+
+| Option | Result |
+|---|---|
+| Always refuse to start | Safe, but `ProtectProc=invisible` is a common systemd setting. Kept only for kernels before 6.13 |
+| Translate IDs with `NSpid` | Covers only the second case. Not built |
+| Find children with `waitid` | Works on every kernel, but not for grandchildren, so it misses a worker when both processes are killed. Not built |
+| Probe the IDs allocated since the last scan with `PIDFD_GET_INFO` | Chosen. It gives the parent of any process, and `/proc/loadavg` gives the last allocated ID |
+
+The watchdog does not parse mount options, because a capability or a group exempts a process from `hidepid`. The supervisor is
+non-dumpable while the watchdog starts, and the watchdog checks whether it can see it. If a child remains that no scan finds, whatever
+hides it, the process probes every ID.
+
+## Minimum hold time
+
+`--min-hold` took an exit code of 128 or more to mean that the user had interrupted the job, but git exits with 128 and ssh with 255. Testing
+for a real signal would still run a job twice after an out-of-memory kill. The wait now depends only on the signals that `meridian lock` received.

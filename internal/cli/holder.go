@@ -31,6 +31,8 @@ type lockHolder struct {
 	paths       []string
 	commandLine []string
 	signals     <-chan os.Signal
+	// isTerminating is set once a signal has asked this process to end.
+	isTerminating bool
 }
 
 // commandExit makes this process end as its command did, without a message.
@@ -110,6 +112,10 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 
 func (h *lockHolder) formatPaths() string { return strings.Join(h.paths, ", ") }
 
+func (h *lockHolder) observeSignal(received os.Signal) {
+	h.isTerminating = h.isTerminating || received != syscall.SIGUSR1 && received != syscall.SIGUSR2
+}
+
 // runCommand returns once the command and its descendants are gone.
 func (h *lockHolder) runCommand(grant *client.Grant) error {
 	status, err := supervisor.Run(supervisor.Options{
@@ -118,9 +124,10 @@ func (h *lockHolder) runCommand(grant *client.Grant) error {
 			"MERIDIAN_TOKEN=" + strconv.FormatInt(grant.Token(), 10),
 			"MERIDIAN_LOCK=" + strings.Join(h.paths, "\n"),
 		},
-		Lease:   grant,
-		TTL:     h.ttl,
-		Signals: h.signals,
+		Lease:         grant,
+		TTL:           h.ttl,
+		Signals:       h.signals,
+		ObserveSignal: h.observeSignal,
 	})
 	if _, isStartError := errors.AsType[*supervisor.StartError](err); isStartError {
 		return &exitError{exitCannotExecute, err}

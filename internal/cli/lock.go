@@ -52,7 +52,8 @@ before the release.`,
 		}
 		minHoldElapsed := time.After(minHoldTime)
 		err = holder.runCommand(grant)
-		if exit, hasExited := errors.AsType[*commandExit](err); err == nil || hasExited && exit.ExitCode < signalExitCodeBase {
+		// A command that started has run, however it ended.
+		if failure, ok := errors.AsType[*exitError](err); !ok || failure.code != exitCannotExecute {
 			holder.waitForMinHold(grant, minHoldElapsed)
 		}
 		holder.releaseLocks(call, grant.Release)
@@ -60,14 +61,16 @@ before the release.`,
 	})
 }
 
-// signalExitCodeBase plus a signal's number is the exit code of a command that it ended.
-const signalExitCodeBase = 128
-
 func (h *lockHolder) waitForMinHold(grant *client.Grant, elapsed <-chan time.Time) {
-	select {
-	case <-elapsed:
-	case <-h.signals:
-	case <-grant.Context().Done():
+	for !h.isTerminating {
+		select {
+		case received := <-h.signals:
+			h.observeSignal(received)
+		case <-elapsed:
+			return
+		case <-grant.Context().Done():
+			return
+		}
 	}
 }
 

@@ -26,15 +26,29 @@ func TestLockRunsCommandAndReleases(t *testing.T) {
 	require.Equal(t, []string{"b"}, (<-releases).AdditionalNames)
 }
 
-func TestMinHoldDelaysTheReleaseUnlessTheCommandIsKilled(t *testing.T) {
-	record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
-	startedAt := time.Now()
-	process := startCommand(t, record, "lock", "--min-hold", "700ms", "ns/a", "--", "sh", "-c", "exit 3")
-	<-releases
-	require.GreaterOrEqual(t, time.Since(startedAt), 700*time.Millisecond)
-	process.requireExit(3)
+func TestMinHoldDelaysTheReleaseHoweverTheCommandEnds(t *testing.T) {
+	for script, expectedCode := range map[string]int{
+		"exit 3": 3, "exit 128": 128, "exit 143": 143, "exit 255": 255, "kill -KILL $$": 137,
+		"trap '' USR1; kill -USR1 $(ps -o ppid= $PPID); sleep 0.1": 0,
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
+			startedAt := time.Now()
+			process := startCommand(t, record, "lock", "--min-hold", "700ms", "ns/a", "--", "sh", "-c", script)
+			<-releases
+			require.GreaterOrEqual(t, time.Since(startedAt), 700*time.Millisecond)
+			process.requireExit(expectedCode)
+		})
+	}
+}
 
-	startCommand(t, record, "lock", "--min-hold", "1h", "ns/a", "--", "sh", "-c", "kill $$").requireExit(signalExitCodeBase + int(syscall.SIGTERM))
+func TestTerminationSignalCancelsMinHold(t *testing.T) {
+	record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
+	process := startCommand(t, record, "lock", "--min-hold", "1h", "ns/a", "--", "sh", "-c", "trap 'exit 4' TERM; echo ready; sleep 60 & wait")
+	process.readLine()
+	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+	process.requireExit(4)
 	require.NotEmpty(t, releases)
 }
 

@@ -3,8 +3,11 @@ package supervisor
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,20 +21,45 @@ type process struct{ parent, group, session int }
 type descendantScanner struct {
 	// unrelated has the other processes of the last scan, which are not read again.
 	unrelated map[int]bool
+	// cursor is set if /proc is incomplete. A scan then probes the recent IDs and candidates,
+	// which has the processes of the last scan that are not known to be unrelated.
+	cursor     *idCursor
+	candidates []int
+	mutex      sync.Mutex
+}
+
+// scanner is shared, so that killDescendants has the candidates of the periodic scans.
+var scanner descendantScanner
+
+// prepareScanner fails if the watchdog could not find all of its future descendants.
+func prepareScanner() (err error) {
+	if !isProcComplete() {
+		scanner.cursor, err = openIDCursor()
+	}
+	return err
 }
 
 // listDescendants returns the descendants by process ID. It can miss one whose
 // parent exits during the call, which the next call then finds.
 func (s *descendantScanner) listDescendants() map[int]process {
-	unrelated, pending := map[int]bool{0: true}, map[int]process{}
-	for _, id := range listOtherProcessIDs() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cursor != nil {
+		return s.selectDescendants(append(s.cursor.listRecentIDs(), s.candidates...), probeProcess)
+	}
+	return s.selectDescendants(listProcessIDs(), readProcess)
+}
+
+func (s *descendantScanner) selectDescendants(ids []int, read func(id int) (process, error)) map[int]process {
+	unrelated, pending, ownID := map[int]bool{0: true}, map[int]process{}, os.Getpid()
+	for _, id := range ids {
 		if s.unrelated[id] {
 			unrelated[id] = true
-		} else if found, err := readProcess(id); err == nil {
+		} else if found, err := read(id); err == nil && id != ownID {
 			pending[id] = found
 		}
 	}
-	descendants, ownID := map[int]process{}, os.Getpid()
+	descendants := map[int]process{}
 	for previousCount := 0; len(pending) != previousCount; {
 		previousCount = len(pending)
 		for id, child := range pending {
@@ -44,14 +72,19 @@ func (s *descendantScanner) listDescendants() map[int]process {
 			}
 		}
 	}
-	s.unrelated = unrelated
+	s.unrelated, s.candidates = unrelated, slices.AppendSeq(slices.Collect(maps.Keys(descendants)), maps.Keys(pending))
 	return descendants
 }
 
-func listOtherProcessIDs() (ids []int) {
-	ownName := strconv.Itoa(os.Getpid())
-	if name, _ := os.Readlink("/proc/self"); name != ownName {
-		return nil // /proc is that of another PID namespace, so its IDs would name other processes.
+// hasOwnProc is false if /proc is that of another PID namespace, whose IDs name other processes.
+func hasOwnProc() bool {
+	name, _ := os.Readlink("/proc/self")
+	return name == strconv.Itoa(os.Getpid())
+}
+
+func listProcessIDs() (ids []int) {
+	if !hasOwnProc() {
+		return nil
 	}
 	directory, err := os.Open("/proc")
 	if err != nil {
@@ -60,7 +93,7 @@ func listOtherProcessIDs() (ids []int) {
 	defer directory.Close()
 	names, _ := directory.Readdirnames(0) // Callers repeat the scan.
 	for _, name := range names {
-		if id, err := strconv.Atoi(name); err == nil && name != ownName {
+		if id, err := strconv.Atoi(name); err == nil {
 			ids = append(ids, id)
 		}
 	}
@@ -80,7 +113,12 @@ func readProcess(id int) (found process, err error) {
 // killDescendants reaches other process groups and sessions too, which timeout(1),
 // runuser(1) and shells with job control create.
 func killDescendants() {
-	for id := range new(descendantScanner).listDescendants() {
+	descendants := scanner.listDescendants()
+	if len(descendants) == 0 && len(scanner.listDescendants()) == 0 && reapChildren() {
+		// A child exists that repeated scans omit. Probing every ID takes up to about a second.
+		descendants = new(descendantScanner).selectDescendants(listUsedIDs(1, getMaxProcessID()), probeProcess)
+	}
+	for id := range descendants {
 		_ = unix.Kill(id, unix.SIGKILL) // The caller waits for a process that it may not signal.
 	}
 }

@@ -58,7 +58,6 @@ func killDescendantsOnExit(group int) error {
 }
 
 func registerDescendants(pipesByTarget map[int]killPipe) {
-	var scanner descendantScanner
 	ownSession, _ := unix.Getsid(0)
 	// Most groups are created as the command starts, so the first intervals are shorter.
 	for interval := 2 * time.Millisecond; ; {

@@ -17,6 +17,10 @@ func adoptOrphans() error { return nil }
 
 func killDescendants() {}
 
+func prepareScanner() error { return nil }
+
+func hideFromProc() (restore func()) { return func() {} }
+
 // Darwin has neither F_SETSIG nor timer_create.
 
 func killDescendantsOnExit(int) error { return nil }

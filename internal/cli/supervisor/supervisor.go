@@ -58,6 +58,8 @@ type Options struct {
 	TTL time.Duration
 	// Signals are forwarded to the command's process group. See NotifySignals.
 	Signals <-chan os.Signal
+	// ObserveSignal, if set, is called with each of Signals, and with each interrupt from the terminal.
+	ObserveSignal func(os.Signal)
 }
 
 // NotifySignals catches the signals that a command should get in place of its
@@ -81,6 +83,9 @@ func NotifySignals() <-chan os.Signal {
 func Run(options Options) (ExitStatus, error) {
 	if err := adoptOrphans(); err != nil {
 		return ExitStatus{}, err
+	}
+	if options.ObserveSignal == nil {
+		options.ObserveSignal = func(os.Signal) {}
 	}
 	hasInheritedChildren := reapChildren()
 	terminal := openTerminal()
@@ -150,6 +155,8 @@ func startWatchdog(options Options) (watchdog *exec.Cmd, instructions, events *o
 // returns its last event. A failed write is ignored: either the lease is lost,
 // or the watchdog has ended and events is about to close.
 func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
+	// The watchdog calls prepareScanner between the first instruction and its first event.
+	restoreVisibility := hideFromProc()
 	encoder := json.NewEncoder(instructions)
 	current := instruction{TTL: options.TTL, HasTerminal: terminal.descriptor >= 0, Foreground: terminal.isInteractive()}
 	extendDeadline := func() {
@@ -176,11 +183,13 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 			lost = nil
 			instructions.Close()
 		case received := <-options.Signals:
+			options.ObserveSignal(received)
 			if !relayed[received] {
 				_ = encoder.Encode(instruction{Signal: received.(syscall.Signal)})
 			}
 			delete(relayed, received)
 		case received, isOpen := <-events:
+			restoreVisibility()
 			if !isOpen {
 				return last
 			}
@@ -188,6 +197,7 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 				return last
 			}
 			if received.Interrupt != 0 {
+				options.ObserveSignal(received.Interrupt)
 				relayed[received.Interrupt] = terminal.relayInterrupt(received.Group, received.Interrupt)
 			}
 			if received.StopSignal != 0 && lost != nil {

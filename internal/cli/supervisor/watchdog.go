@@ -79,7 +79,7 @@ func (w *watchdog) runCommand(arguments []string) outcome {
 
 	var timerErr error
 	w.resumeTimer, timerErr = createResumeTimer()
-	if err := errors.Join(timerErr, adoptOrphans()); err != nil {
+	if err := errors.Join(timerErr, adoptOrphans(), prepareScanner()); err != nil {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
 	w.resumeTimer.setExpiry(w.lease.getTerminationTime())
