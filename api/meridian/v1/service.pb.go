@@ -1140,8 +1140,11 @@ func (x *ForceReleaseRequest) GetToken() int64 {
 }
 
 type WatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	// Repeat the last state after each second without a message, so that the caller can
+	// distinguish an idle lock from a broken connection.
+	Heartbeats    bool `protobuf:"varint,100,opt,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,12 +1186,21 @@ func (x *WatchRequest) GetLock() string {
 	return ""
 }
 
+func (x *WatchRequest) GetHeartbeats() bool {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return false
+}
+
 type WatchPrefixRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NAMESPACE/PREFIX, where PREFIX may be empty.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Empty, or that of the last applied update of an earlier watch of prefix.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Send an update without locks after each second without a message.
+	Heartbeats    bool `protobuf:"varint,100,opt,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1247,13 @@ func (x *WatchPrefixRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *WatchPrefixRequest) GetHeartbeats() bool {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return false
 }
 
 var File_api_meridian_v1_service_proto protoreflect.FileDescriptor
@@ -1316,12 +1335,18 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\"?\n" +
 	"\x13ForceReleaseRequest\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x03R\x05token\"\"\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"B\n" +
 	"\fWatchRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\tR\x04lock\"D\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x1e\n" +
+	"\n" +
+	"heartbeats\x18d \x01(\bR\n" +
+	"heartbeats\"d\n" +
 	"\x12WatchPrefixRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\x82\b\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1e\n" +
+	"\n" +
+	"heartbeats\x18d \x01(\bR\n" +
+	"heartbeats2\x82\b\n" +
 	"\vLockService\x12P\n" +
 	"\vOpenSession\x12\x1f.meridian.v1.OpenSessionRequest\x1a .meridian.v1.OpenSessionResponse\x12V\n" +
 	"\rRenewSessions\x12!.meridian.v1.RenewSessionsRequest\x1a\".meridian.v1.RenewSessionsResponse\x12S\n" +

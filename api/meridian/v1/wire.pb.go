@@ -67,7 +67,7 @@ const (
 	Operation_OPERATION_PING  Operation = 15
 	Operation_OPERATION_ADMIN Operation = 16
 	// Answers with the prefix_update that follows prefix_poll.cursor, as soon as there
-	// is one. After 5 s it answers OK without one.
+	// is one. After 1 s it answers OK without one.
 	Operation_OPERATION_POLL_PREFIX Operation = 22
 	// Declares a member of the election set name, and returns its assignment. It is not logged.
 	Operation_OPERATION_POLL_ELECTION_SET Operation = 17
@@ -943,6 +943,8 @@ type Response struct {
 	Page         *ListPage      `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
 	Admin        *AdminResponse `protobuf:"bytes,15,opt,name=admin,proto3" json:"admin,omitempty"`
 	PrefixUpdate *PrefixUpdate  `protobuf:"bytes,70,opt,name=prefix_update,json=prefixUpdate,proto3" json:"prefix_update,omitempty"`
+	// WATCH and POLL_PREFIX, with OK: even after this response, the watch may lack changes.
+	Stale bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
 	// RETRY for an id out of order: the id that the next transmission must exceed.
 	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
 	// A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
@@ -1109,6 +1111,13 @@ func (x *Response) GetPrefixUpdate() *PrefixUpdate {
 	return nil
 }
 
+func (x *Response) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 func (x *Response) GetLastRequestId() uint64 {
 	if x != nil {
 		return x.LastRequestId
@@ -1185,7 +1194,10 @@ type LockState struct {
 	// The region that owns the namespace.
 	Region string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
 	// Orders the states of one namespace, across moves and takeovers too.
-	Revision      int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Only in the states that a watch gives to an application: this is the last known state, and
+	// the lock may have changed since. A state without it follows once the watch is current again.
+	Stale         bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1295,13 @@ func (x *LockState) GetRevision() int64 {
 	return 0
 }
 
+func (x *LockState) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 type PrefixPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches lock names. It may be empty.
@@ -1350,7 +1369,10 @@ type PrefixUpdate struct {
 	// Never decreases, even with restart.
 	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Opaque. A gateway that cannot resume from it answers with restart.
-	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only in the updates that a watch gives to an application: the table may lack changes. An
+	// update without it follows once the watch is current again.
+	Stale         bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1440,13 @@ func (x *PrefixUpdate) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *PrefixUpdate) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type ListQuery struct {
@@ -1796,7 +1825,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xf9\a\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\x8f\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1817,7 +1846,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12)\n" +
 	"\x04page\x18\x0e \x01(\v2\x15.meridian.v1.ListPageR\x04page\x120\n" +
 	"\x05admin\x18\x0f \x01(\v2\x1a.meridian.v1.AdminResponseR\x05admin\x12>\n" +
-	"\rprefix_update\x18F \x01(\v2\x19.meridian.v1.PrefixUpdateR\fprefixUpdate\x12&\n" +
+	"\rprefix_update\x18F \x01(\v2\x19.meridian.v1.PrefixUpdateR\fprefixUpdate\x12\x14\n" +
+	"\x05stale\x18d \x01(\bR\x05stale\x12&\n" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
@@ -1826,7 +1856,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x13election_set_status\x18Z \x01(\v2\x1e.meridian.v1.ElectionSetStatusR\x11electionSetStatus\x12\x1b\n" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12/\n" +
 	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
-	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\"\xeb\x01\n" +
+	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\"\x81\x02\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -1837,17 +1867,19 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12!\n" +
 	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\"<\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\x12\x14\n" +
+	"\x05stale\x18d \x01(\bR\x05stale\"<\n" +
 	"\n" +
 	"PrefixPoll\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa6\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xbc\x01\n" +
 	"\fPrefixUpdate\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\bR\arestart\x12,\n" +
 	"\x05locks\x18\x02 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xb3\x01\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05stale\x18d \x01(\bR\x05stale\"\xb3\x01\n" +
 	"\tListQuery\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1b\n" +

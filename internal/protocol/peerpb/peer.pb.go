@@ -821,14 +821,16 @@ func (x *VersionReport) GetLatestVersion() uint32 {
 
 // Batch carries validated requests from a gateway to a regional leader.
 //
-// A gateway makes its own WATCH and UNWATCH requests. Their watch_id names its feed:
-// the numbered changes to the locks that it watches in the namespace. Each response to
-// a WATCH has the feed's incarnation, which differs if the leader had lost the feed, and
+// A gateway makes its own WATCH, UNWATCH and POLL_PREFIX requests. Their watch_id names a feed:
+// the numbered changes to the locks that it watches by name in the namespace, or to those under one
+// prefix. A response has the feed's incarnation, which differs if the leader had lost the feed, and
 // its latest sequence in notification_count.
 //   - A WATCH with a name adds that lock. If token and value are the lock's token and the
 //     SHA-256 of its value, the response repeats the token and its state omits the value.
-//   - A WATCH without a name keeps the feed alive. If acquire_id is not 0, the leader
-//     sends the changes from that sequence on again.
+//   - A POLL_PREFIX reads one page of a prefix. The complete page starts the feed, and only it
+//     has an incarnation.
+//   - A WATCH without a name keeps the feed alive, and renews its window. If acquire_id is not 0,
+//     the leader sends the changes from that sequence on again.
 //   - An UNWATCH removes the lock name, unless a WATCH with a higher id added it.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -996,8 +998,13 @@ type LockChange struct {
 	Namespace       string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	State           *v1.LockState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	FeedIncarnation uint64                 `protobuf:"fixed64,3,opt,name=feed_incarnation,json=feedIncarnation,proto3" json:"feed_incarnation,omitempty"`
-	// Counts the feed's changes from 1.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The number of the change to state.
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The message also covers the earlier_count changes before sequence. earlier_states has their other locks.
+	EarlierCount  uint64          `protobuf:"varint,100,opt,name=earlier_count,json=earlierCount,proto3" json:"earlier_count,omitempty"`
+	EarlierStates []*v1.LockState `protobuf:"bytes,101,rep,name=earlier_states,json=earlierStates,proto3" json:"earlier_states,omitempty"`
+	// The feed had changes after sequence when the states were read.
+	HasMore       bool `protobuf:"varint,102,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1065,27 @@ func (x *LockChange) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *LockChange) GetEarlierCount() uint64 {
+	if x != nil {
+		return x.EarlierCount
+	}
+	return 0
+}
+
+func (x *LockChange) GetEarlierStates() []*v1.LockState {
+	if x != nil {
+		return x.EarlierStates
+	}
+	return nil
+}
+
+func (x *LockChange) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 // LeaderQuery asks any replica for a LeaderInfo.
@@ -2295,13 +2323,16 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.meridian.peer.BatchOutcomeR\aoutcome\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\fR\bsegments\x123\n" +
-	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\"\x9f\x01\n" +
+	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\"\x9e\x02\n" +
 	"\n" +
 	"LockChange\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.meridian.v1.LockStateR\x05state\x12)\n" +
 	"\x10feed_incarnation\x18\x03 \x01(\x06R\x0ffeedIncarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"N\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
+	"\rearlier_count\x18d \x01(\x04R\fearlierCount\x12=\n" +
+	"\x0eearlier_states\x18e \x03(\v2\x16.meridian.v1.LockStateR\rearlierStates\x12\x19\n" +
+	"\bhas_more\x18f \x01(\bR\ahasMore\"N\n" +
 	"\vLeaderQuery\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12&\n" +
 	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xd1\x01\n" +
@@ -2506,23 +2537,24 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 27: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
 	9,  // 28: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
 	32, // 29: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	33, // 30: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	34, // 31: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	15, // 32: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	15, // 33: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	35, // 34: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	18, // 35: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	36, // 36: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	17, // 37: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	35, // 38: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 39: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	37, // 40: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	38, // 41: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 30: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	33, // 31: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	34, // 32: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	15, // 33: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	15, // 34: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	35, // 35: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	18, // 36: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	36, // 37: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	17, // 38: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	35, // 39: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 40: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	37, // 41: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	38, // 42: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
