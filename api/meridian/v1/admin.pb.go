@@ -1253,7 +1253,9 @@ type NodeStatus struct {
 	// The identity of a replica's log. The group serves only if Group.log_id equals it.
 	LogId uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// Set by a replica.
-	StateSize     *StateSize `protobuf:"bytes,20,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
+	StateSize *StateSize `protobuf:"bytes,20,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
+	// Set by a gateway.
+	Steering      *SteeringStatus `protobuf:"bytes,80,opt,name=steering,proto3" json:"steering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1381,77 @@ func (x *NodeStatus) GetStateSize() *StateSize {
 	return nil
 }
 
+func (x *NodeStatus) GetSteering() *SteeringStatus {
+	if x != nil {
+		return x.Steering
+	}
+	return nil
+}
+
+// SteeringStatus is what a gateway knows about its own speed.
+type SteeringStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the gateway sends its clients to the others, or empty.
+	Degradation string `protobuf:"bytes,1,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	// The median of the round trips that the region's other gateways measure to it, or 0.
+	RoundTripUs uint32 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// Requests per second. Those that arrive together count as one.
+	Load          uint32 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteeringStatus) Reset() {
+	*x = SteeringStatus{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteeringStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteeringStatus) ProtoMessage() {}
+
+func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
+func (*SteeringStatus) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SteeringStatus) GetDegradation() string {
+	if x != nil {
+		return x.Degradation
+	}
+	return ""
+}
+
+func (x *SteeringStatus) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *SteeringStatus) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
 // StateSize describes the bytes of a group's sessions, locks and waiters.
 type StateSize struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1395,7 +1468,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1480,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1493,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -1470,7 +1543,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1555,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1568,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -1546,7 +1619,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1631,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1644,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -1649,7 +1722,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1734,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1747,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -1725,7 +1798,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1810,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1823,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -1822,7 +1895,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1907,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1920,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -1960,7 +2033,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\"\x84\x05\n" +
+	"nodeStatus\"\xbd\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1979,10 +2052,15 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\btopology\x18\v \x03(\v2\x1c.meridian.v1.NodeDescriptionR\btopology\x12\x15\n" +
 	"\x06log_id\x18\f \x01(\x06R\x05logId\x125\n" +
 	"\n" +
-	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x1a;\n" +
+	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x127\n" +
+	"\bsteering\x18P \x01(\v2\x1b.meridian.v1.SteeringStatusR\bsteering\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
+	"\x0eSteeringStatus\x12 \n" +
+	"\vdegradation\x18\x01 \x01(\tR\vdegradation\x12\"\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\rR\x04load\"\xd1\x01\n" +
 	"\tStateSize\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12)\n" +
@@ -2046,7 +2124,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2067,16 +2145,17 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*AttestDiskCurrent)(nil),  // 16: meridian.v1.AttestDiskCurrent
 	(*AdminResponse)(nil),      // 17: meridian.v1.AdminResponse
 	(*NodeStatus)(nil),         // 18: meridian.v1.NodeStatus
-	(*StateSize)(nil),          // 19: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 20: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 21: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 22: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 23: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 24: meridian.v1.RouteStatus
-	nil,                        // 25: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 26: meridian.v1.Policy
-	(*Directory)(nil),          // 27: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 28: meridian.v1.ElectionSetStatus
+	(*SteeringStatus)(nil),     // 19: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 20: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 21: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 22: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 23: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 24: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 25: meridian.v1.RouteStatus
+	nil,                        // 26: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 27: meridian.v1.Policy
+	(*Directory)(nil),          // 28: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 29: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2095,26 +2174,27 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	14, // 13: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
 	15, // 14: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
 	16, // 15: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
-	26, // 16: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	26, // 17: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	27, // 18: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	27, // 16: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	27, // 17: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	28, // 18: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
 	18, // 19: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
 	0,  // 20: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	21, // 21: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	22, // 22: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	23, // 23: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	24, // 24: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	25, // 25: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	20, // 26: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	19, // 27: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	0,  // 28: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	26, // 29: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	28, // 30: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 21: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	23, // 22: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	24, // 23: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	25, // 24: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	26, // 25: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	21, // 26: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	20, // 27: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	19, // 28: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 29: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	27, // 30: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	29, // 31: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2147,7 +2227,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

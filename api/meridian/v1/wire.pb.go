@@ -66,6 +66,8 @@ const (
 	// Answers OK, with the gateway's region in message.
 	Operation_OPERATION_PING  Operation = 15
 	Operation_OPERATION_ADMIN Operation = 16
+	// Names the client's machine in host, and lets the gateway send EVENT_REDIRECT. Has no response.
+	Operation_OPERATION_DESCRIBE_HOST Operation = 20
 	// Answers with the prefix_update that follows prefix_poll.cursor, as soon as there
 	// is one. After 1 s it answers OK without one.
 	Operation_OPERATION_POLL_PREFIX Operation = 22
@@ -104,6 +106,7 @@ var (
 		14: "OPERATION_UNWATCH",
 		15: "OPERATION_PING",
 		16: "OPERATION_ADMIN",
+		20: "OPERATION_DESCRIBE_HOST",
 		22: "OPERATION_POLL_PREFIX",
 		17: "OPERATION_POLL_ELECTION_SET",
 		90: "OPERATION_GET_ELECTION_SET",
@@ -129,6 +132,7 @@ var (
 		"OPERATION_UNWATCH":           14,
 		"OPERATION_PING":              15,
 		"OPERATION_ADMIN":             16,
+		"OPERATION_DESCRIBE_HOST":     20,
 		"OPERATION_POLL_PREFIX":       22,
 		"OPERATION_POLL_ELECTION_SET": 17,
 		"OPERATION_GET_ELECTION_SET":  90,
@@ -312,21 +316,26 @@ const (
 	Event_EVENT_RESYNC Event = 2
 	// The election set member whose member_id is in session_id should poll now.
 	Event_EVENT_ASSIGNMENT_CHANGED Event = 8
+	// The client should move to gateway_address, or if that is empty to any other gateway.
+	// This connection keeps working meanwhile.
+	Event_EVENT_REDIRECT Event = 80
 )
 
 // Enum value maps for Event.
 var (
 	Event_name = map[int32]string{
-		0: "EVENT_UNSPECIFIED",
-		1: "EVENT_GRANTED",
-		2: "EVENT_RESYNC",
-		8: "EVENT_ASSIGNMENT_CHANGED",
+		0:  "EVENT_UNSPECIFIED",
+		1:  "EVENT_GRANTED",
+		2:  "EVENT_RESYNC",
+		8:  "EVENT_ASSIGNMENT_CHANGED",
+		80: "EVENT_REDIRECT",
 	}
 	Event_value = map[string]int32{
 		"EVENT_UNSPECIFIED":        0,
 		"EVENT_GRANTED":            1,
 		"EVENT_RESYNC":             2,
 		"EVENT_ASSIGNMENT_CHANGED": 8,
+		"EVENT_REDIRECT":           80,
 	}
 )
 
@@ -571,6 +580,62 @@ func (x *ProcessName) GetPidfdInode() uint64 {
 	return 0
 }
 
+// Host describes the client's end of one connection.
+type Host struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same for all clients of one machine. At most 128 bytes.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The remote address of the client's socket, as IP:PORT or [IP]:PORT. Unless that is the
+	// gateway's own, there is a proxy between them, and no EVENT_REDIRECT has an address.
+	DialedAddress string `protobuf:"bytes,2,opt,name=dialed_address,json=dialedAddress,proto3" json:"dialed_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Host) Reset() {
+	*x = Host{}
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Host) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Host) ProtoMessage() {}
+
+func (x *Host) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Host.ProtoReflect.Descriptor instead.
+func (*Host) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Host) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Host) GetDialedAddress() string {
+	if x != nil {
+		return x.DialedAddress
+	}
+	return ""
+}
+
 // Request is flat so that servers decode it without allocating.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -624,13 +689,14 @@ type Request struct {
 	StreamId         uint64           `protobuf:"varint,50,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	StreamAction     StreamAction     `protobuf:"varint,51,opt,name=stream_action,json=streamAction,proto3,enum=meridian.v1.StreamAction" json:"stream_action,omitempty"`
 	Process          *ProcessName     `protobuf:"bytes,52,opt,name=process,proto3" json:"process,omitempty"`
+	Host             *Host            `protobuf:"bytes,80,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +708,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +721,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetId() uint64 {
@@ -854,6 +920,13 @@ func (x *Request) GetProcess() *ProcessName {
 	return nil
 }
 
+func (x *Request) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
 // Attach creates a session's attachment to a namespace if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -868,7 +941,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +953,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +966,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attach) GetNonce() uint64 {
@@ -965,13 +1038,17 @@ type Response struct {
 	// The cost, since the previous acknowledgement, of the stream's requests that the
 	// gateway answered itself. At a high rate of these it stops reading the connection.
 	StreamLocalCost uint64 `protobuf:"varint,52,opt,name=stream_local_cost,json=streamLocalCost,proto3" json:"stream_local_cost,omitempty"`
+	// EVENT_REDIRECT: a gateway of the same region, as HOST:PORT.
+	GatewayAddress string `protobuf:"bytes,80,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
+	// PING: this gateway is slow or cut off, so the client should prefer any other.
+	GatewayDegraded bool `protobuf:"varint,81,opt,name=gateway_degraded,json=gatewayDegraded,proto3" json:"gateway_degraded,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1060,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1073,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1181,6 +1258,20 @@ func (x *Response) GetStreamLocalCost() uint64 {
 	return 0
 }
 
+func (x *Response) GetGatewayAddress() string {
+	if x != nil {
+		return x.GatewayAddress
+	}
+	return ""
+}
+
+func (x *Response) GetGatewayDegraded() bool {
+	if x != nil {
+		return x.GatewayDegraded
+	}
+	return false
+}
+
 // LockState describes a lock or an election.
 type LockState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,7 +1295,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1307,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1320,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockState) GetName() string {
@@ -1314,7 +1405,7 @@ type PrefixPoll struct {
 
 func (x *PrefixPoll) Reset() {
 	*x = PrefixPoll{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1417,7 @@ func (x *PrefixPoll) String() string {
 func (*PrefixPoll) ProtoMessage() {}
 
 func (x *PrefixPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1430,7 @@ func (x *PrefixPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixPoll.ProtoReflect.Descriptor instead.
 func (*PrefixPoll) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrefixPoll) GetPrefix() string {
@@ -1379,7 +1470,7 @@ type PrefixUpdate struct {
 
 func (x *PrefixUpdate) Reset() {
 	*x = PrefixUpdate{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1482,7 @@ func (x *PrefixUpdate) String() string {
 func (*PrefixUpdate) ProtoMessage() {}
 
 func (x *PrefixUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1495,7 @@ func (x *PrefixUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixUpdate.ProtoReflect.Descriptor instead.
 func (*PrefixUpdate) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrefixUpdate) GetRestart() bool {
@@ -1466,7 +1557,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1569,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1582,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListQuery) GetKind() ListKind {
@@ -1545,7 +1636,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1648,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1661,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPage) GetLocks() []*LockState {
@@ -1614,7 +1705,7 @@ type WaiterState struct {
 
 func (x *WaiterState) Reset() {
 	*x = WaiterState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1717,7 @@ func (x *WaiterState) String() string {
 func (*WaiterState) ProtoMessage() {}
 
 func (x *WaiterState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1730,7 @@ func (x *WaiterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaiterState.ProtoReflect.Descriptor instead.
 func (*WaiterState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WaiterState) GetName() string {
@@ -1688,7 +1779,7 @@ type SessionState struct {
 
 func (x *SessionState) Reset() {
 	*x = SessionState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1791,7 @@ func (x *SessionState) String() string {
 func (*SessionState) ProtoMessage() {}
 
 func (x *SessionState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1804,7 @@ func (x *SessionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionState.ProtoReflect.Descriptor instead.
 func (*SessionState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SessionState) GetSessionId() uint64 {
@@ -1786,7 +1877,10 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rpid_namespace\x18\x02 \x01(\x04R\fpidNamespace\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\rR\x03pid\x12\x1f\n" +
 	"\vpidfd_inode\x18\x04 \x01(\x04R\n" +
-	"pidfdInode\"\xbe\b\n" +
+	"pidfdInode\"=\n" +
+	"\x04Host\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
+	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xe5\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1821,11 +1915,12 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\relection_move\x18Z \x01(\v2\x19.meridian.v1.ElectionMoveR\felectionMove\x12\x1b\n" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12>\n" +
 	"\rstream_action\x183 \x01(\x0e2\x19.meridian.v1.StreamActionR\fstreamAction\x122\n" +
-	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocessJ\x04\b\x13\x10\x14\"K\n" +
+	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocess\x12%\n" +
+	"\x04host\x18P \x01(\v2\x11.meridian.v1.HostR\x04hostJ\x04\b\x13\x10\x14\"K\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\x8f\b\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\xe3\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1856,7 +1951,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x13election_set_status\x18Z \x01(\v2\x1e.meridian.v1.ElectionSetStatusR\x11electionSetStatus\x12\x1b\n" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12/\n" +
 	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
-	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\"\x81\x02\n" +
+	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\x12'\n" +
+	"\x0fgateway_address\x18P \x01(\tR\x0egatewayAddress\x12)\n" +
+	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\"\x81\x02\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -1908,7 +2005,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"lock_count\x18\x05 \x01(\rR\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked*\xd3\x04\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked*\xf0\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -1927,7 +2024,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0fOPERATION_WATCH\x10\r\x12\x15\n" +
 	"\x11OPERATION_UNWATCH\x10\x0e\x12\x12\n" +
 	"\x0eOPERATION_PING\x10\x0f\x12\x13\n" +
-	"\x0fOPERATION_ADMIN\x10\x10\x12\x19\n" +
+	"\x0fOPERATION_ADMIN\x10\x10\x12\x1b\n" +
+	"\x17OPERATION_DESCRIBE_HOST\x10\x14\x12\x19\n" +
 	"\x15OPERATION_POLL_PREFIX\x10\x16\x12\x1f\n" +
 	"\x1bOPERATION_POLL_ELECTION_SET\x10\x11\x12\x1e\n" +
 	"\x1aOPERATION_GET_ELECTION_SET\x10Z\x12\x1b\n" +
@@ -1952,12 +2050,13 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x15STATUS_ALREADY_EXISTS\x10\n" +
 	"\x12\x1c\n" +
 	"\x18STATUS_PERMISSION_DENIED\x10\v\x12\x1e\n" +
-	"\x1aSTATUS_FAILED_PRECONDITION\x10\f*a\n" +
+	"\x1aSTATUS_FAILED_PRECONDITION\x10\f*u\n" +
 	"\x05Event\x12\x15\n" +
 	"\x11EVENT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rEVENT_GRANTED\x10\x01\x12\x10\n" +
 	"\fEVENT_RESYNC\x10\x02\x12\x1c\n" +
-	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b*i\n" +
+	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b\x12\x12\n" +
+	"\x0eEVENT_REDIRECT\x10P*i\n" +
 	"\bListKind\x12\x19\n" +
 	"\x15LIST_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fLIST_KIND_LOCKS\x10\x01\x12\x15\n" +
@@ -1977,7 +2076,7 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(Operation)(0),            // 0: meridian.v1.Operation
 	(StreamAction)(0),         // 1: meridian.v1.StreamAction
@@ -1987,53 +2086,55 @@ var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(*RequestFrame)(nil),      // 5: meridian.v1.RequestFrame
 	(*ResponseFrame)(nil),     // 6: meridian.v1.ResponseFrame
 	(*ProcessName)(nil),       // 7: meridian.v1.ProcessName
-	(*Request)(nil),           // 8: meridian.v1.Request
-	(*Attach)(nil),            // 9: meridian.v1.Attach
-	(*Response)(nil),          // 10: meridian.v1.Response
-	(*LockState)(nil),         // 11: meridian.v1.LockState
-	(*PrefixPoll)(nil),        // 12: meridian.v1.PrefixPoll
-	(*PrefixUpdate)(nil),      // 13: meridian.v1.PrefixUpdate
-	(*ListQuery)(nil),         // 14: meridian.v1.ListQuery
-	(*ListPage)(nil),          // 15: meridian.v1.ListPage
-	(*WaiterState)(nil),       // 16: meridian.v1.WaiterState
-	(*SessionState)(nil),      // 17: meridian.v1.SessionState
-	(*AdminRequest)(nil),      // 18: meridian.v1.AdminRequest
-	(*ElectionSetPoll)(nil),   // 19: meridian.v1.ElectionSetPoll
-	(*ElectionMove)(nil),      // 20: meridian.v1.ElectionMove
-	(*AdminResponse)(nil),     // 21: meridian.v1.AdminResponse
-	(*ElectionSetReply)(nil),  // 22: meridian.v1.ElectionSetReply
-	(*ElectionSetStatus)(nil), // 23: meridian.v1.ElectionSetStatus
+	(*Host)(nil),              // 8: meridian.v1.Host
+	(*Request)(nil),           // 9: meridian.v1.Request
+	(*Attach)(nil),            // 10: meridian.v1.Attach
+	(*Response)(nil),          // 11: meridian.v1.Response
+	(*LockState)(nil),         // 12: meridian.v1.LockState
+	(*PrefixPoll)(nil),        // 13: meridian.v1.PrefixPoll
+	(*PrefixUpdate)(nil),      // 14: meridian.v1.PrefixUpdate
+	(*ListQuery)(nil),         // 15: meridian.v1.ListQuery
+	(*ListPage)(nil),          // 16: meridian.v1.ListPage
+	(*WaiterState)(nil),       // 17: meridian.v1.WaiterState
+	(*SessionState)(nil),      // 18: meridian.v1.SessionState
+	(*AdminRequest)(nil),      // 19: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),   // 20: meridian.v1.ElectionSetPoll
+	(*ElectionMove)(nil),      // 21: meridian.v1.ElectionMove
+	(*AdminResponse)(nil),     // 22: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil),  // 23: meridian.v1.ElectionSetReply
+	(*ElectionSetStatus)(nil), // 24: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
-	8,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
-	10, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
+	9,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
+	11, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
 	0,  // 2: meridian.v1.Request.operation:type_name -> meridian.v1.Operation
-	9,  // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
-	14, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
-	18, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
-	12, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
-	19, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
-	20, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
+	10, // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
+	15, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
+	19, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
+	13, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
+	20, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
+	21, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
 	1,  // 9: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
 	7,  // 10: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
-	2,  // 11: meridian.v1.Response.status:type_name -> meridian.v1.Status
-	3,  // 12: meridian.v1.Response.event:type_name -> meridian.v1.Event
-	11, // 13: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	15, // 14: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	21, // 15: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	13, // 16: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
-	22, // 17: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
-	23, // 18: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
-	11, // 19: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
-	4,  // 20: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	11, // 21: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	16, // 22: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	17, // 23: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 11: meridian.v1.Request.host:type_name -> meridian.v1.Host
+	2,  // 12: meridian.v1.Response.status:type_name -> meridian.v1.Status
+	3,  // 13: meridian.v1.Response.event:type_name -> meridian.v1.Event
+	12, // 14: meridian.v1.Response.state:type_name -> meridian.v1.LockState
+	16, // 15: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	22, // 16: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	14, // 17: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
+	23, // 18: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	24, // 19: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
+	12, // 20: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
+	4,  // 21: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	12, // 22: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	17, // 23: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	18, // 24: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -2049,7 +2150,7 @@ func file_api_meridian_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_wire_proto_rawDesc), len(file_api_meridian_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -277,6 +277,8 @@ type Envelope struct {
 	//	*Envelope_WallClockQuery
 	//	*Envelope_WallClockReply
 	//	*Envelope_AdoptedView
+	//	*Envelope_GatewayReport
+	//	*Envelope_PlacementReport
 	//	*Envelope_RevocationList
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -574,6 +576,24 @@ func (x *Envelope) GetAdoptedView() *v1.Directory {
 	return nil
 }
 
+func (x *Envelope) GetGatewayReport() *GatewayReport {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_GatewayReport); ok {
+			return x.GatewayReport
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetPlacementReport() *PlacementReport {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_PlacementReport); ok {
+			return x.PlacementReport
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -676,6 +696,14 @@ type Envelope_AdoptedView struct {
 	AdoptedView *v1.Directory `protobuf:"bytes,45,opt,name=adopted_view,json=adoptedView,proto3,oneof"`
 }
 
+type Envelope_GatewayReport struct {
+	GatewayReport *GatewayReport `protobuf:"bytes,80,opt,name=gateway_report,json=gatewayReport,proto3,oneof"`
+}
+
+type Envelope_PlacementReport struct {
+	PlacementReport *PlacementReport `protobuf:"bytes,81,opt,name=placement_report,json=placementReport,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -724,6 +752,10 @@ func (*Envelope_WallClockQuery) isEnvelope_Body() {}
 func (*Envelope_WallClockReply) isEnvelope_Body() {}
 
 func (*Envelope_AdoptedView) isEnvelope_Body() {}
+
+func (*Envelope_GatewayReport) isEnvelope_Body() {}
+
+func (*Envelope_PlacementReport) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -2266,7 +2298,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\"\xc5\x0e\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a'internal/protocol/peerpb/steering.proto\"\xd9\x0f\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2303,7 +2335,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0frecovery_report\x18* \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
 	"\x10wall_clock_query\x18+ \x01(\v2\x1d.meridian.peer.WallClockQueryH\x00R\x0ewallClockQuery\x12I\n" +
 	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x12;\n" +
-	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedView\x12H\n" +
+	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedView\x12E\n" +
+	"\x0egateway_report\x18P \x01(\v2\x1c.meridian.peer.GatewayReportH\x00R\rgatewayReport\x12K\n" +
+	"\x10placement_report\x18Q \x01(\v2\x1e.meridian.peer.PlacementReportH\x00R\x0fplacementReport\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationListB\x06\n" +
 	"\x04body\"*\n" +
 	"\x0eRevocationList\x12\x18\n" +
@@ -2498,13 +2532,15 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*RecoveryReport)(nil),        // 29: meridian.peer.RecoveryReport
 	(*WallClockQuery)(nil),        // 30: meridian.peer.WallClockQuery
 	(*WallClockReply)(nil),        // 31: meridian.peer.WallClockReply
-	(*v1.LockState)(nil),          // 32: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 33: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 34: meridian.peer.Challenge
-	(v1.Policy)(0),                // 35: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 36: meridian.v1.GroupMembers
-	(*v1.AdminRequest)(nil),       // 37: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 38: meridian.v1.Response
+	(*GatewayReport)(nil),         // 32: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 33: meridian.peer.PlacementReport
+	(*v1.LockState)(nil),          // 34: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 35: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 36: meridian.peer.Challenge
+	(v1.Policy)(0),                // 37: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 38: meridian.v1.GroupMembers
+	(*v1.AdminRequest)(nil),       // 39: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 40: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	25, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -2532,29 +2568,31 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	30, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
 	31, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
 	27, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
-	5,  // 25: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	1,  // 26: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 27: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	9,  // 28: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	32, // 29: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	32, // 30: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	33, // 31: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	34, // 32: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	15, // 33: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	15, // 34: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	35, // 35: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	18, // 36: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	36, // 37: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	17, // 38: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	35, // 39: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 40: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	37, // 41: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	38, // 42: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	32, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	33, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	5,  // 27: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	1,  // 28: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 29: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	9,  // 30: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	34, // 31: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	34, // 32: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	35, // 33: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	36, // 34: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	15, // 35: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	15, // 36: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	37, // 37: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	18, // 38: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	38, // 39: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	17, // 40: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	37, // 41: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	3,  // 42: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	39, // 43: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	40, // 44: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2564,6 +2602,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	}
 	file_internal_protocol_peerpb_global_recovery_proto_init()
 	file_internal_protocol_peerpb_replication_proto_init()
+	file_internal_protocol_peerpb_steering_proto_init()
 	file_internal_protocol_peerpb_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*Envelope_Replication)(nil),
 		(*Envelope_Batch)(nil),
@@ -2587,6 +2626,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_WallClockQuery)(nil),
 		(*Envelope_WallClockReply)(nil),
 		(*Envelope_AdoptedView)(nil),
+		(*Envelope_GatewayReport)(nil),
+		(*Envelope_PlacementReport)(nil),
 		(*Envelope_RevocationList)(nil),
 	}
 	type x struct{}

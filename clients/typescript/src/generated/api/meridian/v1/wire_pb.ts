@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/wire.proto.
  */
 export const file_api_meridian_v1_wire: GenFile = /*@__PURE__*/
-  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIlcKC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQikQYKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJb3BlcmF0aW9uGAIgASgOMhYubWVyaWRpYW4udjEuT3BlcmF0aW9uEhEKCW5hbWVzcGFjZRgDIAEoCRIMCgRuYW1lGAQgASgJEhIKCnNlc3Npb25faWQYBSABKAYSEwoLaW5jYXJuYXRpb24YBiABKAQSEgoKYWNxdWlyZV9pZBgHIAEoBBINCgV0b2tlbhgIIAEoAxIMCgR3YWl0GAkgASgIEg0KBXZhbHVlGAogASgMEiMKBmF0dGFjaBgLIAEoCzITLm1lcmlkaWFuLnYxLkF0dGFjaBIYChBhZGRpdGlvbmFsX25hbWVzGAwgAygJEhMKC3Nlc3Npb25faWRzGA0gAygGEhQKDGluY2FybmF0aW9ucxgOIAMoBBIRCglzdWNjZXNzb3IYDyABKAkSEAoId2F0Y2hfaWQYECABKAQSJAoEbGlzdBgRIAEoCzIWLm1lcmlkaWFuLnYxLkxpc3RRdWVyeRIoCgVhZG1pbhgSIAEoCzIZLm1lcmlkaWFuLnYxLkFkbWluUmVxdWVzdBIsCgtwcmVmaXhfcG9sbBhGIAEoCzIXLm1lcmlkaWFuLnYxLlByZWZpeFBvbGwSFQoNZXhpc3Rpbmdfb25seRgUIAEoCBISCgpzaW5nbGVfdXNlGBUgASgIEhYKDnZhbHVlX3NlcXVlbmNlGBcgASgEEhkKEWxpc3RfY2FwYWJpbGl0aWVzGB4gASgIEjIKDGVsZWN0aW9uX3NldBgoIAEoCzIcLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UG9sbBIwCg1lbGVjdGlvbl9tb3ZlGFogASgLMhkubWVyaWRpYW4udjEuRWxlY3Rpb25Nb3ZlEhEKCXN0cmVhbV9pZBgyIAEoBBIwCg1zdHJlYW1fYWN0aW9uGDMgASgOMhkubWVyaWRpYW4udjEuU3RyZWFtQWN0aW9uEikKB3Byb2Nlc3MYNCABKAsyGC5tZXJpZGlhbi52MS5Qcm9jZXNzTmFtZUoECBMQFCI2CgZBdHRhY2gSDQoFbm9uY2UYASABKAYSDgoGdHRsX21zGAIgASgNEg0KBWxhYmVsGAMgASgJIuQFCghSZXNwb25zZRIKCgJpZBgBIAEoBBIjCgZzdGF0dXMYAiABKA4yEy5tZXJpZGlhbi52MS5TdGF0dXMSDQoFdG9rZW4YAyABKAMSEwoLaW5jYXJuYXRpb24YBCABKAQSEwoLdmFsaWRpdHlfbXMYBSABKA0SIQoFZXZlbnQYBiABKA4yEi5tZXJpZGlhbi52MS5FdmVudBISCgpzZXNzaW9uX2lkGAcgASgGEhIKCmFjcXVpcmVfaWQYCCABKAQSGgoSbm90aWZpY2F0aW9uX2NvdW50GAkgASgEEhAKCHJlbmV3YWxzGAogAygEEiUKBXN0YXRlGAsgASgLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEg8KB21lc3NhZ2UYDCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYDSABKA0SIwoEcGFnZRgOIAEoCzIVLm1lcmlkaWFuLnYxLkxpc3RQYWdlEikKBWFkbWluGA8gASgLMhoubWVyaWRpYW4udjEuQWRtaW5SZXNwb25zZRIwCg1wcmVmaXhfdXBkYXRlGEYgASgLMhkubWVyaWRpYW4udjEuUHJlZml4VXBkYXRlEg0KBXN0YWxlGGQgASgIEhcKD2xhc3RfcmVxdWVzdF9pZBgQIAEoBBIRCglyZWR1bmRhbnQYESABKAgSFQoNc2Vzc2lvbnNfbG9zdBgSIAEoCBIUCgxjYXBhYmlsaXRpZXMYHiADKAkSMwoMZWxlY3Rpb25fc2V0GCggASgLMh0ubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRSZXBseRI7ChNlbGVjdGlvbl9zZXRfc3RhdHVzGFogASgLMh4ubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRTdGF0dXMSEQoJc3RyZWFtX2lkGDIgASgEEhsKE3N0cmVhbV9hY2tub3dsZWRnZWQYMyABKAgSGQoRc3RyZWFtX2xvY2FsX2Nvc3QYNCABKAQirwEKCUxvY2tTdGF0ZRIMCgRuYW1lGAEgASgJEgwKBGhlbGQYAiABKAgSDQoFdG9rZW4YAyABKAMSDQoFdmFsdWUYBCABKAwSEgoKc2Vzc2lvbl9pZBgFIAEoBhINCgVsYWJlbBgGIAEoCRIUCgx3YWl0ZXJfY291bnQYByABKA0SDgoGcmVnaW9uGAggASgJEhAKCHJldmlzaW9uGAkgASgDEg0KBXN0YWxlGGQgASgIIiwKClByZWZpeFBvbGwSDgoGcHJlZml4GAEgASgJEg4KBmN1cnNvchgCIAEoCSKJAQoMUHJlZml4VXBkYXRlEg8KB3Jlc3RhcnQYASABKAgSJQoFbG9ja3MYAiADKAsyFi5tZXJpZGlhbi52MS5Mb2NrU3RhdGUSEAoIY29tcGxldGUYAyABKAgSEAoIcmV2aXNpb24YBCABKAMSDgoGY3Vyc29yGAUgASgJEg0KBXN0YWxlGGQgASgIIoABCglMaXN0UXVlcnkSIwoEa2luZBgBIAEoDjIVLm1lcmlkaWFuLnYxLkxpc3RLaW5kEg4KBnByZWZpeBgCIAEoCRIRCglwYWdlX3NpemUYAyABKA0SEgoKcGFnZV90b2tlbhgEIAEoCRIXCg9jYW5kaWRhdGVfbGFiZWwYBSABKAkiogEKCExpc3RQYWdlEiUKBWxvY2tzGAEgAygLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEikKB3dhaXRlcnMYAiADKAsyGC5tZXJpZGlhbi52MS5XYWl0ZXJTdGF0ZRIrCghzZXNzaW9ucxgDIAMoCzIZLm1lcmlkaWFuLnYxLlNlc3Npb25TdGF0ZRIXCg9uZXh0X3BhZ2VfdG9rZW4YBCABKAkiUAoLV2FpdGVyU3RhdGUSDAoEbmFtZRgBIAEoCRISCgpzZXNzaW9uX2lkGAIgASgGEg0KBWxhYmVsGAMgASgJEhAKCHJldmlzaW9uGAQgASgDIqkBCgxTZXNzaW9uU3RhdGUSEgoKc2Vzc2lvbl9pZBgBIAEoBhINCgVsYWJlbBgCIAEoCRIOCgZ0dGxfbXMYAyABKA0SFQoNZXhwaXJlc19pbl9tcxgEIAEoDRISCgpsb2NrX2NvdW50GAUgASgNEhQKDHdhaXRlcl9jb3VudBgGIAEoDRIUCgxkaXNjb25uZWN0ZWQYByABKAgSDwoHcmV2b2tlZBgIIAEoCCrTBAoJT3BlcmF0aW9uEhkKFU9QRVJBVElPTl9VTlNQRUNJRklFRBAAEhUKEU9QRVJBVElPTl9BQ1FVSVJFEAESFQoRT1BFUkFUSU9OX1JFTEVBU0UQAhIUChBPUEVSQVRJT05fQ0FOQ0VMEAMSFgoST1BFUkFUSU9OX1BST0NMQUlNEAQSGgoWT1BFUkFUSU9OX09QRU5fU0VTU0lPThAFEhsKF09QRVJBVElPTl9DTE9TRV9TRVNTSU9OEAYSGwoXT1BFUkFUSU9OX0ZPUkNFX1JFTEVBU0UQBxIYChRPUEVSQVRJT05fRElTQ09OTkVDVBAIEhMKD09QRVJBVElPTl9SRU5FVxAJEhEKDU9QRVJBVElPTl9HRVQQChIcChhPUEVSQVRJT05fVkFMSURBVEVfVE9LRU4QCxISCg5PUEVSQVRJT05fTElTVBAMEhMKD09QRVJBVElPTl9XQVRDSBANEhUKEU9QRVJBVElPTl9VTldBVENIEA4SEgoOT1BFUkFUSU9OX1BJTkcQDxITCg9PUEVSQVRJT05fQURNSU4QEBIZChVPUEVSQVRJT05fUE9MTF9QUkVGSVgQFhIfChtPUEVSQVRJT05fUE9MTF9FTEVDVElPTl9TRVQQERIeChpPUEVSQVRJT05fR0VUX0VMRUNUSU9OX1NFVBBaEhsKF09QRVJBVElPTl9NT1ZFX0VMRUNUSU9OEFsSGwoXT1BFUkFUSU9OX1NFTEVDVF9TVFJFQU0QEhIaChZPUEVSQVRJT05fQklORF9TRVNTSU9OEBMqZQoMU3RyZWFtQWN0aW9uEh0KGVNUUkVBTV9BQ1RJT05fVU5TUEVDSUZJRUQQABIdChlTVFJFQU1fQUNUSU9OX0FDS05PV0xFREdFEAESFwoTU1RSRUFNX0FDVElPTl9DTE9TRRACKsMCCgZTdGF0dXMSDQoJU1RBVFVTX09LEAASEQoNU1RBVFVTX1FVRVVFRBABEhEKDVNUQVRVU19MT0NLRUQQAhITCg9TVEFUVVNfTk9UX0hFTEQQAxIaChZTVEFUVVNfU0VTU0lPTl9FWFBJUkVEEAQSEAoMU1RBVFVTX1JFVFJZEAUSFgoSU1RBVFVTX1VOQVZBSUxBQkxFEAYSHQoZU1RBVFVTX1JFU09VUkNFX0VYSEFVU1RFRBAHEhsKF1NUQVRVU19JTlZBTElEX0FSR1VNRU5UEAgSFAoQU1RBVFVTX05PVF9GT1VORBAJEhkKFVNUQVRVU19BTFJFQURZX0VYSVNUUxAKEhwKGFNUQVRVU19QRVJNSVNTSU9OX0RFTklFRBALEh4KGlNUQVRVU19GQUlMRURfUFJFQ09ORElUSU9OEAwqYQoFRXZlbnQSFQoRRVZFTlRfVU5TUEVDSUZJRUQQABIRCg1FVkVOVF9HUkFOVEVEEAESEAoMRVZFTlRfUkVTWU5DEAISHAoYRVZFTlRfQVNTSUdOTUVOVF9DSEFOR0VEEAgqaQoITGlzdEtpbmQSGQoVTElTVF9LSU5EX1VOU1BFQ0lGSUVEEAASEwoPTElTVF9LSU5EX0xPQ0tTEAESFQoRTElTVF9LSU5EX1dBSVRFUlMQAhIWChJMSVNUX0tJTkRfU0VTU0lPTlMQA0I7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
+  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIlcKC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQiKgoESG9zdBIKCgJpZBgBIAEoCRIWCg5kaWFsZWRfYWRkcmVzcxgCIAEoCSKyBgoHUmVxdWVzdBIKCgJpZBgBIAEoBBIpCglvcGVyYXRpb24YAiABKA4yFi5tZXJpZGlhbi52MS5PcGVyYXRpb24SEQoJbmFtZXNwYWNlGAMgASgJEgwKBG5hbWUYBCABKAkSEgoKc2Vzc2lvbl9pZBgFIAEoBhITCgtpbmNhcm5hdGlvbhgGIAEoBBISCgphY3F1aXJlX2lkGAcgASgEEg0KBXRva2VuGAggASgDEgwKBHdhaXQYCSABKAgSDQoFdmFsdWUYCiABKAwSIwoGYXR0YWNoGAsgASgLMhMubWVyaWRpYW4udjEuQXR0YWNoEhgKEGFkZGl0aW9uYWxfbmFtZXMYDCADKAkSEwoLc2Vzc2lvbl9pZHMYDSADKAYSFAoMaW5jYXJuYXRpb25zGA4gAygEEhEKCXN1Y2Nlc3NvchgPIAEoCRIQCgh3YXRjaF9pZBgQIAEoBBIkCgRsaXN0GBEgASgLMhYubWVyaWRpYW4udjEuTGlzdFF1ZXJ5EigKBWFkbWluGBIgASgLMhkubWVyaWRpYW4udjEuQWRtaW5SZXF1ZXN0EiwKC3ByZWZpeF9wb2xsGEYgASgLMhcubWVyaWRpYW4udjEuUHJlZml4UG9sbBIVCg1leGlzdGluZ19vbmx5GBQgASgIEhIKCnNpbmdsZV91c2UYFSABKAgSFgoOdmFsdWVfc2VxdWVuY2UYFyABKAQSGQoRbGlzdF9jYXBhYmlsaXRpZXMYHiABKAgSMgoMZWxlY3Rpb25fc2V0GCggASgLMhwubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRQb2xsEjAKDWVsZWN0aW9uX21vdmUYWiABKAsyGS5tZXJpZGlhbi52MS5FbGVjdGlvbk1vdmUSEQoJc3RyZWFtX2lkGDIgASgEEjAKDXN0cmVhbV9hY3Rpb24YMyABKA4yGS5tZXJpZGlhbi52MS5TdHJlYW1BY3Rpb24SKQoHcHJvY2Vzcxg0IAEoCzIYLm1lcmlkaWFuLnYxLlByb2Nlc3NOYW1lEh8KBGhvc3QYUCABKAsyES5tZXJpZGlhbi52MS5Ib3N0SgQIExAUIjYKBkF0dGFjaBINCgVub25jZRgBIAEoBhIOCgZ0dGxfbXMYAiABKA0SDQoFbGFiZWwYAyABKAkilwYKCFJlc3BvbnNlEgoKAmlkGAEgASgEEiMKBnN0YXR1cxgCIAEoDjITLm1lcmlkaWFuLnYxLlN0YXR1cxINCgV0b2tlbhgDIAEoAxITCgtpbmNhcm5hdGlvbhgEIAEoBBITCgt2YWxpZGl0eV9tcxgFIAEoDRIhCgVldmVudBgGIAEoDjISLm1lcmlkaWFuLnYxLkV2ZW50EhIKCnNlc3Npb25faWQYByABKAYSEgoKYWNxdWlyZV9pZBgIIAEoBBIaChJub3RpZmljYXRpb25fY291bnQYCSABKAQSEAoIcmVuZXdhbHMYCiADKAQSJQoFc3RhdGUYCyABKAsyFi5tZXJpZGlhbi52MS5Mb2NrU3RhdGUSDwoHbWVzc2FnZRgMIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgNIAEoDRIjCgRwYWdlGA4gASgLMhUubWVyaWRpYW4udjEuTGlzdFBhZ2USKQoFYWRtaW4YDyABKAsyGi5tZXJpZGlhbi52MS5BZG1pblJlc3BvbnNlEjAKDXByZWZpeF91cGRhdGUYRiABKAsyGS5tZXJpZGlhbi52MS5QcmVmaXhVcGRhdGUSDQoFc3RhbGUYZCABKAgSFwoPbGFzdF9yZXF1ZXN0X2lkGBAgASgEEhEKCXJlZHVuZGFudBgRIAEoCBIVCg1zZXNzaW9uc19sb3N0GBIgASgIEhQKDGNhcGFiaWxpdGllcxgeIAMoCRIzCgxlbGVjdGlvbl9zZXQYKCABKAsyHS5tZXJpZGlhbi52MS5FbGVjdGlvblNldFJlcGx5EjsKE2VsZWN0aW9uX3NldF9zdGF0dXMYWiABKAsyHi5tZXJpZGlhbi52MS5FbGVjdGlvblNldFN0YXR1cxIRCglzdHJlYW1faWQYMiABKAQSGwoTc3RyZWFtX2Fja25vd2xlZGdlZBgzIAEoCBIZChFzdHJlYW1fbG9jYWxfY29zdBg0IAEoBBIXCg9nYXRld2F5X2FkZHJlc3MYUCABKAkSGAoQZ2F0ZXdheV9kZWdyYWRlZBhRIAEoCCKvAQoJTG9ja1N0YXRlEgwKBG5hbWUYASABKAkSDAoEaGVsZBgCIAEoCBINCgV0b2tlbhgDIAEoAxINCgV2YWx1ZRgEIAEoDBISCgpzZXNzaW9uX2lkGAUgASgGEg0KBWxhYmVsGAYgASgJEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIOCgZyZWdpb24YCCABKAkSEAoIcmV2aXNpb24YCSABKAMSDQoFc3RhbGUYZCABKAgiLAoKUHJlZml4UG9sbBIOCgZwcmVmaXgYASABKAkSDgoGY3Vyc29yGAIgASgJIokBCgxQcmVmaXhVcGRhdGUSDwoHcmVzdGFydBgBIAEoCBIlCgVsb2NrcxgCIAMoCzIWLm1lcmlkaWFuLnYxLkxvY2tTdGF0ZRIQCghjb21wbGV0ZRgDIAEoCBIQCghyZXZpc2lvbhgEIAEoAxIOCgZjdXJzb3IYBSABKAkSDQoFc3RhbGUYZCABKAgigAEKCUxpc3RRdWVyeRIjCgRraW5kGAEgASgOMhUubWVyaWRpYW4udjEuTGlzdEtpbmQSDgoGcHJlZml4GAIgASgJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJEhcKD2NhbmRpZGF0ZV9sYWJlbBgFIAEoCSKiAQoITGlzdFBhZ2USJQoFbG9ja3MYASADKAsyFi5tZXJpZGlhbi52MS5Mb2NrU3RhdGUSKQoHd2FpdGVycxgCIAMoCzIYLm1lcmlkaWFuLnYxLldhaXRlclN0YXRlEisKCHNlc3Npb25zGAMgAygLMhkubWVyaWRpYW4udjEuU2Vzc2lvblN0YXRlEhcKD25leHRfcGFnZV90b2tlbhgEIAEoCSJQCgtXYWl0ZXJTdGF0ZRIMCgRuYW1lGAEgASgJEhIKCnNlc3Npb25faWQYAiABKAYSDQoFbGFiZWwYAyABKAkSEAoIcmV2aXNpb24YBCABKAMiqQEKDFNlc3Npb25TdGF0ZRISCgpzZXNzaW9uX2lkGAEgASgGEg0KBWxhYmVsGAIgASgJEg4KBnR0bF9tcxgDIAEoDRIVCg1leHBpcmVzX2luX21zGAQgASgNEhIKCmxvY2tfY291bnQYBSABKA0SFAoMd2FpdGVyX2NvdW50GAYgASgNEhQKDGRpc2Nvbm5lY3RlZBgHIAEoCBIPCgdyZXZva2VkGAggASgIKvAECglPcGVyYXRpb24SGQoVT1BFUkFUSU9OX1VOU1BFQ0lGSUVEEAASFQoRT1BFUkFUSU9OX0FDUVVJUkUQARIVChFPUEVSQVRJT05fUkVMRUFTRRACEhQKEE9QRVJBVElPTl9DQU5DRUwQAxIWChJPUEVSQVRJT05fUFJPQ0xBSU0QBBIaChZPUEVSQVRJT05fT1BFTl9TRVNTSU9OEAUSGwoXT1BFUkFUSU9OX0NMT1NFX1NFU1NJT04QBhIbChdPUEVSQVRJT05fRk9SQ0VfUkVMRUFTRRAHEhgKFE9QRVJBVElPTl9ESVNDT05ORUNUEAgSEwoPT1BFUkFUSU9OX1JFTkVXEAkSEQoNT1BFUkFUSU9OX0dFVBAKEhwKGE9QRVJBVElPTl9WQUxJREFURV9UT0tFThALEhIKDk9QRVJBVElPTl9MSVNUEAwSEwoPT1BFUkFUSU9OX1dBVENIEA0SFQoRT1BFUkFUSU9OX1VOV0FUQ0gQDhISCg5PUEVSQVRJT05fUElORxAPEhMKD09QRVJBVElPTl9BRE1JThAQEhsKF09QRVJBVElPTl9ERVNDUklCRV9IT1NUEBQSGQoVT1BFUkFUSU9OX1BPTExfUFJFRklYEBYSHwobT1BFUkFUSU9OX1BPTExfRUxFQ1RJT05fU0VUEBESHgoaT1BFUkFUSU9OX0dFVF9FTEVDVElPTl9TRVQQWhIbChdPUEVSQVRJT05fTU9WRV9FTEVDVElPThBbEhsKF09QRVJBVElPTl9TRUxFQ1RfU1RSRUFNEBISGgoWT1BFUkFUSU9OX0JJTkRfU0VTU0lPThATKmUKDFN0cmVhbUFjdGlvbhIdChlTVFJFQU1fQUNUSU9OX1VOU1BFQ0lGSUVEEAASHQoZU1RSRUFNX0FDVElPTl9BQ0tOT1dMRURHRRABEhcKE1NUUkVBTV9BQ1RJT05fQ0xPU0UQAirDAgoGU3RhdHVzEg0KCVNUQVRVU19PSxAAEhEKDVNUQVRVU19RVUVVRUQQARIRCg1TVEFUVVNfTE9DS0VEEAISEwoPU1RBVFVTX05PVF9IRUxEEAMSGgoWU1RBVFVTX1NFU1NJT05fRVhQSVJFRBAEEhAKDFNUQVRVU19SRVRSWRAFEhYKElNUQVRVU19VTkFWQUlMQUJMRRAGEh0KGVNUQVRVU19SRVNPVVJDRV9FWEhBVVNURUQQBxIbChdTVEFUVVNfSU5WQUxJRF9BUkdVTUVOVBAIEhQKEFNUQVRVU19OT1RfRk9VTkQQCRIZChVTVEFUVVNfQUxSRUFEWV9FWElTVFMQChIcChhTVEFUVVNfUEVSTUlTU0lPTl9ERU5JRUQQCxIeChpTVEFUVVNfRkFJTEVEX1BSRUNPTkRJVElPThAMKnUKBUV2ZW50EhUKEUVWRU5UX1VOU1BFQ0lGSUVEEAASEQoNRVZFTlRfR1JBTlRFRBABEhAKDEVWRU5UX1JFU1lOQxACEhwKGEVWRU5UX0FTU0lHTk1FTlRfQ0hBTkdFRBAIEhIKDkVWRU5UX1JFRElSRUNUEFAqaQoITGlzdEtpbmQSGQoVTElTVF9LSU5EX1VOU1BFQ0lGSUVEEAASEwoPTElTVF9LSU5EX0xPQ0tTEAESFQoRTElTVF9LSU5EX1dBSVRFUlMQAhIWChJMSVNUX0tJTkRfU0VTU0lPTlMQA0I7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
 
 /**
  * RequestFrame is the payload of a frame from a client to a gateway.
@@ -96,6 +96,35 @@ export type ProcessName = Message<"meridian.v1.ProcessName"> & {
  */
 export const ProcessNameSchema: GenMessage<ProcessName> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_wire, 2);
+
+/**
+ * Host describes the client's end of one connection.
+ *
+ * @generated from message meridian.v1.Host
+ */
+export type Host = Message<"meridian.v1.Host"> & {
+  /**
+   * The same for all clients of one machine. At most 128 bytes.
+   *
+   * @generated from field: string id = 1;
+   */
+  id: string;
+
+  /**
+   * The remote address of the client's socket, as IP:PORT or [IP]:PORT. Unless that is the
+   * gateway's own, there is a proxy between them, and no EVENT_REDIRECT has an address.
+   *
+   * @generated from field: string dialed_address = 2;
+   */
+  dialedAddress: string;
+};
+
+/**
+ * Describes the message meridian.v1.Host.
+ * Use `create(HostSchema)` to create a new message.
+ */
+export const HostSchema: GenMessage<Host> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_wire, 3);
 
 /**
  * Request is flat so that servers decode it without allocating.
@@ -274,6 +303,11 @@ export type Request = Message<"meridian.v1.Request"> & {
    * @generated from field: meridian.v1.ProcessName process = 52;
    */
   process?: ProcessName | undefined;
+
+  /**
+   * @generated from field: meridian.v1.Host host = 80;
+   */
+  host?: Host | undefined;
 };
 
 /**
@@ -281,7 +315,7 @@ export type Request = Message<"meridian.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 3);
+  messageDesc(file_api_meridian_v1_wire, 4);
 
 /**
  * Attach creates a session's attachment to a namespace if it does not exist.
@@ -314,7 +348,7 @@ export type Attach = Message<"meridian.v1.Attach"> & {
  * Use `create(AttachSchema)` to create a new message.
  */
 export const AttachSchema: GenMessage<Attach> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 4);
+  messageDesc(file_api_meridian_v1_wire, 5);
 
 /**
  * Response answers the request id, or carries an event if id is 0.
@@ -483,6 +517,20 @@ export type Response = Message<"meridian.v1.Response"> & {
    * @generated from field: uint64 stream_local_cost = 52;
    */
   streamLocalCost: bigint;
+
+  /**
+   * EVENT_REDIRECT: a gateway of the same region, as HOST:PORT.
+   *
+   * @generated from field: string gateway_address = 80;
+   */
+  gatewayAddress: string;
+
+  /**
+   * PING: this gateway is slow or cut off, so the client should prefer any other.
+   *
+   * @generated from field: bool gateway_degraded = 81;
+   */
+  gatewayDegraded: boolean;
 };
 
 /**
@@ -490,7 +538,7 @@ export type Response = Message<"meridian.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 5);
+  messageDesc(file_api_meridian_v1_wire, 6);
 
 /**
  * LockState describes a lock or an election.
@@ -561,7 +609,7 @@ export type LockState = Message<"meridian.v1.LockState"> & {
  * Use `create(LockStateSchema)` to create a new message.
  */
 export const LockStateSchema: GenMessage<LockState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 6);
+  messageDesc(file_api_meridian_v1_wire, 7);
 
 /**
  * @generated from message meridian.v1.PrefixPoll
@@ -587,7 +635,7 @@ export type PrefixPoll = Message<"meridian.v1.PrefixPoll"> & {
  * Use `create(PrefixPollSchema)` to create a new message.
  */
 export const PrefixPollSchema: GenMessage<PrefixPoll> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 7);
+  messageDesc(file_api_meridian_v1_wire, 8);
 
 /**
  * PrefixUpdate is one step of a client's table of the held locks under a prefix.
@@ -645,7 +693,7 @@ export type PrefixUpdate = Message<"meridian.v1.PrefixUpdate"> & {
  * Use `create(PrefixUpdateSchema)` to create a new message.
  */
 export const PrefixUpdateSchema: GenMessage<PrefixUpdate> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 8);
+  messageDesc(file_api_meridian_v1_wire, 9);
 
 /**
  * @generated from message meridian.v1.ListQuery
@@ -689,7 +737,7 @@ export type ListQuery = Message<"meridian.v1.ListQuery"> & {
  * Use `create(ListQuerySchema)` to create a new message.
  */
 export const ListQuerySchema: GenMessage<ListQuery> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 9);
+  messageDesc(file_api_meridian_v1_wire, 10);
 
 /**
  * ListPage is unordered, and may be empty without being the last. An item that
@@ -727,7 +775,7 @@ export type ListPage = Message<"meridian.v1.ListPage"> & {
  * Use `create(ListPageSchema)` to create a new message.
  */
 export const ListPageSchema: GenMessage<ListPage> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 10);
+  messageDesc(file_api_meridian_v1_wire, 11);
 
 /**
  * @generated from message meridian.v1.WaiterState
@@ -761,7 +809,7 @@ export type WaiterState = Message<"meridian.v1.WaiterState"> & {
  * Use `create(WaiterStateSchema)` to create a new message.
  */
 export const WaiterStateSchema: GenMessage<WaiterState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 11);
+  messageDesc(file_api_meridian_v1_wire, 12);
 
 /**
  * @generated from message meridian.v1.SessionState
@@ -817,7 +865,7 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
  * Use `create(SessionStateSchema)` to create a new message.
  */
 export const SessionStateSchema: GenMessage<SessionState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 12);
+  messageDesc(file_api_meridian_v1_wire, 13);
 
 /**
  * @generated from enum meridian.v1.Operation
@@ -944,6 +992,13 @@ export enum Operation {
    * @generated from enum value: OPERATION_ADMIN = 16;
    */
   ADMIN = 16,
+
+  /**
+   * Names the client's machine in host, and lets the gateway send EVENT_REDIRECT. Has no response.
+   *
+   * @generated from enum value: OPERATION_DESCRIBE_HOST = 20;
+   */
+  DESCRIBE_HOST = 20,
 
   /**
    * Answers with the prefix_update that follows prefix_poll.cursor, as soon as there
@@ -1145,6 +1200,14 @@ export enum Event {
    * @generated from enum value: EVENT_ASSIGNMENT_CHANGED = 8;
    */
   ASSIGNMENT_CHANGED = 8,
+
+  /**
+   * The client should move to gateway_address, or if that is empty to any other gateway.
+   * This connection keeps working meanwhile.
+   *
+   * @generated from enum value: EVENT_REDIRECT = 80;
+   */
+  REDIRECT = 80,
 }
 
 /**
