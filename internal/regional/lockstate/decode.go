@@ -221,5 +221,6 @@ func (t *Table) loadEnd(encoded *statepb.TableEnd) error {
 		indexes, isQueued[index] = append(indexes, index), true
 	}
 	t.revision, t.urgentSessions, t.remainingSessions = protocol.Token(encoded.Revision), slices.Clip(indexes[:urgentCount]), indexes[urgentCount:]
+	t.rebuildTentativeWaiters()
 	return nil
 }

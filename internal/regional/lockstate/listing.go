@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -35,7 +36,7 @@ func (t *Table) listRecords(c *call) {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
 		page.Locks, next = t.scanHeldLocks(uint32(start), query, c.Region)
 	case meridianv1.ListKind_LIST_KIND_WAITERS:
-		page.Waiters, next = scanPage(t.waiters.pages, uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
+		page.Waiters, next = scanPage(t.getVisibleWaiters(), uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
 			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
 			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
 				return nil, false
@@ -48,10 +49,11 @@ func (t *Table) listRecords(c *call) {
 			if record.hasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
 				return nil, false
 			}
+			tentativeCount := uint32(len(t.listTentativeGrants(index)))
 			return &meridianv1.SessionState{
 				SessionId: record.id, Label: label, TtlMs: record.ttlMilliseconds,
 				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
-				LockCount:   record.lockCount, WaiterCount: record.waiterCount,
+				LockCount:   record.lockCount - tentativeCount, WaiterCount: record.waiterCount + tentativeCount,
 				Disconnected: record.isDisconnected, Revoked: record.isRevoked,
 			}, true
 		})
@@ -85,8 +87,7 @@ func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
 	if lockIndex == 0 {
 		return nil
 	}
-	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
-		record := t.waiters.get(index)
+	for record := range t.iterateVisibleQueue(lockIndex) {
 		if owner := t.sessions.get(record.session); !owner.hasEnded && equalsBytes(t.cells.pages, owner.label, label) {
 			return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
 		}
@@ -94,9 +95,14 @@ func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
 	return nil
 }
 
+type scannable[Record comparable] interface {
+	iterate(start, end slot[Record]) iter.Seq2[slot[Record], *Record]
+	getCapacity() slot[Record]
+}
+
 // scanPage returns the matching items from start, and the next slot or 0.
 func scanPage[Record comparable, Item protocol.Message](
-	records pages[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
+	records scannable[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
 ) (items []Item, next uint32) {
 	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
 	size, end := 0, start+protocol.MaxScannedRecords

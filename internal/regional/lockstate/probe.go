@@ -45,9 +45,10 @@ func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 	}
 }
 
+// canProbe also accepts a session that has no route, as after a move. Its gateway has asked
+// for a renewal, which answers the probe, so a client that stays silent is not alive.
 func (t *Table) canProbe(waiterIndex waiterSlot) bool {
-	known := &t.presences[t.waiters.get(waiterIndex).session]
-	return known.probeDeadline == 0 && known.route.Gateway != 0 && t.isEligible(waiterIndex)
+	return t.presences[t.waiters.get(waiterIndex).session].probeDeadline == 0 && t.isEligible(waiterIndex)
 }
 
 func (t *Table) probeNextWaiters(lockIndex lockSlot, context *Context) {

@@ -36,6 +36,7 @@ func (t *rules) releaseLock(index lockSlot) {
 		invariant.Failf("released lock %q has token %d, which must be from 1 to the revision %d", t.getLockName(index), record.token, t.revision)
 	}
 	t.advanceRevision()
+	t.removeTentativeWaiter(index)
 	t.clearHolder(index)
 	t.unsettledLocks = append(t.unsettledLocks, index)
 }
@@ -101,10 +102,13 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 	var key waiterKey
 	for _, sibling := range siblings {
 		record := t.waiters.edit(sibling)
-		value := record.value
+		value, revision := record.value, record.revision
 		key, record.value = record.waiterKey, 0
 		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
+		if t.sessions.get(key.session).isStale {
+			t.addTentativeWaiter(&waiter{waiterKey: key, revision: revision})
+		}
 		t.grantLock(key, value)
 	}
 	owner := t.sessions.edit(key.session)

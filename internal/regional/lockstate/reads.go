@@ -53,7 +53,9 @@ func (t *Table) describeSlot(index lockSlot, name, region string) *meridianv1.Lo
 		return state
 	}
 	record := t.locks.get(index)
-	state.WaiterCount = record.waiterCount
+	if state.WaiterCount = record.waiterCount; t.isTentative(index) {
+		state.WaiterCount++
+	}
 	if record.holder == 0 || t.sessions.get(record.holder).hasEnded || t.isTentative(index) {
 		return state
 	}

@@ -19,6 +19,7 @@ type rules struct {
 	revision protocol.Token
 	// Each ended session passes through urgentSessions, then remainingSessions.
 	urgentSessions, remainingSessions []sessionSlot
+	tentative                         tentativeWaiters
 
 	// These are empty between commands.
 	unsettledLocks []lockSlot

@@ -14,6 +14,7 @@ package lockstate
 //     those from firstTentativeToken on. Guard WITHDRAW_TENTATIVE.
 //   - Nobody else sees it either, so it takes effect only when it becomes final. A watch
 //     skips it, and a get or a try is answered with RETRY. Guard TENTATIVE_HIDDEN.
+//     Listings and counts show it as a waiter (tentative_waiters.go).
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -32,9 +33,8 @@ func (t *rules) isTentative(index lockSlot) bool {
 	return holder.firstTentativeToken != 0 && record.token >= holder.firstTentativeToken && !holder.hasEnded
 }
 
-// takeTentativeGrants returns a session's tentative grants, which are final unless the caller releases them.
-func (t *rules) takeTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlot) {
-	holder := t.sessions.edit(sessionIndex)
+func (t *rules) listTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlot) {
+	holder := t.sessions.get(sessionIndex)
 	if holder.firstTentativeToken == 0 {
 		return nil
 	}
@@ -45,7 +45,16 @@ func (t *rules) takeTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlo
 			}
 		}
 	}
-	holder.firstTentativeToken = 0
+	return indexes
+}
+
+// takeTentativeGrants returns a session's tentative grants, which are final unless the caller releases them.
+func (t *rules) takeTentativeGrants(sessionIndex sessionSlot) []lockSlot {
+	indexes := t.listTentativeGrants(sessionIndex)
+	for _, index := range indexes {
+		t.removeTentativeWaiter(index)
+	}
+	t.sessions.edit(sessionIndex).firstTentativeToken = 0
 	return indexes
 }
 
