@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newAgentCommand(),
 		newInitCommand(),
 		newDevCommand(),
+		newTestServerCommand(),
 		newCertsCommand(),
 		newVersionCommand(),
 		newLockCommand(),

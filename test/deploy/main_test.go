@@ -1,5 +1,5 @@
 // Package deploy tests what operators run, with the real third-party programs: the
-// files under deploy/, and the status page in a browser.
+// files under deploy/, the test server, and the status page in a browser.
 package deploy
 
 import (

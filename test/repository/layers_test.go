@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"internal/server/httpapi"},
 	{"internal/devcluster/wanproxy", "internal/server"},
 	{"internal/devcluster"},
+	{"client/meridiantest", "internal/testserver"},
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
 	{"examples/...", "test/..."},
