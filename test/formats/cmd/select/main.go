@@ -1,0 +1,51 @@
+// Command select reduces the recordings of record.sh to fixtures. It keeps the smallest
+// transition with each feature, and prints the stored fields that no transition sets.
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cinderholt/meridian/test/formats"
+)
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: select RECORDING_DIRECTORY OUTPUT_DIRECTORY")
+	}
+	if err := os.MkdirAll(os.Args[2], 0o750); err != nil {
+		log.Fatal(err)
+	}
+	for name, decode := range map[string]decoder{"regional": decodeRegional, "global": decodeGlobal} {
+		if err := selectTransitions(filepath.Join(os.Args[1], name), filepath.Join(os.Args[2], name+".gz"), decode); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func selectTransitions(recordingPath, fixturePath string, decode decoder) error {
+	recording, err := os.ReadFile(recordingPath)
+	if err != nil {
+		return err
+	}
+	transitions, err := formats.DecodeTransitions(recording)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(transitions, func(a, b *formats.Transition) int {
+		return cmp.Compare(len(a.Entry)+len(a.After), len(b.Entry)+len(b.After))
+	})
+	covered := newCoverage()
+	var selected []*formats.Transition
+	for _, transition := range transitions {
+		if covered.addTransition(decode(transition)) {
+			selected = append(selected, transition)
+		}
+	}
+	fmt.Printf("%s: %d of %d transitions; fields that are never set: %s\n", fixturePath, len(selected), len(transitions), covered.listUnsetFields())
+	return formats.WriteFixture(fixturePath, selected)
+}

@@ -1,0 +1,109 @@
+package formats
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/cinderholt/meridian/internal/cli/backup"
+	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+const divergenceMessage = "the release gives another state for the entry {%v}; gate the new rule on a new format version"
+
+func checkFixtures(t *testing.T, tier string, check func(*testing.T, *Transition)) {
+	t.Parallel()
+	releases, err := filepath.Glob("testdata/releases/*")
+	require.NoError(t, err)
+	require.NotEmpty(t, releases)
+	for _, release := range releases {
+		t.Run(filepath.Base(release), func(t *testing.T) {
+			transitions, err := ReadFixture(filepath.Join(release, tier+".gz"))
+			require.NoError(t, err)
+			require.NotEmpty(t, transitions)
+			for _, transition := range transitions {
+				check(t, transition)
+			}
+		})
+	}
+}
+
+func formatRecords(t *testing.T, snapshot []byte) (text string) {
+	for item, rest, err := protocol.CutItem(snapshot); err == nil; item, rest, err = protocol.CutItem(rest) {
+		record := &statepb.Record{}
+		require.NoError(t, record.UnmarshalVT(item))
+		text += prototext.Format(record)
+	}
+	return text
+}
+
+func TestRegionalEntriesGiveTheReleasedStates(t *testing.T) {
+	checkFixtures(t, "regional", func(t *testing.T, transition *Transition) {
+		var decoder lockstate.SnapshotDecoder
+		_, err := decoder.Write(transition.Before)
+		require.NoError(t, err)
+		state, err := decoder.FinishState(0)
+		require.NoError(t, err)
+		require.NoError(t, state.Apply(&lockstate.Context{GetGatewayID: func(string) lockstate.GatewayID { return 1 }}, transition.Entry))
+		var after bytes.Buffer
+		require.NoError(t, state.CaptureSnapshot()(&after))
+		if !bytes.Equal(transition.After, after.Bytes()) {
+			entry := &statepb.Entry{}
+			require.NoError(t, entry.UnmarshalVT(transition.Entry))
+			require.Equal(t, formatRecords(t, transition.After), formatRecords(t, after.Bytes()), divergenceMessage, entry)
+		}
+		require.Equal(t, transition.After, after.Bytes())
+	})
+}
+
+func TestGlobalEntriesGiveTheReleasedStates(t *testing.T) {
+	checkFixtures(t, "global", func(t *testing.T, transition *Transition) {
+		command, err := delegation.DecodeCommand(transition.Entry)
+		require.NoError(t, err)
+		index, _ := binary.Uvarint(transition.Index)
+		state := decodeGlobalState(t, transition.Before).Apply(index, command).State
+		after, err := delegation.EncodeState(state)
+		require.NoError(t, err)
+		if !bytes.Equal(transition.After, after) {
+			require.Equal(t, prototext.Format(decodeGlobalState(t, transition.After)), prototext.Format(state), divergenceMessage, command)
+		}
+		require.Equal(t, transition.After, after)
+	})
+}
+
+func decodeGlobalState(t *testing.T, snapshot []byte) *delegation.State {
+	state, err := delegation.DecodeState(snapshot)
+	require.NoError(t, err)
+	return state
+}
+
+var creationTime = regexp.MustCompile(`"created_at": "[^"]*"`)
+
+func resetCreationTime(file []byte) []byte {
+	return creationTime.ReplaceAll(file, []byte(`"created_at": "2026-01-01T00:00:00Z"`))
+}
+
+func TestBackupsMatchTheReleasedFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.json")
+	checkFixtures(t, "global", func(t *testing.T, transition *Transition) {
+		released, expected := resetCreationTime(transition.Backup), decodeGlobalState(t, transition.After).Directory
+		require.NoError(t, os.WriteFile(path, released, 0o600))
+		actual, err := backup.Read(path)
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(actual), "read {%v}, expected {%v}", actual, expected)
+
+		require.NoError(t, backup.Write(path, expected))
+		written, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.JSONEq(t, string(released), string(resetCreationTime(written)))
+	})
+}

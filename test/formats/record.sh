@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Usage: test/formats/record.sh COMMIT
+# Writes the fixtures of the release COMMIT to testdata/releases/COMMIT. See docs/format-fixtures.md.
+set -euo pipefail
+commit=${1:?usage: record.sh COMMIT}
+formats=$(cd "$(dirname "$0")" && pwd)
+export RECORDING_DIRECTORY=$(mktemp -d)
+trap 'rm -rf "$RECORDING_DIRECTORY"' EXIT
+
+git -C "$formats/../.." archive --prefix source/ "$commit" | tar -x -C "$RECORDING_DIRECTORY"
+cd "$RECORDING_DIRECTORY/source"
+find_package() { find ./internal -type d -name "$1"; }
+backup_package=$(go list "$(find_package backup)")
+
+# Usage: install_hooks PACKAGE HOOK...
+install_hooks() {
+	local directory=$(find_package "$1")
+	sed -i 's/^func (s \*State) Apply(/func (s *State) applyUnrecorded(/' "$directory/state.go"
+	for hook in "$@" recording; do
+		sed "s|HOOKED_PACKAGE|$1|; s|BACKUP_PACKAGE|$backup_package|" "$formats/testdata/hooks/$hook.go.txt" >"$directory/hook_$hook.go"
+	done
+}
+install_hooks delegation
+if [[ -e $(find_package lockstate)/snapshot_decoder.go ]]; then
+	install_hooks lockstate restore_streamed
+else
+	install_hooks lockstate restore_whole
+fi
+
+# The hooks allocate, which fails the tests that count allocations.
+go test -count 1 -skip Alloc "$(find_package lockstate)" "$(find_package delegation)"
+go run ./test/simulation/cmd/simulate -count 60
+go run ./test/simulation/cmd/simulate -scenario directed
+
+cd "$formats"
+go run ./cmd/select "$RECORDING_DIRECTORY" "testdata/releases/$commit"
