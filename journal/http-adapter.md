@@ -161,3 +161,11 @@ lock after another copy had returned `ABORTED`.
 The hash was removed because of what it trades. Every released caller that acquires and releases one lock in a loop without IDs would have
 stopped at the upgrade, with certainty, to prevent a rare orphan that one field prevents too. The same holds for a `Proclaim` that returns
 to an earlier value, and for a `ForceRelease` without a token. `Proclaim` keeps its new `sequence`, which takes a lock record from 80 to 88 bytes.
+
+## The numbers became required
+
+Deprecation left the wrong answer in place: a copy of an `Acquire` without an ID that arrived after the `Release` took the lock again, and the
+shortest call was the unsafe one. The table above has no design that accepts such calls safely. Of the two that are safe, the content hash fails
+a loop in its second round, in production, while a required field fails the first call, in development, with the correction in the message.
+So the three numbers are required (`TestCallWithoutItsNumberHasNoEffect`). The previous release accepts them, so callers can change before the upgrade.
+That also deleted the gateway's own cancellation, its background retries and the read that told an own grant from another's.

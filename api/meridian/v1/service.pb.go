@@ -383,7 +383,7 @@ type AcquireRequest struct {
 	// gateway renews the session while the call waits.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	Value  []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	// Identifies the acquisition within its session. Always set it, from a counter:
+	// Identifies the acquisition within its session. Required. Take it from a counter:
 	// a session records its latest 1,024 ranges of consecutive IDs.
 	//
 	// The acquisition outlives the call: repeating the request, at any gateway, keeps
@@ -391,10 +391,6 @@ type AcquireRequest struct {
 	// fails with DEADLINE_EXCEEDED. The caller must repeat it or call Cancel. Once the
 	// acquisition was aborted, canceled or released, a call with its ID fails with
 	// CANCELED.
-	//
-	// 0 is deprecated, because each copy of the request is then a new acquisition.
-	// The gateway chooses an ID, and cancels the acquisition if the call fails, times
-	// out or is abandoned.
 	AcquireId     uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -758,9 +754,9 @@ type ProclaimRequest struct {
 	Lock    string                 `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	Token   int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	Value   []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	// Orders the calls of one grant. Always set it, from a counter. A call whose sequence
+	// Orders the calls of one grant, from 1. Required. A call whose sequence
 	// does not exceed all earlier ones has no effect, and fails with FAILED_PRECONDITION
-	// if the lock has another value. 0 is deprecated, and always takes effect.
+	// if the lock has another value.
 	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1089,7 +1085,7 @@ func (x *ListRequest) GetPageToken() string {
 type ForceReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	// The holder's, from Get. 0 selects the current holder, and is deprecated.
+	// The holder's, from Get. Required.
 	Token         int64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,7 +1,6 @@
 package rpcadapter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -29,9 +28,10 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	if wait > maxWait {
 		return nil, newArgumentError("wait_ms (%d) must not exceed %d", call.WaitMs, maxWait.Milliseconds())
 	}
-	request.AcquireId, request.Wait, request.Value = cmp.Or(call.AcquireId, generateID()), wait > 0, call.Value
-	// With the caller's ID, a call at any gateway can end the acquisition first.
-	request.SingleUse = call.AcquireId != 0
+	if call.AcquireId == 0 {
+		return nil, newMissingNumberError("acquire_id", "number the session's acquisitions 1, 2, 3 and so on")
+	}
+	request.AcquireId, request.SingleUse, request.Wait, request.Value = call.AcquireId, true, wait > 0, call.Value
 
 	caller := getCaller(ctx)
 	ctx, interrupt := context.WithCancelCause(ctx)
@@ -40,43 +40,14 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	if err != nil {
 		return nil, err
 	}
+	defer caller.acquisitions.removeAcquisition(started)
+	// A failed call cancels nothing: the caller may have repeated it elsewhere and be using the grant.
 	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed}, wait)
-
-	// Only an ID that the caller does not know may be canceled. With its own ID,
-	// the caller may have repeated the call elsewhere and be using the grant,
-	// which a CANCEL would release.
-	if err != nil && call.AcquireId == 0 && getStatus(err) != meridianv1.Status_STATUS_LOCKED {
-		if cancelErr := s.cancelAbandoned(caller.identity, started, request); cancelErr != nil && errors.Is(err, errWaitElapsed) {
-			return nil, cancelErr
-		}
-	} else {
-		caller.acquisitions.removeAcquisition(started)
-	}
-	switch {
-	case call.AcquireId == 0 && errors.Is(err, errWaitElapsed):
-		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId),
-			newStatusError(meridianv1.Status_STATUS_LOCKED, "lock %q was not granted within wait_ms (%d)", call.Lock, call.WaitMs))
-	case call.AcquireId == 0 && getStatus(err) == meridianv1.Status_STATUS_LOCKED:
-		return nil, cmp.Or(checkNoOwnGrant(ctx, call.Lock, request.SessionId), err)
-	case errors.Is(err, errWaitElapsed):
+	if errors.Is(err, errWaitElapsed) {
 		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
 			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
 	}
 	return grant, err
-}
-
-// checkNoOwnGrant fails unless it can confirm that the session does not hold lock.
-//
-// A call without acquire_id may be the copy of one whose response was lost, so its
-// caller must not conclude that the holder is someone else. It may equally be
-// another thread's call, so it must not get the grant.
-func checkNoOwnGrant(ctx context.Context, lock string, sessionID uint64) error {
-	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_GET, lock, 0)
-	if state := response.GetState(); state.GetHeld() && state.SessionId == sessionID {
-		return newStatusError(meridianv1.Status_STATUS_ALREADY_EXISTS,
-			"lock is taken by this session, with token %d; set acquire_id, so that a resent Acquire returns its grant", state.Token)
-	}
-	return err
 }
 
 // waiter follows one acquisition through the queue.
@@ -112,7 +83,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
-			w.request.ExistingOnly = w.request.SingleUse
+			w.request.ExistingOnly = true
 		}
 		if err := w.waitForChange(ctx, err != nil); err != nil {
 			return nil, err

@@ -7,13 +7,13 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-// maxAcquisitionsPerNamespace bounds an identity's Acquire calls and pending
-// cancellations. An unreachable namespace cannot use the share of another.
+// maxAcquisitionsPerNamespace bounds an identity's Acquire calls.
+// An unreachable namespace cannot use the share of another.
 const maxAcquisitionsPerNamespace = 32768
 
 type acquisitionKey struct{ sessionID, acquireID uint64 }
 
-// acquisition is an Acquire call in progress, or its pending cancellation.
+// acquisition is an Acquire call in progress.
 type acquisition struct {
 	key       acquisitionKey
 	namespace string

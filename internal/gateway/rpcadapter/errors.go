@@ -81,3 +81,9 @@ func isTransient(err error) bool {
 
 // getContextError returns UNAVAILABLE if the cause of ctx is gateway.ErrClosed.
 func getContextError(ctx context.Context) error { return convertGatewayError(context.Cause(ctx)) }
+
+// newMissingNumberError rejects a call that omits field, without which a delayed copy
+// of the call is indistinguishable from a new one.
+func newMissingNumberError(field, correction string) error {
+	return newArgumentError("%s must be set and not 0, so that a delayed copy of the call has no effect: %s", field, correction)
+}

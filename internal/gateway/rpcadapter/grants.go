@@ -23,6 +23,9 @@ func (*Service) Proclaim(ctx context.Context, call *meridianv1.ProclaimRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if call.Sequence == 0 {
+		return nil, newMissingNumberError("sequence", "number the grant's Proclaim calls 1, 2, 3 and so on")
+	}
 	request.Token, request.Value, request.ValueSequence = call.Token, call.Value, call.Sequence
 	_, err = getCaller(ctx).sessions.execute(ctx, request)
 	return &meridianv1.ProclaimResponse{}, err

@@ -21,19 +21,11 @@ func (*Service) ValidateToken(ctx context.Context, call *meridianv1.ValidateToke
 }
 
 // ForceRelease implements LockService.
-func (s *Service) ForceRelease(ctx context.Context, call *meridianv1.ForceReleaseRequest) (*meridianv1.LockState, error) {
-	token := call.Token
-	if token == 0 {
-		// Without a token, a retransmission could revoke the next holder.
-		holder, err := s.Get(ctx, &meridianv1.GetRequest{Lock: call.Lock})
-		if err != nil {
-			return nil, err
-		}
-		if token = holder.GetToken(); token == 0 {
-			return nil, newStatusError(meridianv1.Status_STATUS_NOT_HELD, "lock %q is not held", call.Lock)
-		}
+func (*Service) ForceRelease(ctx context.Context, call *meridianv1.ForceReleaseRequest) (*meridianv1.LockState, error) {
+	if call.Token == 0 {
+		return nil, newMissingNumberError("token", "pass the holder's token from Get")
 	}
-	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock, token)
+	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock, call.Token)
 	return response.GetState(), err
 }
 

@@ -2,7 +2,6 @@ package httpapi_test
 
 import (
 	"context"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -19,33 +18,26 @@ func TestAbandonedWaitLeavesNoGrant(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	holder := c.connect("worker", 0)
-	session := holder.openSession("waiter")
 	for _, waiter := range []*caller{c.connect("worker", 1), c.connect("worker", 1).useJSON()} {
-		release := holder.holdLock()
-		_, err := waiter.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: 20})
-		requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
-		require.Zero(t, holder.getState().WaiterCount)
-
+		release, session := holder.holdLock(), holder.openSession("waiter")
 		ctx, cancel := context.WithCancel(t.Context())
-		waiter.startWait(ctx, session, 0)
+		waiter.startWait(ctx, session, 1)
 		holder.waitForWaiterCount(1)
 		cancel()
-		holder.waitForWaiterCount(0)
+		waiter.cancelAcquisition(session, 1)
+		require.Zero(t, holder.getState().WaiterCount)
 		holder.releaseLock(release)
 		require.False(t, holder.getState().Held)
 	}
 }
 
-func TestWaitAndCancellationOutlastOutage(t *testing.T) {
+func TestWaitOutlastsOutage(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	api := c.connect("worker", 0)
 	release, session := api.holdLock(), api.openSession("waiter")
-	ctx, cancel := context.WithCancel(t.Context())
-	api.startWait(ctx, session, 0)
+	awaitGrant := api.startWait(t.Context(), session, 1)
 	api.waitForWaiterCount(1)
-	awaitGrant := api.startWait(t.Context(), session, 0)
-	api.waitForWaiterCount(2)
 
 	isAvailable := func() bool {
 		_, err := api.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
@@ -54,7 +46,6 @@ func TestWaitAndCancellationOutlastOutage(t *testing.T) {
 	c.stopNode(1)
 	c.stopNode(2)
 	require.False(t, isAvailable())
-	cancel()
 	c.startNode(1)
 	c.startNode(2)
 	polltest.WaitUntil(t, testTimeout, isAvailable)
@@ -64,30 +55,6 @@ func TestWaitAndCancellationOutlastOutage(t *testing.T) {
 	grant, err := awaitGrant()
 	require.NoError(t, err)
 	require.Equal(t, api.getState().Token, grant.Token)
-}
-
-func TestTimeoutThatRacesWithGrantHasDefiniteOutcome(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	holder, waiter := c.connect("worker", 0), c.connect("worker", 1)
-	session, random := waiter.openSession("waiter"), rand.New(rand.NewPCG(1, 2))
-	for range 50 {
-		release, delay := holder.holdLock(), time.Duration(2000+random.IntN(5000))*time.Microsecond
-		var releaser errgroup.Group
-		releaser.Go(func() error {
-			time.Sleep(delay)
-			_, err := holder.Release(t.Context(), release)
-			return err
-		})
-		grant, err := waiter.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: 5})
-		require.NoError(t, releaser.Wait())
-		require.Equal(t, grant.GetToken(), holder.getState().Token)
-		if err == nil {
-			waiter.releaseLock(&meridianv1.ReleaseRequest{Session: session, Lock: lockPath, Token: grant.Token})
-		} else {
-			requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
-		}
-	}
 }
 
 func TestAcquireIDKeepsQueuePositionAcrossGateways(t *testing.T) {
@@ -136,18 +103,16 @@ func TestCancelAtAnotherGatewayEndsWaitingCall(t *testing.T) {
 	require.False(t, first.getState().Held)
 }
 
-func TestStoppingGatewayCancelsOnlyAcquisitionsWithGeneratedIDs(t *testing.T) {
+func TestStoppingGatewayKeepsAcquisitionsQueued(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	holder, waiter := c.connect("worker", 0), c.connect("worker", 1)
 	holder.holdLock()
 	session := waiter.openSession("waiter")
-	awaitGenerated, awaitChosen := waiter.startWait(t.Context(), session, 0), waiter.startWait(t.Context(), session, 7)
-	holder.waitForWaiterCount(2)
+	awaitGrant := waiter.startWait(t.Context(), session, 7)
+	holder.waitForWaiterCount(1)
 	c.stopNode(1)
-	_, err := awaitGenerated()
-	requireStatus(t, err, connect.CodeUnavailable, meridianv1.Status_STATUS_UNAVAILABLE)
-	_, err = awaitChosen()
+	_, err := awaitGrant()
 	requireStatus(t, err, connect.CodeUnavailable, meridianv1.Status_STATUS_UNAVAILABLE)
 	require.EqualValues(t, 1, holder.getState().WaiterCount)
 }
@@ -157,15 +122,16 @@ func TestWaitSurvivesOtherCallsOfItsSession(t *testing.T) {
 	c := startCluster(t)
 	holder, waiter := c.connect("worker", 0), c.connect("worker", 1)
 	release, session := holder.holdLock(), waiter.openSession("first")
-	awaitGrant := waiter.startWait(t.Context(), session, 0)
+	awaitGrant := waiter.startWait(t.Context(), session, 1)
 	holder.waitForWaiterCount(1)
-	holder.startWait(t.Context(), holder.openSession("second"), 0)
+	holder.startWait(t.Context(), holder.openSession("second"), 1)
 
 	// Over HTTP/1.1, abandoning a call closes its connection.
 	ctx, cancel := context.WithCancel(t.Context())
-	c.connect("worker", 1).useJSON().startWait(ctx, session, 0)
+	c.connect("worker", 1).useJSON().startWait(ctx, session, 2)
 	holder.waitForWaiterCount(3)
 	cancel()
+	waiter.cancelAcquisition(session, 2)
 	holder.waitForWaiterCount(2)
 
 	// This renewal directs EVENT_GRANTED to the wrong gateway.
@@ -187,7 +153,7 @@ func TestLongWaitAndWatch(t *testing.T) {
 	var verifiers []func()
 	for i, waiter := range []*caller{c.connect("operator", 1), c.connect("operator", 1).useJSON()} {
 		session := waiter.openSessionWithTTL("waiter", clock.ToMilliseconds(ttl))
-		awaitGrant := waiter.startWait(t.Context(), session, 0)
+		awaitGrant := waiter.startWait(t.Context(), session, 1)
 		holder.waitForWaiterCount(uint32(i + 1))
 		stream, err := waiter.Watch(t.Context(), &meridianv1.WatchRequest{Lock: lockPath})
 		require.NoError(t, err)
@@ -220,8 +186,9 @@ func TestOneSessionAtSeveralGatewaysExcludesItself(t *testing.T) {
 	for i := range 9 {
 		contender := c.connect("worker", i%voterIndex)
 		contenders.Go(func() error {
-			for range 3 {
-				grant, err := contender.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: longWaitMs})
+			for round := range 3 {
+				request := &meridianv1.AcquireRequest{Session: session, Lock: lockPath, WaitMs: longWaitMs, AcquireId: uint64(3*i + round + 1)}
+				grant, err := contender.Acquire(t.Context(), request)
 				if err != nil {
 					return err
 				}

@@ -42,12 +42,12 @@ func TestElectionLifecycle(t *testing.T) {
 
 	release := api.holdLock()
 	require.Equal(t, release.Token, receiveState().Token)
-	_, err = api.Proclaim(ctx, &meridianv1.ProclaimRequest{Session: release.Session, Lock: lockPath, Token: release.Token, Value: []byte("address")})
+	_, err = api.Proclaim(ctx, &meridianv1.ProclaimRequest{Session: release.Session, Lock: lockPath, Token: release.Token, Value: []byte("address"), Sequence: 1})
 	require.NoError(t, err)
 	require.Equal(t, "address", string(receiveState().Value))
 
 	successor := api.openSession("successor")
-	_, err = api.Acquire(ctx, &meridianv1.AcquireRequest{Session: successor, Lock: "orders/free", AdditionalLocks: []string{lockPath}})
+	_, err = api.Acquire(ctx, &meridianv1.AcquireRequest{Session: successor, Lock: "orders/free", AdditionalLocks: []string{lockPath}, AcquireId: 2})
 	requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
 	page, err := api.List(ctx, &meridianv1.ListRequest{Namespace: "orders"})
 	require.NoError(t, err)
@@ -56,7 +56,7 @@ func TestElectionLifecycle(t *testing.T) {
 	release.Successor = "successor"
 	_, err = api.Release(ctx, release)
 	requireStatus(t, err, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
-	awaitGrant := api.startWait(ctx, successor, 0)
+	awaitGrant := api.startWait(ctx, successor, 1)
 	api.waitForWaiterCount(1)
 	api.releaseLock(release)
 	grant, err := awaitGrant()
@@ -86,12 +86,12 @@ func TestJSON(t *testing.T) {
 		pattern      string
 	}{
 		{"Get", `{"lock": "orders/book"}`, 200, `"held": ?false`},
-		{"Acquire", acquire(`"lock": "orders/book"`), 200, `"token": ?"\d+", ?"validity_ms": ?\d+`},
-		{"Acquire", acquire(`"lock": "orders/book"`), 409, `lock is taken`},
+		{"Acquire", acquire(`"lock": "orders/book", "acquire_id": 1`), 200, `"token": ?"\d+", ?"validity_ms": ?\d+`},
+		{"Acquire", acquire(`"lock": "orders/book", "acquire_id": 2`), 409, `lock is taken`},
 		{"Acquire", acquire(`"lock": "orders/book", "wait": 5`), 400, `unknown field`},
 		{"Acquire", acquire(`"lock": "orders/book", "wait_ms": 3600001`), 400, `wait_ms \(3600001\)`},
 		{"Acquire", acquire(`"lock": "payroll/book"`), 400, `session's namespace`},
-		{"Acquire", acquire(`"lock": "orders/a", "value": "` + strings.Repeat("A", 8000) + `"`), 400, `value`},
+		{"Acquire", acquire(`"lock": "orders/a", "acquire_id": 3, "value": "` + strings.Repeat("A", 8000) + `"`), 400, `value`},
 		{"Acquire", acquire(`"lock": "` + strings.Repeat("A", protocol.MaxFrameSize) + `"`), 429, `larger than`},
 		{"Cancel", acquire(`"lock": "orders/book"`), 400, `acquire_id`},
 		{"CloseSession", `{"session": "` + session[:len(session)-2] + `"}`, 400, `handle from OpenSession`},
@@ -123,7 +123,7 @@ func TestRightsLimitsAndAuditLogApply(t *testing.T) {
 	}
 	requireDenial(worker.Release(ctx, release))
 	requireDenial(worker.OpenSession(ctx, &meridianv1.OpenSessionRequest{Namespace: "payroll"}))
-	requireDenial(worker.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath}))
+	requireDenial(worker.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath, Token: release.Token}))
 	requireDenial(c.connect("unlisted", 0).Get(ctx, &meridianv1.GetRequest{Lock: lockPath}))
 
 	anonymous := c.connect("operator", 0)
@@ -131,7 +131,7 @@ func TestRightsLimitsAndAuditLogApply(t *testing.T) {
 	_, err := anonymous.Get(ctx, &meridianv1.GetRequest{Lock: lockPath})
 	require.Error(t, err)
 
-	holder, err := operator.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath})
+	holder, err := operator.ForceRelease(ctx, &meridianv1.ForceReleaseRequest{Lock: lockPath, Token: release.Token})
 	require.NoError(t, err)
 	require.Equal(t, release.Token, holder.Token)
 	audit, err := os.ReadFile(filepath.Join(c.config.Nodes[0].DataDirectory, "audit.log"))
@@ -171,7 +171,7 @@ func TestRequestIDAtLimitAffectsOnlyItsSession(t *testing.T) {
 	_, releaseErr := api.Release(t.Context(), release)
 
 	for gatewayIndex, lock := range []string{"orders/first", "orders/second"} {
-		_, err := c.connect("worker", gatewayIndex).Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: lock})
+		_, err := c.connect("worker", gatewayIndex).Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("unaffected"), Lock: lock, AcquireId: 1})
 		require.NoError(t, err)
 	}
 	requireStatus(t, releaseErr, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)

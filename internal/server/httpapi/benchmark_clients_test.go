@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -53,9 +54,10 @@ type lockAPI interface {
 
 func newHTTPClient(c *cluster, api lockAPI) benchmarkClient {
 	ctx, session := c.t.Context(), c.connect("worker", 0).openSession("")
+	var lastAcquireID atomic.Uint64
 	return benchmarkClient{
 		acquireLock: func(path string, value []byte, waits bool) (int64, func() error, error) {
-			request := &meridianv1.AcquireRequest{Session: session, Lock: path, Value: value}
+			request := &meridianv1.AcquireRequest{Session: session, Lock: path, Value: value, AcquireId: lastAcquireID.Add(1)}
 			if waits {
 				request.WaitMs = longWaitMs
 			}

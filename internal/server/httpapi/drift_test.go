@@ -23,13 +23,13 @@ func TestOwnerWaitsForTheHighestClockDrift(t *testing.T) {
 	c.startNode(voterIndex)
 
 	api := c.connect("worker", 0)
-	successor := api.openSession("successor")
 	// The first sessions can expire before the voter has sent the owner a message.
 	polltest.WaitUntil(t, testTimeout, func() bool {
+		successor := api.openSession("successor")
 		session, sentAt := api.openSessionWithTTL("unrenewed", clock.ToMilliseconds(ttl)), time.Now()
 		_, err := api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, AcquireId: 1})
 		require.NoError(t, err)
-		grant, err := api.startWait(t.Context(), successor, 0)()
+		grant, err := api.startWait(t.Context(), successor, 1)()
 		require.NoError(t, err)
 		defer api.releaseLock(&meridianv1.ReleaseRequest{Session: successor, Lock: lockPath, Token: grant.Token})
 		return time.Since(sentAt) >= drift.Stretch(ttl)

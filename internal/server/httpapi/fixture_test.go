@@ -177,7 +177,7 @@ func (c *caller) openSessionWithTTL(label string, ttlMs uint32) string {
 // holdLock acquires lockPath in a new session, and returns the request that releases it.
 func (c *caller) holdLock() *meridianv1.ReleaseRequest {
 	session := c.openSession("holder")
-	grant, err := c.Acquire(c.t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath})
+	grant, err := c.Acquire(c.t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath, AcquireId: 1})
 	require.NoError(c.t, err)
 	return &meridianv1.ReleaseRequest{Session: session, Lock: lockPath, Token: grant.Token}
 }

@@ -18,7 +18,9 @@ func TestPageEscapesTextAndAppliesRights(t *testing.T) {
 	const markup = `"><em>text</em>`
 	c := startCluster(t)
 	worker := c.connect("worker", 0)
-	_, err := worker.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: worker.openSession(markup), Lock: "orders/" + markup, Value: []byte(markup)})
+	_, err := worker.Acquire(t.Context(), &meridianv1.AcquireRequest{
+		Session: worker.openSession(markup), Lock: "orders/" + markup, Value: []byte(markup), AcquireId: 1,
+	})
 	require.NoError(t, err)
 
 	status, body := worker.sendRequest("/?lock="+url.QueryEscape("orders/"+markup), "")

@@ -23,7 +23,7 @@ func TestWaitingCallsShareRenewals(t *testing.T) {
 	}
 	api.holdLock()
 	for range waiterCount {
-		api.startWait(t.Context(), api.openSessionWithTTL("waiter", uint32(ttl.Milliseconds())), 0)
+		api.startWait(t.Context(), api.openSessionWithTTL("waiter", uint32(ttl.Milliseconds())), 1)
 	}
 	api.waitForWaiterCount(waiterCount)
 	start, initialCount := time.Now(), countRequests()

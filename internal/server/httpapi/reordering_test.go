@@ -124,18 +124,13 @@ func TestResentAcquireReportsTheGrant(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	first, second := c.connect("worker", 0), c.connect("worker", 1).useJSON()
-	for _, request := range []*meridianv1.AcquireRequest{{AcquireId: 1}, {AcquireId: 1, WaitMs: 5}, {}, {WaitMs: 5}} {
+	for _, request := range []*meridianv1.AcquireRequest{{AcquireId: 1}, {AcquireId: 1, WaitMs: 5}} {
 		request.Session, request.Lock = first.openSession("resent"), lockPath
 		lost, err := first.Acquire(t.Context(), request)
 		require.NoError(t, err)
 		grant, err := second.Acquire(t.Context(), request)
-		if request.AcquireId != 0 {
-			require.NoError(t, err)
-			require.Equal(t, lost.Token, grant.Token)
-		} else {
-			requireStatus(t, err, connect.CodeAlreadyExists, meridianv1.Status_STATUS_ALREADY_EXISTS)
-			require.ErrorContains(t, err, fmt.Sprint(lost.Token))
-		}
+		require.NoError(t, err)
+		require.Equal(t, lost.Token, grant.Token)
 		first.releaseLock(&meridianv1.ReleaseRequest{Session: request.Session, Lock: lockPath, Token: lost.Token})
 		require.False(t, first.getState().Held)
 	}
@@ -158,4 +153,31 @@ func TestDelayedCopyOfProclaimHasNoEffect(t *testing.T) {
 	err := proclaimValue(second, 0)
 	require.Equal(t, []byte{1}, first.getState().Value)
 	requireStatus(t, err, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+}
+
+// Each of these calls has the same bytes as a delayed copy of an earlier one.
+func TestCallWithoutItsNumberHasNoEffect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	for _, api := range []*caller{c.connect("operator", 0), c.connect("operator", 1).useJSON()} {
+		requireRejection := func(err error, field string) {
+			requireStatus(t, err, connect.CodeInvalidArgument, meridianv1.Status_STATUS_INVALID_ARGUMENT)
+			require.ErrorContains(t, err, field+" must be set")
+		}
+		grant := api.holdLock()
+		_, err := api.Proclaim(t.Context(), &meridianv1.ProclaimRequest{Session: grant.Session, Lock: lockPath, Token: grant.Token, Value: []byte("stale")})
+		requireRejection(err, "sequence")
+		require.Empty(t, api.getState().Value)
+
+		_, err = api.ForceRelease(t.Context(), &meridianv1.ForceReleaseRequest{Lock: lockPath})
+		requireRejection(err, "token")
+		renewed, err := api.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{grant.Session}})
+		require.NoError(t, err)
+		require.False(t, renewed.Renewals[0].Expired)
+
+		api.releaseLock(grant)
+		_, err = api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: grant.Session, Lock: lockPath})
+		requireRejection(err, "acquire_id")
+		require.False(t, api.getState().Held)
+	}
 }
