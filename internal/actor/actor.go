@@ -42,7 +42,7 @@ type Environment interface {
 	Random() *rand.Rand
 	// Now reads the clock. The result is never cached.
 	Now() clock.Instant
-	// Send sets From and FromRole, and delivers envelope at best effort. It
+	// Send sets From, FromRole and FromGroup, and delivers envelope at best effort. It
 	// takes ownership of envelope; the body may be shared but not modified.
 	Send(envelope *peerpb.Envelope)
 	// RunInBackground calls work, which may block on the disk, on another

@@ -21,7 +21,9 @@ const maxMailboxLength = 1 << 16
 
 // LoopOptions connects a Loop to its node.
 type LoopOptions struct {
-	Role   meridianv1.Role
+	Role meridianv1.Role
+	// Group is empty unless the actor is a replica.
+	Group  string
 	Node   string
 	Config func() *config.Config
 	Logger *slog.Logger
@@ -172,7 +174,7 @@ func (l *Loop) runPass() {
 	}
 }
 
-// Node implements Environment. A node's own entry changes only with a restart.
+// Node implements Environment. Only Config has the current AdditionalGroups.
 func (l *Loop) Node() *config.Node { return l.node }
 
 // Config implements Environment.
@@ -195,7 +197,7 @@ func (l *Loop) Send(envelope *peerpb.Envelope) {
 	if l.failed {
 		return
 	}
-	envelope.From, envelope.FromRole = l.options.Node, l.options.Role
+	SetSender(envelope, l.options.Node, l.options.Role, l.options.Group)
 	l.options.Send(envelope)
 }
 

@@ -68,6 +68,9 @@ type Node struct {
 	Region string `toml:"region,omitempty"`
 	// Group makes the node a replica of that regional group.
 	Group string `toml:"group,omitempty"`
+	// AdditionalGroups makes it a replica of each of those groups too. Unlike the other
+	// fields, it may change while the node runs.
+	AdditionalGroups []string `toml:"additional_groups,omitempty"`
 	// Voter makes the node a member of the global group. It is set for witnesses.
 	Voter   bool `toml:"voter,omitempty"`
 	Witness bool `toml:"witness,omitempty"`
@@ -83,6 +86,22 @@ type Node struct {
 
 // IsGateway reports whether the node accepts clients.
 func (n *Node) IsGateway() bool { return n.ClientAddress != "" }
+
+// IsReplica reports whether the node has a replica of any regional group.
+func (n *Node) IsReplica() bool { return n.Group != "" || len(n.AdditionalGroups) > 0 }
+
+// HostsGroup reports whether the node has a replica of group.
+func (n *Node) HostsGroup(group string) bool {
+	return group != "" && n.Group == group || slices.Contains(n.AdditionalGroups, group)
+}
+
+// ListGroups returns the regional groups of which the node has a replica.
+func (n *Node) ListGroups() []string {
+	if n.Group == "" {
+		return slices.Clone(n.AdditionalGroups)
+	}
+	return append([]string{n.Group}, n.AdditionalGroups...)
+}
 
 // Namespace describes an initial namespace.
 type Namespace struct {
@@ -143,7 +162,7 @@ func (c *Config) SelectNodes(matches func(*Node) bool) []string {
 
 // ListReplicas returns the names of the replicas of group, in file order.
 func (c *Config) ListReplicas(group string) []string {
-	return c.SelectNodes(func(node *Node) bool { return node.Group == group })
+	return c.SelectNodes(func(node *Node) bool { return node.HostsGroup(group) })
 }
 
 // ListVoters returns the names of the voters and witnesses, in file order.

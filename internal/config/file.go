@@ -161,8 +161,10 @@ func assignNamespaces(tables []namespaceTable, groupsByRegion map[string][]strin
 func (c *Config) listGroupsByRegion() map[string][]string {
 	groups := map[string][]string{}
 	for _, node := range c.Nodes {
-		if node.Group != "" && !slices.Contains(groups[node.Region], node.Group) {
-			groups[node.Region] = append(groups[node.Region], node.Group)
+		for _, group := range node.ListGroups() {
+			if !slices.Contains(groups[node.Region], group) {
+				groups[node.Region] = append(groups[node.Region], group)
+			}
 		}
 	}
 	return groups

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,27 +17,28 @@ import (
 // GlobalGroup is the name of the global group, which no regional group may use.
 const GlobalGroup = "global"
 
+// maxGroupsPerNode bounds the replicas of a node, each of which has its own thread, log and timers.
+const maxGroupsPerNode = 64
+
 func (c *Config) validateNodes() error {
 	byName, byPeerAddress, byGroup := map[string]*Node{}, map[string]*Node{}, map[string]*Node{}
 	for i := range c.Nodes {
 		node := &c.Nodes[i]
 		address := strings.ToLower(node.PeerAddress)
-		err := cmp.Or(node.validateNames(), node.validateRoles(), node.validateAddresses())
-		switch replica := byGroup[node.Group]; {
+		err := cmp.Or(node.validateNames(), node.validateRoles(), node.validateAddresses(), node.validateRegion(byGroup))
+		switch {
 		case err != nil:
 		case byName[node.Name] != nil:
 			err = errors.New("name is used by an earlier node")
 		case byPeerAddress[address] != nil:
 			err = fmt.Errorf("peer_address (%q) is also that of node %q", node.PeerAddress, byPeerAddress[address].Name)
-		case replica != nil && replica.Region != node.Region:
-			err = fmt.Errorf("region (%q) must be %q, like that of node %q: group %q must be in one region", node.Region, replica.Region, replica.Name, node.Group)
 		}
 		if err != nil {
 			return wrapTableError("node", i, node.Name, err)
 		}
 		byName[node.Name], byPeerAddress[address] = node, node
-		if node.Group != "" {
-			byGroup[node.Group] = node
+		for _, group := range node.ListGroups() {
+			byGroup[group] = node
 		}
 	}
 	if len(c.ListVoters()) == 0 {
@@ -55,22 +57,46 @@ func (n *Node) validateNames() error {
 	if err := cmp.Or(validateName("name", n.Name), pki.ValidateName(n.Name), validateName("region", n.Region)); err != nil {
 		return err
 	}
-	switch n.Group {
-	case "":
-		return nil
-	case GlobalGroup:
-		return fmt.Errorf("group (%q) is reserved; voter = true joins the global group", n.Group)
+	groups := n.ListGroups()
+	if len(groups) > maxGroupsPerNode {
+		return fmt.Errorf("the number of groups in group and additional_groups (%d) must not exceed %d", len(groups), maxGroupsPerNode)
 	}
-	return validateName("group", n.Group)
+	for i, group := range groups {
+		key := "additional_groups"
+		if i == 0 && n.Group != "" {
+			key = "group"
+		}
+		switch err := validateName(key, group); {
+		case group == "":
+			return errors.New("additional_groups must not contain an empty name")
+		case err != nil:
+			return err
+		case group == GlobalGroup:
+			return fmt.Errorf("%s (%q) is reserved; voter = true joins the global group", key, group)
+		case slices.Contains(groups[:i], group):
+			return fmt.Errorf("group %q is listed twice in group and additional_groups", group)
+		}
+	}
+	return nil
+}
+
+// validateRegion compares the node with byGroup, which has an earlier replica of each group.
+func (n *Node) validateRegion(byGroup map[string]*Node) error {
+	for _, group := range n.ListGroups() {
+		if replica := byGroup[group]; replica != nil && replica.Region != n.Region {
+			return fmt.Errorf("region (%q) must be %q, like that of node %q: group %q must be in one region", n.Region, replica.Region, replica.Name, group)
+		}
+	}
+	return nil
 }
 
 func (n *Node) validateRoles() error {
 	switch {
-	case n.Witness && (n.Group != "" || n.IsGateway()):
+	case n.Witness && (n.IsReplica() || n.IsGateway()):
 		return errors.New("a witness must not set group or client_address")
 	case n.Witness && !n.Voter:
 		return errors.New("a witness must be a voter")
-	case n.Group == "" && !n.Voter && !n.IsGateway():
+	case !n.IsReplica() && !n.Voter && !n.IsGateway():
 		return errors.New("at least one of group, voter, witness and client_address must be set")
 	case n.DataDirectory == "":
 		return errors.New("data_directory must be set, also for a separate gateway, which writes its audit log there")

@@ -80,8 +80,8 @@ func (f *Follower) queryRemoteReplicas() {
 	isFirstTick := f.nextBroadcastAt == 0
 	f.nextBroadcastAt = now.Add(localPollInterval)
 	for _, node := range f.environment.Config().Nodes {
-		if !isFirstTick && node.Group != "" && node.Region != f.environment.Node().Region {
-			f.Query(node.Name, meridianv1.Role_ROLE_REPLICA)
+		if !isFirstTick && node.IsReplica() && node.Region != f.environment.Node().Region {
+			f.Query(node.Name, meridianv1.Role_ROLE_REPLICA, node.ListGroups()[0])
 		}
 	}
 }
@@ -103,36 +103,37 @@ func (f *Follower) pollSource(rotation *sourceRotation, interval time.Duration) 
 	}
 	rotation.polledAt = now
 	type source struct {
-		node string
-		role meridianv1.Role
+		node  string
+		role  meridianv1.Role
+		group string
 	}
 	var sources []source
 	for _, node := range f.environment.Config().Nodes {
 		isLocal := node.Region == f.environment.Node().Region
 		if node.Voter && isLocal == rotation.isLocal {
-			sources = append(sources, source{node.Name, meridianv1.Role_ROLE_VOTER})
+			sources = append(sources, source{node.Name, meridianv1.Role_ROLE_VOTER, ""})
 		}
-		if node.Group != "" && isLocal && rotation.isLocal {
-			sources = append(sources, source{node.Name, meridianv1.Role_ROLE_REPLICA})
+		if node.IsReplica() && isLocal && rotation.isLocal {
+			sources = append(sources, source{node.Name, meridianv1.Role_ROLE_REPLICA, actor.AllGroups})
 		}
 	}
 	if len(sources) > 0 {
 		next := sources[rotation.nextIndex%uint64(len(sources))]
-		f.Query(next.node, next.role)
+		f.Query(next.node, next.role, next.group)
 		rotation.nextIndex++
 	}
 }
 
 // Query asks one voter or replica for its directory, if that is newer.
-func (f *Follower) Query(node string, role meridianv1.Role) {
-	f.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: f.newQuery()}})
+func (f *Follower) Query(node string, role meridianv1.Role, group string) {
+	f.environment.Send(&peerpb.Envelope{To: node, ToRole: role, ToGroup: group, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: f.newQuery()}})
 }
 
 // AnswerQuery sends the current directory if the DirectoryQuery in envelope knows an older one.
 func (f *Follower) AnswerQuery(envelope *peerpb.Envelope) {
 	if IsUnknownTo(f.current, envelope.GetDirectoryQuery()) {
 		f.environment.Send(&peerpb.Envelope{
-			To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: f.current},
+			To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: f.current},
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/lease/acceptor"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -40,8 +41,8 @@ func (l *leader) announceLeadership(now clock.Instant) (started bool) {
 		}
 		body := &peerpb.Envelope_LeaderInfo{LeaderInfo: &peerpb.LeaderInfo{Group: groupName, Leader: l.environment.Node().Name}}
 		for _, node := range l.environment.Config().Nodes {
-			if node.Group != "" {
-				l.environment.Send(&peerpb.Envelope{To: node.Name, ToRole: meridianv1.Role_ROLE_REPLICA, Body: body})
+			if node.IsReplica() {
+				l.environment.Send(&peerpb.Envelope{To: node.Name, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: actor.AllGroups, Body: body})
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package global
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -28,27 +29,29 @@ func (v *Voter) publishDirectory() {
 		if v.leader == nil && node.Region != v.environment.Node().Region {
 			continue
 		}
-		if node.Group != "" {
-			v.sendDirectory(node.Name, meridianv1.Role_ROLE_REPLICA)
+		if node.IsReplica() {
+			v.sendDirectory(node.Name, meridianv1.Role_ROLE_REPLICA, actor.AllGroups)
 		}
 		if node.IsGateway() {
-			v.sendDirectory(node.Name, meridianv1.Role_ROLE_GATEWAY)
+			v.sendDirectory(node.Name, meridianv1.Role_ROLE_GATEWAY, "")
 		}
 	}
 }
 
-func (v *Voter) sendDirectory(node string, role meridianv1.Role) {
-	v.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: v.publication.directory}})
+func (v *Voter) sendDirectory(node string, role meridianv1.Role, group string) {
+	v.environment.Send(&peerpb.Envelope{
+		To: node, ToRole: role, ToGroup: group, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: v.publication.directory},
+	})
 }
 
 func (v *Voter) answerDirectoryQuery(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
 	if query.GetChallenge() != nil {
 		v.readDirectory(func() {
 			body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, v.Directory())}
-			v.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: body})
+			v.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Lane: peerpb.Lane_LANE_DATA, Body: body})
 		})
 	} else if directory.IsUnknownTo(v.publication.directory, query) {
-		v.sendDirectory(envelope.From, envelope.FromRole)
+		v.sendDirectory(envelope.From, envelope.FromRole, envelope.FromGroup)
 	}
 }
 

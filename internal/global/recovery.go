@@ -27,9 +27,11 @@ func (l *leader) proposeTermStart() bool {
 	}
 	start := &delegation.StartTermCommand{Term: term, BranchId: l.branchID, Unproven: !l.member.IsHistoryProven()}
 	for _, node := range l.environment.Config().Nodes {
-		// Lost entries may have added the group, or rebuilt it under its old name.
-		if group := directory.FindGroup(state.Directory, node.Group); node.Group != "" && (group == nil || group.Destroyed) {
-			start.ConfiguredGroups = append(start.ConfiguredGroups, &meridianv1.RecoveryGroup{Name: node.Group, Region: node.Region})
+		for _, name := range node.ListGroups() {
+			// Lost entries may have added the group, or rebuilt it under its old name.
+			if group := directory.FindGroup(state.Directory, name); group == nil || group.Destroyed {
+				start.ConfiguredGroups = append(start.ConfiguredGroups, &meridianv1.RecoveryGroup{Name: name, Region: node.Region})
+			}
 		}
 	}
 	l.isTermStartProposed = l.member.Propose(l.encodeCommand(&delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}}))

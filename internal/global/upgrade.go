@@ -5,6 +5,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
@@ -55,7 +56,7 @@ func (v *Voter) receiveVersionReport(envelope *peerpb.Envelope, report *peerpb.V
 	case envelope.FromRole == meridianv1.Role_ROLE_VOTER:
 		v.upgrade.voters.RecordReport(node.Name, v.environment.Now())
 	case envelope.FromRole == meridianv1.Role_ROLE_REPLICA:
-		v.upgrade.groups.RecordReport(node.Group, v.environment.Now())
+		v.upgrade.groups.RecordReport(actor.GetSenderGroup(v.environment.Config(), envelope), v.environment.Now())
 	}
 }
 

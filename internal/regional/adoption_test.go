@@ -50,7 +50,7 @@ func startAdoptingNode(t *testing.T) (*adoptingNode, *meridianv1.Directory) {
 	}}}
 	fs := vfs.NewMemory()
 	require.NoError(t, Initialize(fs, &n.config, n.Node()))
-	replica, err := Open(n, fs, replication.Tuning{})
+	replica, err := Open(n, n.Node().Group, fs, replication.Tuning{})
 	require.NoError(t, err)
 	n.replica, n.replicas = replica, map[string]*Replica{"a": replica}
 	n.requireSettledVersion(lockstate.LatestVersion)

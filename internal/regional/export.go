@@ -6,6 +6,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -72,14 +73,15 @@ func (r *Replica) advanceStream(outgoing *outgoingMove, now clock.Instant) {
 		stream.sentCount, stream.progressAt = stream.acknowledgedCount, now
 	}
 	for ; stream.sentCount < min(len(stream.chunks), stream.acknowledgedCount+maxUnacknowledgedChunks); stream.sentCount++ {
-		r.sendImportChunk(stream.destination, &peerpb.ImportChunk{
-			Namespace:  outgoing.table.Namespace().Name,
-			MoveId:     outgoing.move.Id,
-			StreamId:   r.member.Term(),
-			Sequence:   uint64(stream.sentCount),
-			Data:       stream.chunks[stream.sentCount],
-			Final:      stream.hasFrozenState && stream.encoder == nil && stream.sentCount == len(stream.chunks)-1,
-			SourceNode: r.environment.Node().Name,
+		r.sendImportChunk(stream.destination, outgoing.move.DestinationGroup, &peerpb.ImportChunk{
+			Namespace:   outgoing.table.Namespace().Name,
+			MoveId:      outgoing.move.Id,
+			StreamId:    r.member.Term(),
+			Sequence:    uint64(stream.sentCount),
+			Data:        stream.chunks[stream.sentCount],
+			Final:       stream.hasFrozenState && stream.encoder == nil && stream.sentCount == len(stream.chunks)-1,
+			SourceNode:  r.environment.Node().Name,
+			SourceGroup: r.group,
 		})
 	}
 }
@@ -114,20 +116,20 @@ func (r *Replica) encodeChunks(stream *exportStream, table *lockstate.Table) {
 	})
 }
 
-func (r *Replica) sendImportChunk(node string, chunk *peerpb.ImportChunk) {
+func (r *Replica) sendImportChunk(node, group string, chunk *peerpb.ImportChunk) {
 	r.environment.Send(&peerpb.Envelope{
-		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Lane: peerpb.Lane_LANE_BULK, Body: &peerpb.Envelope_ImportChunk{ImportChunk: chunk},
+		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: group, Lane: peerpb.Lane_LANE_BULK, Body: &peerpb.Envelope_ImportChunk{ImportChunk: chunk},
 	})
 }
 
-func (r *Replica) receiveImportChunk(from string, chunk *peerpb.ImportChunk) {
+func (r *Replica) receiveImportChunk(envelope *peerpb.Envelope, chunk *peerpb.ImportChunk) {
 	switch leader := r.member.Leader(); {
 	case r.leadership != nil:
 		if r.isRegistered() && r.leadership.pendingSize < flowcontrol.RemoteQueueLimit {
 			r.queueCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 		}
-	case leader != "" && from == chunk.SourceNode:
-		r.sendImportChunk(leader, chunk)
+	case leader != "" && actor.GetSenderGroup(r.environment.Config(), envelope) != r.group: // A chunk is forwarded only once.
+		r.sendImportChunk(leader, r.group, chunk)
 	}
 }
 

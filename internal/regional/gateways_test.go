@@ -35,7 +35,7 @@ func startSoleLeader(t *testing.T) *soleLeader {
 	leader, fs := &soleLeader{upgradingNode: upgradingNode{group, "a"}}, vfs.NewMemory()
 	err := Initialize(fs, &group.config, leader.Node())
 	require.NoError(t, err)
-	leader.replica, err = Open(leader, fs, replication.Tuning{})
+	leader.replica, err = Open(leader, leader.Node().Group, fs, replication.Tuning{})
 	require.NoError(t, err)
 	group.replicas = map[string]*Replica{"a": leader.replica}
 	group.requireSettledVersion(lockstate.LatestVersion)

@@ -141,7 +141,7 @@ func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isProbe bool) {
 		for _, id := range quorum.ListAcceptors(lease.Terms) {
 			if !isSent[id] {
 				isSent[id] = true
-				r.environment.Send(&peerpb.Envelope{To: id.Node, ToRole: id.Role(), Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
+				r.environment.Send(&peerpb.Envelope{To: id.Node, ToRole: id.Role(), ToGroup: id.Group, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
 			}
 		}
 	}
@@ -230,7 +230,7 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 func (r *Replica) queryDirectory(id quorum.AcceptorID) {
 	if now := r.environment.Now(); now.Sub(r.leases.directoryQueriedAt) >= directoryQueryInterval {
 		r.leases.directoryQueriedAt = now
-		r.directory.Query(id.Node, id.Role())
+		r.directory.Query(id.Node, id.Role(), id.Group)
 	}
 }
 

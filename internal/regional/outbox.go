@@ -83,8 +83,10 @@ func (o *outbox) CompleteBatch(gateway lockstate.GatewayID, batchID uint64) {
 	reply.batchIDs = append(reply.batchIDs, batchID)
 }
 
-func (o *outbox) SendImportReply(node string, reply *peerpb.ImportReply) {
-	o.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_ImportReply{ImportReply: reply}})
+func (o *outbox) SendImportReply(node, group string, reply *peerpb.ImportReply) {
+	o.environment.Send(&peerpb.Envelope{
+		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: group, Body: &peerpb.Envelope_ImportReply{ImportReply: reply},
+	})
 }
 
 func (o *outbox) flush(lane peerpb.Lane) {

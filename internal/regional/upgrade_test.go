@@ -88,8 +88,8 @@ func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
 	for _, name := range names {
 		g.config.Nodes = append(g.config.Nodes, config.Node{Name: name, Group: "east", DataDirectory: "/data"})
 		node, fs := upgradingNode{g, name}, vfs.NewMemory()
-		require.NoError(t, replication.Initialize(fs, getStoreDirectory(node.Node()), storage.Identity{Group: "east", Node: name}, names, snapshot))
-		g.replicas[name], err = Open(node, fs, replication.Tuning{})
+		require.NoError(t, replication.Initialize(fs, GetStoreDirectory(node.Node(), "east"), storage.Identity{Group: "east", Node: name}, names, snapshot))
+		g.replicas[name], err = Open(node, node.Node().Group, fs, replication.Tuning{})
 		require.NoError(t, err)
 	}
 	g.requireSettledVersion(1)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -10,14 +11,16 @@ const (
 	handoverPollInterval = 5 * time.Millisecond
 )
 
-// handOverLeadership returns once other members lead the groups that this node
+// handOverLeadership returns once other members lead the groups that roles
 // led, so that a planned stop costs no election timeout.
-func (s *Server) handOverLeadership() {
+func (s *Server) handOverLeadership(roles ...*role) {
 	ctx, cancel := context.WithTimeout(s.lifetime, handoverTimeout)
 	defer cancel()
-	for _, running := range s.roles {
+	var handovers sync.WaitGroup
+	defer handovers.Wait()
+	for _, running := range roles {
 		if running.member != nil {
-			running.handOverLeadership(ctx)
+			handovers.Go(func() { running.handOverLeadership(ctx) })
 		}
 	}
 }

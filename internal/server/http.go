@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -45,7 +46,7 @@ func (s *Server) takeSample(ctx context.Context) (*metrics.Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	sample := &metrics.Sample{Counters: s.transport.GetCounters()}
-	for kind, running := range s.roles {
+	for _, running := range s.listRoles() {
 		done := make(chan struct{})
 		running.loop.Post(func() {
 			defer close(done)
@@ -57,7 +58,7 @@ func (s *Server) takeSample(ctx context.Context) (*metrics.Sample, error) {
 		select {
 		case <-done:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%s did not answer within %s: %w", kind, sampleTimeout, context.Cause(ctx))
+			return nil, fmt.Errorf("%s did not answer within %s: %w", strings.TrimSpace(running.kind.String()+" "+running.group), sampleTimeout, context.Cause(ctx))
 		}
 	}
 	return sample, nil

@@ -22,7 +22,7 @@ func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory)
 	if node.Voter {
 		err = global.Initialize(vfs.OS, cfg, node, previous)
 	}
-	if node.Group != "" {
+	if node.IsReplica() {
 		err = errors.Join(err, regional.Initialize(vfs.OS, cfg, node))
 	}
 	return err
@@ -35,7 +35,7 @@ func InitializeReplica(cfg *config.Config, name string) error {
 	if err != nil {
 		return err
 	}
-	if node.Group == "" {
+	if !node.IsReplica() {
 		return fmt.Errorf("node %q is not a replica", name)
 	}
 	return regional.Initialize(vfs.OS, cfg, node)

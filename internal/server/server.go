@@ -1,4 +1,4 @@
-// Package server assembles one node from its roles: gateway, replica and voter.
+// Package server assembles one node from its roles: a gateway, a voter, and a replica of each of its groups.
 package server
 
 import (
@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -14,36 +15,12 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/gateway"
-	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/platform/pki"
-	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
-	"github.com/cinderholt/meridian/internal/regional"
 	"github.com/cinderholt/meridian/internal/server/httpapi"
 	"github.com/cinderholt/meridian/internal/transport"
 )
-
-// role is one actor of the node.
-type role struct {
-	loop  *actor.Loop
-	actor actor.Actor
-	// member is nil for the gateway.
-	member *replication.Member
-	outbox *transport.Outbox
-}
-
-// flushingActor ends each flush of an actor with the writes of its outbox.
-type flushingActor struct {
-	actor.Actor
-	outbox *transport.Outbox
-}
-
-func (a flushingActor) Flush() {
-	a.Actor.Flush()
-	a.outbox.Flush()
-}
 
 // Server is a running node.
 type Server struct {
@@ -55,15 +32,13 @@ type Server struct {
 	transport   *transport.Transport
 	gateway     *gateway.Gateway
 	http        *httpapi.Server
-	// roles does not change once the transport has started.
-	roles map[meridianv1.Role]*role
+	// roles is replaced, never modified. rolesMutex serializes the changes after Start.
+	roles      atomic.Pointer[[]*role]
+	rolesMutex sync.Mutex
 
 	// lifetime ends with the cause of a failure, or at Stop.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
-	loops    sync.WaitGroup
-	// closers run in reverse order after the loops have stopped.
-	closers []func() error
 }
 
 // Start runs the node called name.
@@ -72,15 +47,16 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{node: node, logger: logger.With("node", name), roles: map[meridianv1.Role]*role{}}
+	s := &Server{node: node, logger: logger.With("node", name)}
 	s.config.Store(cfg)
+	s.roles.Store(&[]*role{})
 	s.drift = newDriftTracker(cfg, s.logger)
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
 	if err := s.openRoles(cfg); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
-	for _, opened := range s.roles {
-		s.loops.Go(func() { opened.loop.Run(s.lifetime, flushingActor{opened.actor, opened.outbox}) })
+	for _, opened := range s.listRoles() {
+		opened.start(s.lifetime)
 	}
 	if err := s.startHTTP(); err != nil {
 		return nil, errors.Join(err, s.close())
@@ -106,28 +82,17 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 			return err
 		}
 	}
-	var openers []func() error
-	for _, candidate := range []struct {
-		kind      meridianv1.Role
-		name      string
-		isEnabled bool
-		open      func(*role) error
-	}{
-		{meridianv1.Role_ROLE_VOTER, "voter", s.node.Voter, s.openVoter},
-		{meridianv1.Role_ROLE_REPLICA, "replica", s.node.Group != "", s.openReplica},
-		{meridianv1.Role_ROLE_GATEWAY, "gateway", s.node.IsGateway(), s.openGateway},
-	} {
-		if candidate.isEnabled {
-			enabled := &role{}
-			enabled.loop = actor.NewLoop(actor.LoopOptions{
-				Role: candidate.kind, Node: s.node.Name, Config: s.drift.getEffectiveConfig,
-				Logger: s.logger.With("role", candidate.name), Fail: s.cancel,
-				Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(enabled.outbox, envelope) },
-			})
-			s.roles[candidate.kind] = enabled
-			openers = append(openers, func() error { return candidate.open(enabled) })
-		}
+	var roles []*role
+	if s.node.Voter {
+		roles = append(roles, s.newRole(meridianv1.Role_ROLE_VOTER, ""))
 	}
+	for _, group := range s.node.ListGroups() {
+		roles = append(roles, s.newRole(meridianv1.Role_ROLE_REPLICA, group))
+	}
+	if s.node.IsGateway() {
+		roles = append(roles, s.newRole(meridianv1.Role_ROLE_GATEWAY, ""))
+	}
+	s.roles.Store(&roles)
 
 	s.transport, err = transport.Start(transport.Options{
 		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope,
@@ -135,48 +100,11 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	if err != nil {
 		return err
 	}
-	s.closers = append(s.closers, func() error { s.transport.Close(); return nil })
-	for _, enabled := range s.roles {
-		enabled.outbox = s.transport.NewOutbox()
-	}
-	for _, open := range openers {
-		if err := open(); err != nil {
+	for _, added := range roles {
+		if err := s.openRole(added); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (s *Server) openVoter(opened *role) error {
-	voter, err := global.Open(opened.loop, vfs.OS, replication.Tuning{})
-	if err != nil {
-		return err
-	}
-	opened.actor, opened.member = voter, voter.Member()
-	s.closers = append(s.closers, opened.member.Close)
-	return nil
-}
-
-func (s *Server) openReplica(opened *role) error {
-	replica, err := regional.Open(opened.loop, vfs.OS, regional.GetDefaultTuning())
-	if err != nil {
-		return err
-	}
-	opened.actor, opened.member = replica, replica.Member()
-	s.closers = append(s.closers, opened.member.Close)
-	return nil
-}
-
-func (s *Server) openGateway(opened *role) (err error) {
-	s.gateway, err = gateway.Start(gateway.Options{
-		Loop: opened.loop, Config: s.config.Load(), Node: s.node.Name, Credentials: s.credentials,
-		Logger: opened.loop.Logger(), GetCounters: s.transport.GetCounters,
-	})
-	if err != nil {
-		return err
-	}
-	opened.actor = s.gateway.Actor()
-	s.closers = append(s.closers, func() error { s.gateway.Close(); return nil })
 	return nil
 }
 
@@ -194,19 +122,22 @@ func (s *Server) sendEnvelope(outbox *transport.Outbox, envelope *peerpb.Envelop
 
 func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
 	s.drift.readSetting(envelope)
-	if recipient := s.roles[envelope.ToRole]; recipient != nil {
-		recipient.loop.Deliver(envelope)
-	} else if list := envelope.GetRevocationList(); list != nil && s.credentials != nil {
+	for _, recipient := range s.listRoles() {
+		if recipient.kind == envelope.ToRole && (recipient.group == "" || actor.IsForGroup(envelope, s.node, recipient.group)) {
+			recipient.loop.Deliver(envelope)
+		}
+	}
+	if list := envelope.GetRevocationList(); list != nil && s.credentials != nil {
 		s.receiveRevocations(envelope.From, list)
 	}
 }
 
-// Reload applies changes to the other nodes, the access rules and the limits.
+// Reload applies changes to the other nodes, this node's additional groups, the access rules and the limits.
 func (s *Server) Reload(cfg *config.Config) error {
 	current, node := s.config.Load(), cfg.FindNode(s.node.Name)
-	if node == nil || *node != *s.node || cfg.Cluster != current.Cluster || cfg.Generation != current.Generation ||
+	if node == nil || needsRestart(*s.node, *node) || cfg.Cluster != current.Cluster || cfg.Generation != current.Generation ||
 		cfg.Timing != current.Timing || cfg.TLS != current.TLS {
-		return fmt.Errorf("a change to cluster, generation, timing, tls or the entry of node %s needs a restart", s.node.Name)
+		return fmt.Errorf("a change to cluster, generation, timing, tls or the entry of node %s, other than additional_groups, needs a restart", s.node.Name)
 	}
 	s.config.Store(cfg)
 	s.drift.setConfig(cfg)
@@ -214,7 +145,12 @@ func (s *Server) Reload(cfg *config.Config) error {
 	if s.gateway != nil {
 		s.gateway.SetConfig(cfg)
 	}
-	return nil
+	return s.setReplicas(node.ListGroups())
+}
+
+func needsRestart(previous, next config.Node) bool {
+	previous.AdditionalGroups, next.AdditionalGroups = nil, nil
+	return !reflect.DeepEqual(previous, next)
 }
 
 // Failed is closed when a role has failed. Stop then returns the cause.
@@ -226,15 +162,22 @@ func (s *Server) Stop() error {
 	if s.gateway != nil {
 		s.gateway.Drain(s.lifetime)
 	}
-	s.handOverLeadership()
+	s.handOverLeadership(s.listRoles()...)
 	return errors.Join(context.Cause(s.lifetime), s.close())
 }
 
 func (s *Server) close() (err error) {
 	s.cancel(nil)
-	s.loops.Wait()
-	for _, closeResource := range slices.Backward(s.closers) {
-		err = errors.Join(err, closeResource())
+	s.rolesMutex.Lock()
+	defer s.rolesMutex.Unlock()
+	for _, running := range s.listRoles() {
+		running.stop()
+	}
+	for _, stopped := range slices.Backward(s.listRoles()) {
+		err = errors.Join(err, stopped.close())
+	}
+	if s.transport != nil {
+		s.transport.Close()
 	}
 	return err
 }

@@ -67,7 +67,7 @@ func (r *role) openActor() (err error) {
 	switch r.kind {
 	case roleReplica:
 		tuning.DefersCommitNotices = regional.GetDefaultTuning().DefersCommitNotices
-		if r.replica, err = regional.Open(r, r.node.disk, tuning); err == nil {
+		if r.replica, err = regional.Open(r, r.group.name, r.node.disk, tuning); err == nil {
 			r.actor, r.member = r.replica, r.replica.Member()
 		}
 	case roleVoter:

@@ -81,7 +81,8 @@ type AdminRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Which of node's roles the request is for.
-	Role  Role   `protobuf:"varint,2,opt,name=role,proto3,enum=meridian.v1.Role" json:"role,omitempty"`
+	Role Role `protobuf:"varint,2,opt,name=role,proto3,enum=meridian.v1.Role" json:"role,omitempty"`
+	// With node: which of its replicas the request is for. Empty selects its first.
 	Group string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
@@ -1254,6 +1255,10 @@ type NodeStatus struct {
 	LogId uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// Set by a replica.
 	StateSize *StateSize `protobuf:"bytes,20,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
+	// Set by a regional leader: the share of the recent time in which its one thread processed requests.
+	BusyPercent uint32 `protobuf:"varint,110,opt,name=busy_percent,json=busyPercent,proto3" json:"busy_percent,omitempty"`
+	// Set by a regional leader: a namespace that saturates the group alone, so that no move can help.
+	DominantNamespace string `protobuf:"bytes,111,opt,name=dominant_namespace,json=dominantNamespace,proto3" json:"dominant_namespace,omitempty"`
 	// Set by a gateway.
 	Steering      *SteeringStatus `protobuf:"bytes,80,opt,name=steering,proto3" json:"steering,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1379,6 +1384,20 @@ func (x *NodeStatus) GetStateSize() *StateSize {
 		return x.StateSize
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetBusyPercent() uint32 {
+	if x != nil {
+		return x.BusyPercent
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDominantNamespace() string {
+	if x != nil {
+		return x.DominantNamespace
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetSteering() *SteeringStatus {
@@ -1532,13 +1551,15 @@ func (x *StateSize) GetIdentityShareBytes() uint64 {
 }
 
 type NodeDescription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Group         string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
-	Roles         []Role                 `protobuf:"varint,4,rep,packed,name=roles,proto3,enum=meridian.v1.Role" json:"roles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Group  string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Roles  []Role                 `protobuf:"varint,4,rep,packed,name=roles,proto3,enum=meridian.v1.Role" json:"roles,omitempty"`
+	// The node has a replica of each of these too.
+	AdditionalGroups []string `protobuf:"bytes,110,rep,name=additional_groups,json=additionalGroups,proto3" json:"additional_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeDescription) Reset() {
@@ -1595,6 +1616,13 @@ func (x *NodeDescription) GetGroup() string {
 func (x *NodeDescription) GetRoles() []Role {
 	if x != nil {
 		return x.Roles
+	}
+	return nil
+}
+
+func (x *NodeDescription) GetAdditionalGroups() []string {
+	if x != nil {
+		return x.AdditionalGroups
 	}
 	return nil
 }
@@ -1789,6 +1817,8 @@ type NamespaceStatus struct {
 	// How long the leader has been reporting its surrender of the namespace. It cannot
 	// serve until it learns whether the global group has completed or aborted the move.
 	SurrenderedMs uint32 `protobuf:"varint,20,opt,name=surrendered_ms,json=surrenderedMs,proto3" json:"surrendered_ms,omitempty"`
+	// Set only by the group's leader: writes and reads, averaged over about 5 s.
+	RequestsPerSecond uint32 `protobuf:"varint,110,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Set only by the group's leader, in the order of their names. Of a group with more than
 	// 256 sets, those with the most leaderless elections are listed.
 	ElectionSets  []*ElectionSetStatus `protobuf:"bytes,90,rep,name=election_sets,json=electionSets,proto3" json:"election_sets,omitempty"`
@@ -1871,6 +1901,13 @@ func (x *NamespaceStatus) GetWaiterCount() uint64 {
 func (x *NamespaceStatus) GetSurrenderedMs() uint32 {
 	if x != nil {
 		return x.SurrenderedMs
+	}
+	return 0
+}
+
+func (x *NamespaceStatus) GetRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.RequestsPerSecond
 	}
 	return 0
 }
@@ -2033,7 +2070,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\"\xbd\x05\n" +
+	"nodeStatus\"\x8f\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2052,7 +2089,9 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\btopology\x18\v \x03(\v2\x1c.meridian.v1.NodeDescriptionR\btopology\x12\x15\n" +
 	"\x06log_id\x18\f \x01(\x06R\x05logId\x125\n" +
 	"\n" +
-	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x127\n" +
+	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x12!\n" +
+	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
+	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +
 	"\bsteering\x18P \x01(\v2\x1b.meridian.v1.SteeringStatusR\bsteering\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2066,12 +2105,13 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12)\n" +
 	"\x10largest_identity\x18\x03 \x01(\tR\x0flargestIdentity\x124\n" +
 	"\x16largest_identity_bytes\x18\x04 \x01(\x04R\x14largestIdentityBytes\x120\n" +
-	"\x14identity_share_bytes\x18\x05 \x01(\x04R\x12identityShareBytes\"|\n" +
+	"\x14identity_share_bytes\x18\x05 \x01(\x04R\x12identityShareBytes\"\xa9\x01\n" +
 	"\x0fNodeDescription\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12'\n" +
-	"\x05roles\x18\x04 \x03(\x0e2\x11.meridian.v1.RoleR\x05roles\"\x97\x02\n" +
+	"\x05roles\x18\x04 \x03(\x0e2\x11.meridian.v1.RoleR\x05roles\x12+\n" +
+	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\x97\x02\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2087,7 +2127,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xa8\x02\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xd8\x02\n" +
 	"\x0fNamespaceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2096,7 +2136,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\x05 \x01(\x04R\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\x04R\vwaiterCount\x12%\n" +
-	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12C\n" +
+	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12.\n" +
+	"\x13requests_per_second\x18n \x01(\rR\x11requestsPerSecond\x12C\n" +
 	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\"\x95\x01\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +

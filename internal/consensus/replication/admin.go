@@ -67,7 +67,7 @@ func (m *Member) sendAdminReply(gateway string, reply *peerpb.AdminReply) {
 func (m *Member) addNode(call *peerpb.AdminCall, name string) error {
 	node := m.environment.Config().FindNode(name)
 	if node == nil || m.options.Role == meridianv1.Role_ROLE_VOTER && !node.Voter ||
-		m.options.Role == meridianv1.Role_ROLE_REPLICA && node.Group != m.options.Group {
+		m.options.Role == meridianv1.Role_ROLE_REPLICA && !node.HostsGroup(m.options.Group) {
 		return fmt.Errorf("%w: the configuration of %s has no node %q in group %s; add it to the file and reload every server",
 			errUnknownNode, m.environment.Node().Name, name, m.options.Group)
 	}

@@ -47,6 +47,8 @@ type adminCall struct {
 	connection *Connection
 	requestID  uint64
 	message    *peerpb.AdminCall
+	// group selects a replica at each recipient.
+	group string
 	// recipients are tried in turn. target describes them in an error message.
 	recipients   []string
 	role         meridianv1.Role
@@ -125,7 +127,7 @@ func (a *adminRelay) resolveRecipients(call *adminCall) *meridianv1.Response {
 		return a.resolveNode(call)
 	case request.Group != "":
 		call.role, call.target = meridianv1.Role_ROLE_REPLICA, fmt.Sprintf("the leader of group %q", request.Group)
-		call.recipients = a.router.environment.Config().ListReplicas(request.Group)
+		call.recipients, call.group = a.router.environment.Config().ListReplicas(request.Group), request.Group
 		if group := a.router.findGroup(request.Group); group != nil {
 			call.attemptCount = max(0, slices.Index(call.recipients, group.leader))
 		}
@@ -150,6 +152,11 @@ func (a *adminRelay) resolveNode(call *adminCall) *meridianv1.Response {
 	}
 	if !slices.Contains(roles, call.role) {
 		return newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, "role (%s) must be one of the roles of node %q: %v", call.role, node.Name, roles)
+	}
+	if call.role == meridianv1.Role_ROLE_REPLICA {
+		if call.group = cmp.Or(request.Group, node.ListGroups()[0]); !node.HostsGroup(call.group) {
+			return newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, "group (%q) must be one of the groups of node %q: %v", call.group, node.Name, node.ListGroups())
+		}
 	}
 	call.recipients, call.target, call.timeout = []string{node.Name}, fmt.Sprintf("node %q", node.Name), nodeCallTimeout
 	return nil
@@ -186,9 +193,10 @@ func (a *adminRelay) sendCall(call *adminCall) {
 		return
 	}
 	a.router.environment.Send(&peerpb.Envelope{
-		To:     call.recipients[call.attemptCount%len(call.recipients)],
-		ToRole: call.role,
-		Body:   &peerpb.Envelope_AdminCall{AdminCall: call.message},
+		To:      call.recipients[call.attemptCount%len(call.recipients)],
+		ToRole:  call.role,
+		ToGroup: call.group,
+		Body:    &peerpb.Envelope_AdminCall{AdminCall: call.message},
 	})
 	call.attemptCount++
 }

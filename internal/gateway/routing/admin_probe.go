@@ -4,6 +4,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -34,11 +35,11 @@ func (a *adminRelay) probeAttestedNodes(call *adminCall, attestation *meridianv1
 	for _, node := range a.router.environment.Config().Nodes {
 		switch {
 		case node.Region == attestation.Region:
-			a.sendProbe(call, node.Name, listRoles(&node)[0])
+			a.sendProbe(call, node.Name, listRoles(&node)[0], actor.AllGroups)
 		case node.Voter && node.Name == attestation.Voter:
-			a.sendProbe(call, node.Name, meridianv1.Role_ROLE_VOTER)
-		case node.Group != "" && node.Group == attestation.Group:
-			a.sendProbe(call, node.Name, meridianv1.Role_ROLE_REPLICA)
+			a.sendProbe(call, node.Name, meridianv1.Role_ROLE_VOTER, "")
+		case node.HostsGroup(attestation.Group):
+			a.sendProbe(call, node.Name, meridianv1.Role_ROLE_REPLICA, attestation.Group)
 		}
 	}
 }
@@ -49,7 +50,7 @@ func (a *adminRelay) probeOwner(call *adminCall, namespace string) {
 	switch move := route.namespace.GetMove(); {
 	case route.group != nil && (move == nil || move.DestinationGroup != ""):
 		for _, node := range a.router.environment.Config().ListReplicas(route.group.name) {
-			a.sendProbe(call, node, meridianv1.Role_ROLE_REPLICA)
+			a.sendProbe(call, node, meridianv1.Role_ROLE_REPLICA, route.group.name)
 		}
 	case a.router.follower.IsConfirmedSince(call.startedAt):
 		call.probeID = 0
@@ -58,10 +59,10 @@ func (a *adminRelay) probeOwner(call *adminCall, namespace string) {
 	}
 }
 
-func (a *adminRelay) sendProbe(call *adminCall, node string, role meridianv1.Role) {
+func (a *adminRelay) sendProbe(call *adminCall, node string, role meridianv1.Role, group string) {
 	request := &meridianv1.AdminRequest{Node: node, Role: role, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}}}
 	probe := &peerpb.AdminCall{Id: call.probeID, Gateway: call.message.Gateway, Request: request}
-	a.router.environment.Send(&peerpb.Envelope{To: node, ToRole: role, Body: &peerpb.Envelope_AdminCall{AdminCall: probe}})
+	a.router.environment.Send(&peerpb.Envelope{To: node, ToRole: role, ToGroup: group, Body: &peerpb.Envelope_AdminCall{AdminCall: probe}})
 }
 
 // handleProbeReply returns the rejection of call, or nil if the call continues.

@@ -166,10 +166,11 @@ func (g *group) sendBatch(batch *batch) {
 		lane = peerpb.Lane_LANE_CONTROL
 	}
 	g.router.environment.Send(&peerpb.Envelope{
-		To:     g.getRecipient(batch.message.Kind),
-		ToRole: meridianv1.Role_ROLE_REPLICA,
-		Lane:   lane,
-		Body:   &peerpb.Envelope_Batch{Batch: batch.message},
+		To:      g.getRecipient(batch.message.Kind),
+		ToRole:  meridianv1.Role_ROLE_REPLICA,
+		ToGroup: g.name,
+		Lane:    lane,
+		Body:    &peerpb.Envelope_Batch{Batch: batch.message},
 	})
 }
 

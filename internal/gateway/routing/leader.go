@@ -130,7 +130,7 @@ func (g *group) checkLeader() {
 	case sinceQuery >= leaderQueryInterval:
 		g.sendQueries(g.leader)
 		// Without a global quorum, restarted voters may publish an older directory than a group has adopted.
-		g.router.follower.Query(g.leader, meridianv1.Role_ROLE_REPLICA)
+		g.router.follower.Query(g.leader, meridianv1.Role_ROLE_REPLICA, g.name)
 	}
 }
 
@@ -140,6 +140,6 @@ func (g *group) sendQueries(replicas ...string) {
 	g.queriedAt = g.router.environment.Now()
 	body := &peerpb.Envelope_LeaderQuery{LeaderQuery: &peerpb.LeaderQuery{SentAt: int64(g.queriedAt), OldestBatchId: g.getOldestBatchID()}}
 	for _, replica := range replicas {
-		g.router.environment.Send(&peerpb.Envelope{To: replica, ToRole: meridianv1.Role_ROLE_REPLICA, Body: body})
+		g.router.environment.Send(&peerpb.Envelope{To: replica, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: g.name, Body: body})
 	}
 }

@@ -55,7 +55,7 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus {
 	}
 	for _, node := range r.environment.Config().Nodes {
 		status.Topology = append(status.Topology,
-			&meridianv1.NodeDescription{Node: node.Name, Region: node.Region, Group: node.Group, Roles: listRoles(&node)})
+			&meridianv1.NodeDescription{Node: node.Name, Region: node.Region, Group: node.Group, AdditionalGroups: node.AdditionalGroups, Roles: listRoles(&node)})
 	}
 	return status
 }
@@ -80,7 +80,7 @@ func listRoles(node *config.Node) []meridianv1.Role {
 	if node.IsGateway() {
 		roles = append(roles, meridianv1.Role_ROLE_GATEWAY)
 	}
-	if node.Group != "" {
+	if node.IsReplica() {
 		roles = append(roles, meridianv1.Role_ROLE_REPLICA)
 	}
 	if node.Voter {

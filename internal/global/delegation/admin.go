@@ -23,7 +23,7 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 		return nil, newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
 	}
 	if added := call.Request.GetAddGroup(); added != nil {
-		if !slices.ContainsFunc(cfg.Nodes, func(node config.Node) bool { return node.Group == added.Name && node.Region == added.Region }) {
+		if !slices.ContainsFunc(cfg.Nodes, func(node config.Node) bool { return node.HostsGroup(added.Name) && node.Region == added.Region }) {
 			return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
 		}
 	}

@@ -75,8 +75,8 @@ func (t *transition) addTopology(cfg *config.Config) *Rejection {
 	}
 	rejection := t.setVoters(voters)
 	for _, node := range cfg.Nodes {
-		if node.Group != "" && rejection == nil {
-			rejection = t.addGroup(node.Group, node.Region)
+		for _, group := range node.ListGroups() {
+			rejection = cmp.Or(rejection, t.addGroup(group, node.Region))
 		}
 	}
 	t.setFoundingMembers(cfg)

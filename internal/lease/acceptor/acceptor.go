@@ -69,8 +69,8 @@ func (a *Acceptor) RequestCatchUp() {
 // IdentifySender returns the acceptor that the sender of envelope hosts, if it is
 // a voter or a replica.
 func IdentifySender(cfg *config.Config, envelope *peerpb.Envelope) (id quorum.AcceptorID, found bool) {
-	if node := cfg.FindNode(envelope.From); node != nil && node.Group != "" && envelope.FromRole == meridianv1.Role_ROLE_REPLICA {
-		return quorum.AcceptorID{Node: node.Name, Group: node.Group}, true
+	if group := actor.GetSenderGroup(cfg, envelope); group != "" {
+		return quorum.AcceptorID{Node: envelope.From, Group: group}, true
 	}
 	return quorum.AcceptorID{Node: envelope.From}, envelope.FromRole == meridianv1.Role_ROLE_VOTER
 }
@@ -90,7 +90,7 @@ func (a *Acceptor) AnswerLeaseRequest(envelope *peerpb.Envelope) {
 	if !request.Probe {
 		a.promiseCount += uint64(len(reply.Leases))
 	}
-	a.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, Body: &peerpb.Envelope_LeaseReply{LeaseReply: reply}})
+	a.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Body: &peerpb.Envelope_LeaseReply{LeaseReply: reply}})
 }
 
 // IsReportDue reports whether globalLeader needs a report: periodically, and as

@@ -246,6 +246,10 @@ type Envelope struct {
 	FromRole v1.Role                `protobuf:"varint,3,opt,name=from_role,json=fromRole,proto3,enum=meridian.v1.Role" json:"from_role,omitempty"`
 	ToRole   v1.Role                `protobuf:"varint,4,opt,name=to_role,json=toRole,proto3,enum=meridian.v1.Role" json:"to_role,omitempty"`
 	Lane     Lane                   `protobuf:"varint,5,opt,name=lane,proto3,enum=meridian.peer.Lane" json:"lane,omitempty"`
+	// The group of a replica. Empty stands for the node's "group" setting, as in messages
+	// of a release with one group per node. to_group may also be actor.AllGroups.
+	FromGroup string `protobuf:"bytes,110,opt,name=from_group,json=fromGroup,proto3" json:"from_group,omitempty"`
+	ToGroup   string `protobuf:"bytes,111,opt,name=to_group,json=toGroup,proto3" json:"to_group,omitempty"`
 	// The sender's Directory.log_id, if directory.IsLogScoped is true for the body.
 	GlobalLogId uint64 `protobuf:"fixed64,40,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	// The sender's configured max_clock_drift. 0 stands for 0.1.
@@ -279,6 +283,7 @@ type Envelope struct {
 	//	*Envelope_AdoptedView
 	//	*Envelope_GatewayReport
 	//	*Envelope_PlacementReport
+	//	*Envelope_LoadReport
 	//	*Envelope_RevocationList
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -348,6 +353,20 @@ func (x *Envelope) GetLane() Lane {
 		return x.Lane
 	}
 	return Lane_LANE_CONTROL
+}
+
+func (x *Envelope) GetFromGroup() string {
+	if x != nil {
+		return x.FromGroup
+	}
+	return ""
+}
+
+func (x *Envelope) GetToGroup() string {
+	if x != nil {
+		return x.ToGroup
+	}
+	return ""
 }
 
 func (x *Envelope) GetGlobalLogId() uint64 {
@@ -594,6 +613,15 @@ func (x *Envelope) GetPlacementReport() *PlacementReport {
 	return nil
 }
 
+func (x *Envelope) GetLoadReport() *LoadReport {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_LoadReport); ok {
+			return x.LoadReport
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -704,6 +732,10 @@ type Envelope_PlacementReport struct {
 	PlacementReport *PlacementReport `protobuf:"bytes,81,opt,name=placement_report,json=placementReport,proto3,oneof"`
 }
 
+type Envelope_LoadReport struct {
+	LoadReport *LoadReport `protobuf:"bytes,112,opt,name=load_report,json=loadReport,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -756,6 +788,8 @@ func (*Envelope_AdoptedView) isEnvelope_Body() {}
 func (*Envelope_GatewayReport) isEnvelope_Body() {}
 
 func (*Envelope_PlacementReport) isEnvelope_Body() {}
+
+func (*Envelope_LoadReport) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1811,6 +1845,112 @@ func (x *PromiseReport) GetRenewing() bool {
 	return false
 }
 
+// LoadReport goes from a regional leader to the global leader.
+type LoadReport struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RequestsPerSecond uint32                 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	// The group's busiest namespaces, from the busiest.
+	Namespaces    []*NamespaceLoad `protobuf:"bytes,2,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LoadReport) GetRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *LoadReport) GetNamespaces() []*NamespaceLoad {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+type NamespaceLoad struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestsPerSecond uint32                 `protobuf:"varint,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NamespaceLoad) Reset() {
+	*x = NamespaceLoad{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceLoad) ProtoMessage() {}
+
+func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
+func (*NamespaceLoad) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NamespaceLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamespaceLoad) GetRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 // NamespaceReport goes from an owner to every voter; the global leader acts.
 type NamespaceReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1825,7 +1965,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1977,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1990,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -1905,7 +2045,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2057,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2070,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -1990,13 +2130,14 @@ type ImportChunk struct {
 	Final bool `protobuf:"varint,6,opt,name=final,proto3" json:"final,omitempty"`
 	// Where the destination's leader sends its ImportReply.
 	SourceNode    string `protobuf:"bytes,7,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	SourceGroup   string `protobuf:"bytes,110,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2149,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2162,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2073,6 +2214,13 @@ func (x *ImportChunk) GetSourceNode() string {
 	return ""
 }
 
+func (x *ImportChunk) GetSourceGroup() string {
+	if x != nil {
+		return x.SourceGroup
+	}
+	return ""
+}
+
 type ImportReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -2087,7 +2235,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2247,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2260,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2169,7 +2317,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2329,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2342,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2245,7 +2393,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2405,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2418,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2298,13 +2446,16 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a'internal/protocol/peerpb/steering.proto\"\xd9\x0f\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a'internal/protocol/peerpb/steering.proto\"\xd1\x10\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
 	"\tfrom_role\x18\x03 \x01(\x0e2\x11.meridian.v1.RoleR\bfromRole\x12*\n" +
 	"\ato_role\x18\x04 \x01(\x0e2\x11.meridian.v1.RoleR\x06toRole\x12'\n" +
-	"\x04lane\x18\x05 \x01(\x0e2\x13.meridian.peer.LaneR\x04lane\x12\"\n" +
+	"\x04lane\x18\x05 \x01(\x0e2\x13.meridian.peer.LaneR\x04lane\x12\x1d\n" +
+	"\n" +
+	"from_group\x18n \x01(\tR\tfromGroup\x12\x19\n" +
+	"\bto_group\x18o \x01(\tR\atoGroup\x12\"\n" +
 	"\rglobal_log_id\x18( \x01(\x06R\vglobalLogId\x12&\n" +
 	"\x0fmax_clock_drift\x18Z \x01(\x01R\rmaxClockDrift\x12\x1a\n" +
 	"\bsequence\x18[ \x01(\x06R\bsequence\x12E\n" +
@@ -2337,7 +2488,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x12;\n" +
 	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedView\x12E\n" +
 	"\x0egateway_report\x18P \x01(\v2\x1c.meridian.peer.GatewayReportH\x00R\rgatewayReport\x12K\n" +
-	"\x10placement_report\x18Q \x01(\v2\x1e.meridian.peer.PlacementReportH\x00R\x0fplacementReport\x12H\n" +
+	"\x10placement_report\x18Q \x01(\v2\x1e.meridian.peer.PlacementReportH\x00R\x0fplacementReport\x12<\n" +
+	"\vload_report\x18p \x01(\v2\x19.meridian.peer.LoadReportH\x00R\n" +
+	"loadReport\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationListB\x06\n" +
 	"\x04body\"*\n" +
 	"\x0eRevocationList\x12\x18\n" +
@@ -2425,7 +2578,16 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x16\n" +
 	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\x12'\n" +
 	"\x0fprevious_lapsed\x18\x06 \x01(\bR\x0epreviousLapsed\x12\x1a\n" +
-	"\brenewing\x18\a \x01(\bR\brenewing\"\xac\x01\n" +
+	"\brenewing\x18\a \x01(\bR\brenewing\"z\n" +
+	"\n" +
+	"LoadReport\x12.\n" +
+	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x12<\n" +
+	"\n" +
+	"namespaces\x18\x02 \x03(\v2\x1c.meridian.peer.NamespaceLoadR\n" +
+	"namespaces\"S\n" +
+	"\rNamespaceLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\xac\x01\n" +
 	"\x0fNamespaceReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".meridian.peer.NamespaceReportKindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
@@ -2439,7 +2601,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x06R\thistoryId\x12.\n" +
 	"\x13replaced_history_id\x18\x05 \x01(\x06R\x11replacedHistoryId\x12$\n" +
-	"\x0ehistory_age_ms\x18\x06 \x01(\rR\fhistoryAgeMs\"\xc8\x01\n" +
+	"\x0ehistory_age_ms\x18\x06 \x01(\rR\fhistoryAgeMs\"\xeb\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
@@ -2448,7 +2610,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
 	"\x05final\x18\x06 \x01(\bR\x05final\x12\x1f\n" +
 	"\vsource_node\x18\a \x01(\tR\n" +
-	"sourceNode\"\x9e\x01\n" +
+	"sourceNode\x12!\n" +
+	"\fsource_group\x18n \x01(\tR\vsourceGroup\"\x9e\x01\n" +
 	"\vImportReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
@@ -2498,7 +2661,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -2519,80 +2682,84 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*AcceptorReport)(nil),        // 16: meridian.peer.AcceptorReport
 	(*RoundTrip)(nil),             // 17: meridian.peer.RoundTrip
 	(*PromiseReport)(nil),         // 18: meridian.peer.PromiseReport
-	(*NamespaceReport)(nil),       // 19: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 20: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 21: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 22: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 23: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 24: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 25: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 26: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 27: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 28: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 29: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 30: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 31: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 32: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 33: meridian.peer.PlacementReport
-	(*v1.LockState)(nil),          // 34: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 35: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 36: meridian.peer.Challenge
-	(v1.Policy)(0),                // 37: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 38: meridian.v1.GroupMembers
-	(*v1.AdminRequest)(nil),       // 39: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 40: meridian.v1.Response
+	(*LoadReport)(nil),            // 19: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 20: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 21: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 22: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 23: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 24: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 25: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 26: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 27: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 28: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 29: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 30: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 31: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 32: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 33: meridian.peer.WallClockReply
+	(*GatewayReport)(nil),         // 34: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 35: meridian.peer.PlacementReport
+	(*v1.LockState)(nil),          // 36: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 37: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 38: meridian.peer.Challenge
+	(v1.Policy)(0),                // 39: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 40: meridian.v1.GroupMembers
+	(*v1.AdminRequest)(nil),       // 41: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 42: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	25, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	25, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	27, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	27, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	26, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	28, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	7,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	8,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
 	10, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
 	11, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
 	12, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	27, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	29, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	13, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	14, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
 	16, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	19, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	21, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	22, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	23, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	24, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	20, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	21, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	23, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	24, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	25, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	26, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	22, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	6,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	28, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	29, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	30, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	31, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	27, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
-	32, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	33, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	5,  // 27: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	1,  // 28: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 29: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	9,  // 30: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	34, // 31: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	34, // 32: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	35, // 33: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	36, // 34: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	15, // 35: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	15, // 36: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	37, // 37: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	18, // 38: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	38, // 39: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	17, // 40: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	37, // 41: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	3,  // 42: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	39, // 43: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	40, // 44: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	31, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	32, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	33, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	29, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
+	34, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	35, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	19, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	5,  // 28: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	1,  // 29: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 30: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	9,  // 31: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	36, // 32: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	36, // 33: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	37, // 34: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	38, // 35: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	15, // 36: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	15, // 37: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	39, // 38: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	18, // 39: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	40, // 40: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	17, // 41: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	39, // 42: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	20, // 43: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 44: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	41, // 45: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	42, // 46: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2628,6 +2795,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_AdoptedView)(nil),
 		(*Envelope_GatewayReport)(nil),
 		(*Envelope_PlacementReport)(nil),
+		(*Envelope_LoadReport)(nil),
 		(*Envelope_RevocationList)(nil),
 	}
 	type x struct{}
@@ -2636,7 +2804,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,7 @@ type Output interface {
 	SendChange(gateway GatewayID, change *peerpb.LockChange)
 	// CompleteBatch follows the last response to a batch.
 	CompleteBatch(gateway GatewayID, batchID uint64)
-	SendImportReply(node string, reply *peerpb.ImportReply)
+	SendImportReply(node, group string, reply *peerpb.ImportReply)
 }
 
 // PolicyCount is the length of an array that is indexed by policy.

@@ -68,8 +68,8 @@ func (f *fixture) SendResponse(_ Route, response *meridianv1.Response) {
 func (f *fixture) SendChange(_ GatewayID, change *peerpb.LockChange) {
 	f.changes = append(f.changes, change.State)
 }
-func (f *fixture) CompleteBatch(GatewayID, uint64)                     {}
-func (f *fixture) SendImportReply(_ string, reply *peerpb.ImportReply) { f.importReply = reply }
+func (f *fixture) CompleteBatch(GatewayID, uint64)                        {}
+func (f *fixture) SendImportReply(_, _ string, reply *peerpb.ImportReply) { f.importReply = reply }
 
 func (f *fixture) getTable() *Table { return f.state.tablesByName[testNamespace] }
 

@@ -141,7 +141,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.unfreezeTable(kind.Unfreeze, context.Now)
 	case *statepb.Command_ImportChunk:
 		if reply := s.importChunk(kind.ImportChunk); reply != nil && context.Output != nil {
-			context.Output.SendImportReply(kind.ImportChunk.SourceNode, reply)
+			context.Output.SendImportReply(kind.ImportChunk.SourceNode, kind.ImportChunk.SourceGroup, reply)
 		}
 	case *statepb.Command_SetLogId:
 		s.logID = cmp.Or(s.logID, kind.SetLogId)

@@ -46,7 +46,7 @@ type Candidates[N any] struct {
 // ListCandidates returns the candidates of a node in localRegion. It prefers
 // voters, which already have connections to every region, and then replicas.
 func ListCandidates[N any](cfg *config.Config, nodesByName map[string]N, localRegion string) Candidates[N] {
-	getRank := func(node config.Node) int { return slices.Index([]bool{node.Voter, node.Group != "", true}, true) }
+	getRank := func(node config.Node) int { return slices.Index([]bool{node.Voter, node.IsReplica(), true}, true) }
 	c := Candidates[N]{byRegion: map[string][]candidate[N]{}}
 	for _, node := range slices.SortedStableFunc(slices.Values(cfg.Nodes), func(a, b config.Node) int { return getRank(a) - getRank(b) }) {
 		handle, isKnown := nodesByName[node.Name]

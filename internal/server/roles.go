@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
+	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/global"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional"
+	"github.com/cinderholt/meridian/internal/transport"
+)
+
+// role is one actor of the node.
+type role struct {
+	kind meridianv1.Role
+	// group is empty unless the role is a replica.
+	group string
+	loop  *actor.Loop
+	actor actor.Actor
+	// member is nil for the gateway.
+	member *replication.Member
+	outbox *transport.Outbox
+	// stop returns once the actor no longer runs. close then releases its resources.
+	stop  func()
+	close func() error
+}
+
+// flushingActor ends each flush of an actor with the writes of its outbox.
+type flushingActor struct {
+	actor.Actor
+	outbox *transport.Outbox
+}
+
+func (a flushingActor) Flush() {
+	a.Actor.Flush()
+	a.outbox.Flush()
+}
+
+func (s *Server) listRoles() []*role { return *s.roles.Load() }
+
+// newRole returns a role that queues its input until it is opened and started.
+func (s *Server) newRole(kind meridianv1.Role, group string) *role {
+	r := &role{kind: kind, group: group, stop: func() {}, close: func() error { return nil }}
+	logger := s.logger.With("role", strings.ToLower(strings.TrimPrefix(kind.String(), "ROLE_")))
+	if group != "" {
+		logger = logger.With("replica_group", group)
+	}
+	r.loop = actor.NewLoop(actor.LoopOptions{
+		Role: kind, Group: group, Node: s.node.Name, Config: s.drift.getEffectiveConfig, Logger: logger, Fail: s.cancel,
+		Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(r.outbox, envelope) },
+	})
+	return r
+}
+
+func (s *Server) openRole(r *role) (err error) {
+	r.outbox = s.transport.NewOutbox()
+	switch r.kind {
+	case meridianv1.Role_ROLE_VOTER:
+		return r.setMember(global.Open(r.loop, vfs.OS, replication.Tuning{}))
+	case meridianv1.Role_ROLE_REPLICA:
+		return r.setMember(regional.Open(r.loop, r.group, vfs.OS, regional.GetDefaultTuning()))
+	default:
+		s.gateway, err = gateway.Start(gateway.Options{
+			Loop: r.loop, Config: s.config.Load(), Node: s.node.Name, Credentials: s.credentials,
+			Logger: r.loop.Logger(), GetCounters: s.transport.GetCounters,
+		})
+		if err == nil {
+			r.actor, r.close = s.gateway.Actor(), func() error { s.gateway.Close(); return nil }
+		}
+		return err
+	}
+}
+
+// memberActor is a voter or a replica.
+type memberActor interface {
+	actor.Actor
+	Member() *replication.Member
+}
+
+func (r *role) setMember(opened memberActor, err error) error {
+	if err == nil {
+		r.actor, r.member, r.close = opened, opened.Member(), opened.Member().Close
+	}
+	return err
+}
+
+func (r *role) start(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { r.loop.Run(ctx, flushingActor{r.actor, r.outbox}) })
+	r.stop = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// setReplicas starts and stops replicas until the node has those of groups. A stopped one keeps its store.
+func (s *Server) setReplicas(groups []string) (err error) {
+	s.rolesMutex.Lock()
+	defer s.rolesMutex.Unlock()
+	if s.lifetime.Err() != nil {
+		return context.Cause(s.lifetime)
+	}
+	for _, running := range s.listRoles() {
+		if running.group != "" && !slices.Contains(groups, running.group) {
+			s.handOverLeadership(running)
+			err = errors.Join(err, s.removeReplica(running))
+		}
+	}
+	for _, group := range groups {
+		if !slices.ContainsFunc(s.listRoles(), func(running *role) bool { return running.group == group }) {
+			err = errors.Join(err, s.addReplica(group))
+		}
+	}
+	return err
+}
+
+// addReplica and removeReplica need rolesMutex.
+func (s *Server) addReplica(group string) error {
+	added := s.newRole(meridianv1.Role_ROLE_REPLICA, group)
+	if err := s.openRole(added); err != nil {
+		return fmt.Errorf("start the replica of group %s: %w", group, err)
+	}
+	s.roles.Store(new(append(slices.Clone(s.listRoles()), added)))
+	added.start(s.lifetime)
+	added.loop.Logger().Info("started the replica")
+	return nil
+}
+
+func (s *Server) removeReplica(removed *role) error {
+	s.roles.Store(new(slices.DeleteFunc(slices.Clone(s.listRoles()), func(r *role) bool { return r == removed })))
+	removed.stop()
+	removed.loop.Logger().Info("stopped the replica")
+	return removed.close()
+}
