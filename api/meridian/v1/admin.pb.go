@@ -1108,7 +1108,9 @@ func (x *TransferLeadership) GetNode() string {
 }
 
 type GetNodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks a gateway for the name of the identity with this ID.
+	IdentityId    uint64 `protobuf:"fixed64,140,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1143,13 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
 	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetNodeStatus) GetIdentityId() uint64 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
 }
 
 // AttestDiskCurrent states that a recovering node's disk was not restored or
@@ -1255,6 +1264,12 @@ type NodeStatus struct {
 	LogId uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// Set by a replica.
 	StateSize *StateSize `protobuf:"bytes,20,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
+	// The promises of a replica's acceptor. A takeover waits for them.
+	Promises []*LeaseStatus `protobuf:"bytes,140,rep,name=promises,proto3" json:"promises,omitempty"`
+	// Set by the global leader while a recovery waits only for earlier grants to expire.
+	RecoveryRemainingMs uint32 `protobuf:"varint,141,opt,name=recovery_remaining_ms,json=recoveryRemainingMs,proto3" json:"recovery_remaining_ms,omitempty"`
+	// Answers GetNodeStatus.identity_id, if that identity has connected to the gateway.
+	IdentityName string `protobuf:"bytes,142,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
 	// Set by a regional leader: the share of the recent time in which its one thread processed requests.
 	BusyPercent uint32 `protobuf:"varint,110,opt,name=busy_percent,json=busyPercent,proto3" json:"busy_percent,omitempty"`
 	// Set by a regional leader: a namespace that saturates the group alone, so that no move can help.
@@ -1384,6 +1399,27 @@ func (x *NodeStatus) GetStateSize() *StateSize {
 		return x.StateSize
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetPromises() []*LeaseStatus {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRecoveryRemainingMs() uint32 {
+	if x != nil {
+		return x.RecoveryRemainingMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIdentityName() string {
+	if x != nil {
+		return x.IdentityName
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetBusyPercent() uint32 {
@@ -1920,12 +1956,14 @@ func (x *NamespaceStatus) GetElectionSets() []*ElectionSetStatus {
 }
 
 type RouteStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Reachable     bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	RoundTripUs   uint32                 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Group       string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Region      string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Leader      string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Reachable   bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	RoundTripUs uint32                 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The node of a third region that carries the traffic while the direct link is silent.
+	Relay         string `protobuf:"bytes,140,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1993,6 +2031,13 @@ func (x *RouteStatus) GetRoundTripUs() uint32 {
 		return x.RoundTripUs
 	}
 	return 0
+}
+
+func (x *RouteStatus) GetRelay() string {
+	if x != nil {
+		return x.Relay
+	}
+	return ""
 }
 
 var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
@@ -2064,13 +2109,15 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\fRemoveMember\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"(\n" +
 	"\x12TransferLeadership\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x0f\n" +
-	"\rGetNodeStatus\"\x13\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"1\n" +
+	"\rGetNodeStatus\x12 \n" +
+	"\videntity_id\x18\x8c\x01 \x01(\x06R\n" +
+	"identityId\"\x13\n" +
 	"\x11AttestDiskCurrent\"\x7f\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\"\x8f\x06\n" +
+	"nodeStatus\"\xa1\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2089,7 +2136,10 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\btopology\x18\v \x03(\v2\x1c.meridian.v1.NodeDescriptionR\btopology\x12\x15\n" +
 	"\x06log_id\x18\f \x01(\x06R\x05logId\x125\n" +
 	"\n" +
-	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x12!\n" +
+	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x125\n" +
+	"\bpromises\x18\x8c\x01 \x03(\v2\x18.meridian.v1.LeaseStatusR\bpromises\x123\n" +
+	"\x15recovery_remaining_ms\x18\x8d\x01 \x01(\rR\x13recoveryRemainingMs\x12$\n" +
+	"\ridentity_name\x18\x8e\x01 \x01(\tR\fidentityName\x12!\n" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
 	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +
 	"\bsteering\x18P \x01(\v2\x1b.meridian.v1.SteeringStatusR\bsteering\x1a;\n" +
@@ -2138,13 +2188,14 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x06 \x01(\x04R\vwaiterCount\x12%\n" +
 	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12.\n" +
 	"\x13requests_per_second\x18n \x01(\rR\x11requestsPerSecond\x12C\n" +
-	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\"\x95\x01\n" +
+	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\"\xac\x01\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs*P\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12\x15\n" +
+	"\x05relay\x18\x8c\x01 \x01(\tR\x05relay*P\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x01\x12\x10\n" +
@@ -2227,15 +2278,16 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	26, // 25: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
 	21, // 26: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
 	20, // 27: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	19, // 28: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 29: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	27, // 30: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	29, // 31: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 28: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	19, // 29: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 30: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	27, // 31: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	29, // 32: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
