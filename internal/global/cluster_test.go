@@ -80,6 +80,8 @@ func (n *testNode) Send(envelope *peerpb.Envelope) {
 	envelope.From, envelope.FromRole = n.name, meridianv1.Role_ROLE_REPLICA
 	if n.Node().Voter {
 		envelope.FromRole = meridianv1.Role_ROLE_VOTER
+	} else if directory.IsLogScoped(envelope) {
+		envelope.GlobalLogId = n.follower.Current().GetLogId()
 	}
 	recipient, arrivesAt := n.cluster.nodes[envelope.To], n.Now().Add(wanDelay)
 	if recipient.Node().Region == n.Node().Region {
@@ -168,7 +170,7 @@ func startCluster(t *testing.T) *testCluster {
 		nodes: map[string]*testNode{}, inFlight: map[clock.Instant][]*peerpb.Envelope{},
 	}
 	for _, entry := range cfg.Nodes {
-		node := &testNode{cluster: c, name: entry.Name}
+		node := &testNode{cluster: c, name: entry.Name, wallClockYear: 2026}
 		c.nodes[entry.Name] = node
 		if !entry.Voter {
 			node.follower = directory.NewFollower(node)
@@ -180,9 +182,27 @@ func startCluster(t *testing.T) *testCluster {
 		require.NoError(t, Initialize(fs, cfg, &entry, nil))
 		node.startVoter(fs)
 	}
-	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil })
+	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil && c.findLeader().voter.Directory().GetLogId() != 0 })
+	c.runUntil(time.Minute, func() bool { return !c.reportRecovery() })
+	for _, node := range c.nodes {
+		node.wallClockYear = 0 // A year later, the token ranges reach their full size.
+	}
 	c.runFor(30 * time.Second)
 	return c
+}
+
+// reportRecovery sends the report of each group that the leader awaits.
+func (c *testCluster) reportRecovery() (isRecovering bool) {
+	leader := c.findLeader()
+	if leader == nil {
+		return true
+	}
+	recovery := leader.voter.Directory().GetRecovery()
+	for _, group := range directory.ListAwaitedGroups(recovery) {
+		report := &peerpb.RecoveryReport{Recovery: recovery, Group: group}
+		c.nodes[group.Name].Send(&peerpb.Envelope{To: leader.name, Body: &peerpb.Envelope_RecoveryReport{RecoveryReport: report}})
+	}
+	return recovery != nil
 }
 
 // addVoterNode adds a voter with an empty disk to the configuration.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -17,31 +18,34 @@ import (
 func TestUpgradeWaitsForEveryVoterAndGroup(t *testing.T) {
 	c := startCluster(t)
 	c.returnToVersion1("a", "b", "c", "d", "e")
-	getVersionAfterReports := func(groups ...string) uint32 {
-		for range 40 {
-			for _, group := range groups {
-				for _, voter := range c.config.ListVoters() {
-					report := &peerpb.VersionReport{LatestVersion: directory.LatestVersion}
-					c.nodes[group].Send(&peerpb.Envelope{To: voter, Body: &peerpb.Envelope_VersionReport{VersionReport: report}})
-				}
-			}
-			c.runFor(delegation.ReportInterval)
-		}
-		return c.findLeader().voter.Directory().Version
-	}
-	require.Zero(t, getVersionAfterReports("a", "b", "c", "d"))
+	require.Zero(t, c.getVersionAfterReports("a", "b", "c", "d"))
 	c.isolateNodes("witness-1")
 	c.runFor(2 * time.Second)
-	require.Zero(t, getVersionAfterReports("a", "b", "c", "d", "e"))
+	require.Zero(t, c.getVersionAfterReports("a", "b", "c", "d", "e"))
 	c.isolateNodes()
-	require.EqualValues(t, directory.LatestVersion, getVersionAfterReports("a", "b", "c", "d", "e"))
+	require.EqualValues(t, directory.LatestVersion, c.getVersionAfterReports("a", "b", "c", "d", "e"))
+}
+
+func (c *testCluster) getVersionAfterReports(groups ...string) uint32 {
+	for range 40 {
+		for _, group := range groups {
+			for _, voter := range c.config.ListVoters() {
+				report := &peerpb.VersionReport{LatestVersion: directory.LatestVersion}
+				c.nodes[group].Send(&peerpb.Envelope{To: voter, Body: &peerpb.Envelope_VersionReport{VersionReport: report}})
+			}
+		}
+		c.runFor(delegation.ReportInterval)
+	}
+	return c.findLeader().voter.Directory().Version
 }
 
 // returnToVersion1 gives every voter a log of format version 1, and makes groups forget their directories.
 func (c *testCluster) returnToVersion1(groups ...string) {
-	state, err := delegation.NewState(c.config, nil)
-	require.NoError(c.t, err)
-	state.Version, state.Directory.Version = 1, 0
+	current := c.findLeader().voter.Directory().CloneVT()
+	state := &delegation.State{Version: 1, Directory: &meridianv1.Directory{
+		Index: 1, DurationMs: current.DurationMs, LongestDurationMs: current.LongestDurationMs,
+		Voters: current.Voters, Groups: current.Groups, Namespaces: current.Namespaces,
+	}}
 	for _, lease := range directory.IterateLeases(state.Directory) {
 		if lease.Terms != nil {
 			lease.Terms.Regions, lease.Terms.Voters = nil, append([]string{"voter-a", "voter-b", "voter-c", "voter-d", "voter-e"}, lease.Terms.Voters...)
@@ -66,6 +70,8 @@ func (c *testCluster) returnToVersion1(groups ...string) {
 // Only group e, which is cut off, still has a directory of version 2.
 func startRolledBackCluster(t *testing.T) *testCluster {
 	c := startCluster(t)
+	c.returnToVersion1("a", "b", "c", "d", "e")
+	require.NotZero(t, c.getVersionAfterReports("a", "b", "c", "d", "e"))
 	c.isolateNodes("e")
 	c.returnToVersion1("a", "b", "c", "d")
 	for _, name := range c.config.ListVoters() {

@@ -80,7 +80,7 @@ func TestAdminCalls(t *testing.T) {
 	require.Equal(t, created.Index, status.DirectoryIndex)
 	require.Len(t, status.Leases, 10)
 	require.Positive(t, status.Leases[1].RemainingMs)
-	require.EqualValues(t, 1, status.Counters[counterDirectoryChanges])
+	require.EqualValues(t, 2, status.Counters[counterDirectoryChanges], "the bootstrap and the creation")
 }
 
 func TestOnlyTheOwnerCanSurrender(t *testing.T) {

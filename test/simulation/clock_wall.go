@@ -11,7 +11,7 @@ const (
 var runStartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func (r *role) WallTime() time.Time {
-	return runStartTime.Add(r.simulation.now + r.node.wallClockError)
+	return runStartTime.Add(r.simulation.now + r.simulation.wallTimeOffset + r.node.wallClockError)
 }
 
 // jumpWallClock sets the wall clock of n to any time, unless the run needs it to be correct.
@@ -27,14 +27,27 @@ func (c *client) jumpWallClock() {
 	c.core.SetWallTime(runStartTime.Add(c.simulation.random.drawDuration(-maxWallClockError, maxWallClockError)))
 }
 
-// setWallClocks runs before the nodes start.
+// setWallClocks runs before the nodes start. A new log takes its first tokens from the
+// wall clocks, so those are correct at least until then.
 func (s *simulation) setWallClocks() {
-	if s.needsWallClocks {
-		s.correctWallClocks = newNodeSet(s.drawMajority(s.global)...)
+	jumpWallClocks := func() {
+		for _, n := range s.nodes {
+			s.jumpWallClock(n)
+		}
 	}
-	for _, n := range s.nodes {
-		s.jumpWallClock(n)
-	}
+	s.correctWallClocks = allNodes
+	jumpWallClocks()
+	s.pollUntil(exchangeTime, func() bool {
+		if !s.isGlobalLogRecovered() {
+			return false
+		}
+		s.wallTimeOffset, s.correctWallClocks = s.clusterAge, 0
+		if s.needsWallClocks {
+			s.correctWallClocks = newNodeSet(s.drawMajority(s.global)...)
+		}
+		jumpWallClocks()
+		return true
+	})
 }
 
 // repairWallClocks ends that fault only if the global log is recovering, since nothing else may need the time.

@@ -29,8 +29,18 @@ type group struct {
 	groupHistory
 }
 
-// startCluster formats and starts the nodes that s.parameters describes.
+// startCluster returns once the new global log has assigned the namespaces.
 func (s *simulation) startCluster() {
+	s.startBootstrap()
+	s.waitForCondition("the new global log finishes its first round", s.isGlobalLogRecovered)
+}
+
+func (s *simulation) isGlobalLogRecovered() bool {
+	return s.directory != nil && s.directory.Recovery == nil
+}
+
+// startBootstrap formats and starts the nodes that s.parameters describes.
+func (s *simulation) startBootstrap() {
 	s.tracef("parameters: %+v", s.parameters)
 	founders := s.buildConfig()
 	s.config = s.buildConfig()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
@@ -10,7 +11,10 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const witnessRegion = "witness"
+const (
+	witnessRegion    = "witness"
+	matureClusterAge = 24 * time.Hour
+)
 
 // parameters describes the cluster of one run.
 type parameters struct {
@@ -27,10 +31,15 @@ type parameters struct {
 	spareGroupSize int
 	// hasRelays lets a silent link between regions use a third region.
 	hasRelays bool
+	// hasBootstrapFaults starts the faults before the new global log has finished its first round.
+	hasBootstrapFaults bool
+	// clusterAge is how far the wall time advances when that round ends. Token ranges grow for the first 10 hours.
+	clusterAge time.Duration
 	// policies has the policy of each initial namespace.
 	policies []string
 
-	timing    config.Timing
+	timing config.Timing
+	// tuning is zero for the production values of each role.
 	tuning    replication.Tuning
 	clockMode clockMode
 	capacity  capacity
@@ -52,11 +61,12 @@ func drawParameters(random generator) parameters {
 		spareGroupSize:      drawItem(random, 0, 0, 0, 0, 0, 1, 3),
 		votersPerRegion:     drawItem(random, 1, 1, 3),
 		hasRelays:           random.drawBool(0.7),
+		clusterAge:          drawItem(random, 0, matureClusterAge),
 		clockMode:           clockMode(random.IntN(int(clockModeCount))),
 		lanDelay:            random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),
 		diskDelay:           random.drawLogDuration(100*time.Microsecond, 12*time.Millisecond),
 		stepCost:            random.drawLogDuration(time.Microsecond, 500*time.Microsecond),
-		encodesMessages:     random.drawBool(0.1),
+		encodesMessages:     random.drawBool(0.5),
 		tuning: replication.Tuning{
 			SnapshotInterval: drawItem(random, 1, 8<<10, 1<<20),
 			RetainedLogSize:  drawItem(random, 256, 2<<10, 1<<20),
@@ -85,7 +95,32 @@ func drawParameters(random generator) parameters {
 		UnreachableTimeout:      random.drawDuration(time.Second, 3*time.Second),
 		FailbackHoldDown:        random.drawLogDuration(100*time.Millisecond, 5*time.Second),
 	}
+	p.drawProductionSettings(random)
 	return p
+}
+
+// drawProductionSettings replaces each setting by that of a production cluster in about
+// a fifth of the runs, and all of them together in some.
+func (p *parameters) drawProductionSettings(random generator) {
+	defaults, probability := config.DefaultTiming(), 0.17
+	if random.drawBool(0.03) {
+		probability = 1
+	}
+	for _, applySetting := range drawSubset(random, []func(){
+		func() { p.timing.MaxClockDrift = defaults.MaxClockDrift },
+		func() { p.timing.DelegationDuration = defaults.DelegationDuration },
+		func() { p.timing.RegionalElectionTimeout = defaults.RegionalElectionTimeout },
+		func() { p.timing.GlobalElectionTimeout = defaults.GlobalElectionTimeout },
+		func() { p.timing.UnreachableTimeout = defaults.UnreachableTimeout },
+		func() { p.timing.FailbackHoldDown = defaults.FailbackHoldDown },
+		func() { p.tuning = replication.Tuning{} },
+		func() { // The layout of docs/deployment.md.
+			p.groupSizes, p.votersPerRegion, p.witnessCount = slices.Repeat([]int{5}, len(p.groupSizes)), 3, 2
+			p.hasSeparateVoters, p.hasRelays = false, true
+		},
+	}, probability) {
+		applySetting()
+	}
 }
 
 func drawDelegationDuration(random generator) time.Duration {

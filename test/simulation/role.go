@@ -66,6 +66,9 @@ func (r *role) openActor() (err error) {
 	tuning := r.simulation.tuning
 	switch r.kind {
 	case roleReplica:
+		if tuning == (replication.Tuning{}) {
+			tuning = regional.GetDefaultTuning()
+		}
 		tuning.DefersCommitNotices = regional.GetDefaultTuning().DefersCommitNotices
 		if r.replica, err = regional.Open(r, r.group.name, r.node.disk, tuning); err == nil {
 			r.actor, r.member = r.replica, r.replica.Member()

@@ -18,7 +18,14 @@ var triggerKinds = []kindSet{
 
 // startRandomRun starts the cluster and a workload, and sets faultsEndAt.
 func (s *simulation) startRandomRun() {
-	s.startCluster()
+	// defaultLivenessTimeout includes the expiry of a lease or a session of up to scriptDuration.
+	drift := s.timing.MaxClockDrift
+	s.livenessTimeout += drift.Stretch(drift.Stretch(max(s.timing.DelegationDuration-scriptDuration, 0)))
+	if s.hasBootstrapFaults {
+		s.startBootstrap()
+	} else {
+		s.startCluster()
+	}
 	s.startRepairs()
 	s.runFor(drawItem(s.random, 0, time.Second, time.Second))
 	s.faultsEndAt = s.now + s.random.drawDuration(4*time.Second, 12*time.Second) + 2*s.timing.DelegationDuration
@@ -36,6 +43,7 @@ func (s *simulation) startRandomRun() {
 }
 
 func (s *simulation) runRandomFaults() {
+	s.hasBootstrapFaults = s.random.drawBool(0.15)
 	s.startRandomRun()
 	s.injectRandomFaults()
 	s.checkRecovery()

@@ -29,6 +29,7 @@ func (s *simulation) configureScript(groupSizes ...int) {
 	s.hasSeparateVoters, s.hasSeparateGateways, s.hasSpares = true, true, false
 	s.spareGroupSize, s.votersPerRegion, s.hasRelays = 0, 1, false
 	s.wanDelay, s.lanDelay, s.diskDelay = 4*time.Millisecond, min(s.lanDelay, time.Millisecond), min(s.diskDelay, 2*time.Millisecond)
+	s.clusterAge = matureClusterAge // No entry that lengthens token ranges interrupts the script.
 	s.timing = config.DefaultTiming()
 	s.timing.DelegationDuration = scriptDuration
 	s.timing.RegionalElectionTimeout, s.timing.GlobalElectionTimeout = 400*time.Millisecond, 400*time.Millisecond

@@ -79,6 +79,7 @@ type simulation struct {
 	global            *group
 	network           network
 	correctWallClocks nodeSet
+	wallTimeOffset    time.Duration
 	// directory is the newest that any voter has applied.
 	directory *meridianv1.Directory
 

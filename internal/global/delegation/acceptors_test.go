@@ -119,7 +119,7 @@ func TestLongestDurationOutlastsTheGrantsOfARemovedGroup(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`set_duration {duration_ms: 36000}`)
 	f.runFor(2 * promiseDuration)
-	longRequest := newLeaseRequest(f.findGroup("e"))
+	longRequest := f.newLeaseRequest(f.findGroup("e"))
 	f.silentNodes = []string{"d", "e"}
 	f.requireAdminSuccess(`set_duration {duration_ms: 9000}`)
 	f.runFor(2 * time.Minute)

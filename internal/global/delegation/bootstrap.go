@@ -21,7 +21,8 @@ const initialIndex = 1
 // previous describes the cluster that it may replace: a backup, which supplies the
 // namespaces and the duration instead of cfg, or an empty directory if nothing is
 // known. No namespace has an owner until every grant of that cluster has expired.
-// previous is nil only if the caller knows that no earlier cluster exists.
+// previous is nil only if the caller knows that no earlier cluster exists. That omits
+// the wait for its grants, and changes nothing else.
 func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error) {
 	generation := max(cfg.Generation, previous.GetGeneration())
 	if generation >= protocol.MaxGeneration {
@@ -32,7 +33,7 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 		return nil, err
 	}
 	t := &transition{index: initialIndex, State: &State{
-		Version: directory.LatestVersion,
+		Version: directory.LatestVersion, Restoring: true, HasNoPredecessor: previous == nil,
 		Directory: &meridianv1.Directory{
 			Version: directory.LatestVersion, Index: initialIndex, Generation: generation, DurationMs: duration, LongestDurationMs: duration,
 		},
@@ -43,12 +44,9 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 	if err := t.addNamespaces(cfg, previous); err != nil {
 		return nil, err
 	}
-	if previous != nil {
-		// The first leader completes this with startLog, because founders cannot draw one random ID.
-		t.Directory.Recovery = &meridianv1.Recovery{TokenFloor: int64(getGenerationLimit(generation))}
-		directory.OutlastDirectory(t.Directory.Recovery, previous)
-		t.clearOwners(func(*meridianv1.Namespace) bool { return false })
-	}
+	// The first leader completes this with startLog, because founders cannot draw one random ID.
+	t.Directory.Recovery = &meridianv1.Recovery{TokenFloor: int64(getGenerationLimit(generation))}
+	directory.OutlastDirectory(t.Directory.Recovery, previous)
 	return t.State, nil
 }
 
@@ -90,7 +88,7 @@ func (t *transition) addConfiguredNamespace(namespace config.Namespace, p *place
 			return err
 		}
 	}
-	if rejection := t.createNamespace(request, p); rejection != nil {
+	if _, rejection := t.placeNamespace(request, p); rejection != nil {
 		return errors.New(rejection.Message)
 	}
 	return nil

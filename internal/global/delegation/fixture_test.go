@@ -67,12 +67,24 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func newStartingFixture(t testing.TB, regions ...string) *fixture {
-	cfg := newTestConfig(regions...)
+// bootstrapState returns the state of a new cluster after its first round of reports.
+func bootstrapState(t testing.TB, cfg *config.Config) *State {
 	state, err := NewState(cfg, nil)
 	require.NoError(t, err)
+	f := &fixture{t: t, index: initialIndex, state: state}
+	f.startTerm(false)
+	for _, group := range state.Directory.Groups {
+		f.reportRecovery(nil, group.Name)
+	}
+	require.Nil(t, f.commitAction(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: f.state.Directory.Recovery.Id}}))
+	return f.state
+}
+
+func newStartingFixture(t testing.TB, regions ...string) *fixture {
+	cfg := newTestConfig(regions...)
+	state := bootstrapState(t, cfg)
 	f := &fixture{
-		t: t, config: cfg, now: clock.Instant(time.Hour), index: initialIndex, state: state,
+		t: t, config: cfg, now: clock.Instant(time.Hour), index: state.Directory.Index, state: state,
 		members: cfg.ListVoters(), voters: map[string]*PromiseTable{}, replicas: map[string]*acceptor.Promises{},
 	}
 	for _, node := range f.members {
@@ -125,8 +137,8 @@ func (f *fixture) changeLeader() {
 	f.coordinator = NewCoordinator(f.reports, f.now)
 }
 
-func newLeaseRequest(group *meridianv1.Group) *peerpb.LeaseRequest {
-	request := &peerpb.LeaseRequest{Group: group.Name}
+func (f *fixture) newLeaseRequest(group *meridianv1.Group) *peerpb.LeaseRequest {
+	request := &peerpb.LeaseRequest{Group: group.Name, GlobalLogId: f.state.Directory.LogId}
 	for _, lease := range group.Leases {
 		request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
 	}
@@ -162,9 +174,7 @@ func (f *fixture) runAcceptor(id quorum.AcceptorID, promises *acceptor.Promises)
 	promises.SetDirectory(f.state.Directory, f.now)
 	for _, group := range f.state.Directory.Groups {
 		if !slices.Contains(f.stoppedGroups, group.Name) {
-			request := newLeaseRequest(group)
-			request.GlobalLogId = f.state.Directory.LogId
-			promises.Acknowledge(request, f.now)
+			promises.Acknowledge(f.newLeaseRequest(group), f.now)
 		}
 	}
 	f.reports.Record(id, promises.BuildReport(f.now), f.now)

@@ -50,9 +50,7 @@ func TestNoCommandSequenceViolatesAnInvariant(t *testing.T) {
 			h.commitAction(actions[len(actions)-1])
 			h.commitAction(selectRandom(h, actions))
 			for _, group := range h.state.Directory.Groups {
-				request := newLeaseRequest(group)
-				request.GlobalLogId = h.state.Directory.LogId
-				h.voters["w1"].Acknowledge(request, h.now)
+				h.voters["w1"].Acknowledge(h.newLeaseRequest(group), h.now)
 			}
 		}
 	}

@@ -111,21 +111,27 @@ func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *pla
 	if isListed && request.CreationId != 0 && t.Directory.Namespaces[index].CreationId == request.CreationId {
 		return nil
 	}
-	if rejection := t.checkRegionsExist(request.FailoverRegions); rejection != nil {
+	namespace, rejection := t.placeNamespace(request, p)
+	if rejection != nil {
 		return rejection
+	}
+	return t.assignEmptyTable(namespace, namespace.HomeGroup)
+}
+
+// placeNamespace adds a namespace with a home group and no owner.
+func (t *transition) placeNamespace(request *meridianv1.CreateNamespace, p *placement) (*meridianv1.Namespace, *Rejection) {
+	if rejection := t.checkRegionsExist(request.FailoverRegions); rejection != nil {
+		return nil, rejection
 	}
 	namespace, rejection := t.insertNamespace(request.Name, request.Policy, request.FailoverRegions)
 	if rejection != nil {
-		return rejection
+		return nil, rejection
 	}
 	if t.Version >= creationIDVersion {
 		namespace.CreationId = request.CreationId
 	}
-	group, rejection := p.selectRequestedGroup(request.Region, request.Group, namespace.Policy)
-	if rejection != nil {
-		return rejection
-	}
-	return t.assignEmptyTable(namespace, group)
+	namespace.HomeGroup, rejection = p.selectRequestedGroup(request.Region, request.Group, namespace.Policy)
+	return namespace, rejection
 }
 
 func (t *transition) deleteNamespace(name string) *Rejection {

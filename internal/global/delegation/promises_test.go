@@ -26,12 +26,12 @@ func TestAcknowledgementGuards(t *testing.T) {
 		"unknown group":                 {"b", func(_ *fixture, r *request) { r.Group = "z" }, 0},
 		"destroyed group": {"b", func(f *fixture, r *request) {
 			f.requireAdminSuccess(`attest_destroyed {region: "a"}`)
-			r.Leases = newLeaseRequest(f.findGroup("a")).Leases
+			r.Leases = f.newLeaseRequest(f.findGroup("a")).Leases
 		}, 0},
 		"destroyed voter that the terms still name": {"b", func(f *fixture, r *request) {
 			f.requireAdminSuccess(`set_duration {duration_ms: 5000}`)
 			f.requireAdminSuccess(`attest_destroyed {voter: "b"}`)
-			r.Leases = newLeaseRequest(f.findGroup("a")).Leases
+			r.Leases = f.newLeaseRequest(f.findGroup("a")).Leases
 		}, 0},
 		"not caught up": {"b", func(f *fixture, _ *request) {
 			f.voters["b"] = NewPromiseTable("b", f.getDrift, f.now)
@@ -46,7 +46,7 @@ func TestAcknowledgementGuards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.useVoterTerms()
-			r := newLeaseRequest(f.findGroup("a"))
+			r := f.newLeaseRequest(f.findGroup("a"))
 			test.prepare(f, r)
 			for _, r.Probe = range []bool{true, false} {
 				grants := f.voters[test.voter].Acknowledge(r, f.now)
@@ -58,7 +58,7 @@ func TestAcknowledgementGuards(t *testing.T) {
 
 func TestPromiseDurations(t *testing.T) {
 	renewLease := func(f *fixture, isProbe bool) {
-		request := newLeaseRequest(f.findGroup("a"))
+		request := f.newLeaseRequest(f.findGroup("a"))
 		request.Probe = isProbe
 		f.voters["b"].Acknowledge(request, f.now)
 	}

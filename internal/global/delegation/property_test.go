@@ -188,7 +188,7 @@ func (h *history) runVoter(node string) {
 		h.appliedCounts[node] = len(h.log)
 	}
 	for count := h.appliedCounts[node]; count < len(h.log) && !h.isOneIn(5); count++ {
-		voter.Apply(uint64(initialIndex+count+1), h.log[count], h.now)
+		voter.Apply(h.states[0].Directory.Index+uint64(count+1), h.log[count], h.now)
 		require.True(h.t, voter.State().EqualVT(h.states[count+1]), "the voters diverged")
 		h.appliedCounts[node]++
 	}
@@ -247,7 +247,7 @@ func (h *history) computeHolderDeadline(milliseconds uint32) clock.Instant {
 }
 
 func (h *history) renewLeases(group *meridianv1.Group, id quorum.AcceptorID, promises *acceptor.Promises) {
-	grants := promises.Acknowledge(newLeaseRequest(group), h.now)
+	grants := promises.Acknowledge(h.newLeaseRequest(group), h.now)
 	for _, grant := range grants {
 		key := leaseEpochKey{LeaseID{group.Name, grant.Policy}, grant.Epoch}
 		if h.acks[key] == nil {

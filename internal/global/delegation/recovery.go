@@ -85,6 +85,7 @@ func (t *transition) startRound(isVerifying bool) {
 	if !isVerifying {
 		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
 	}
+	t.HasNoPredecessor = t.HasNoPredecessor && !t.hasLogID() // Lost entries may have finished the first round.
 	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
 }
 
@@ -133,6 +134,7 @@ func (t *transition) applyRecoveryReport(report *peerpb.RecoveryReport) *Rejecti
 	}
 	group := directory.FindRecoveryGroup(t.Directory.Recovery, report.Group.Name)
 	group.Reported, group.Intact, group.RunningPolicies = true, report.Group.Intact, slices.Clone(report.Group.RunningPolicies)
+	t.HasNoPredecessor = t.HasNoPredecessor && report.Recovery.TokenFloor <= t.Directory.Recovery.TokenFloor // A higher one is a predecessor's.
 	directory.MergeRecovery(t.Directory.Recovery, report.Recovery)
 	return nil
 }
@@ -172,7 +174,7 @@ func (p *planner) planRestore() {
 	p.completedRounds.observeKey(recovery.GetId(), p.now)
 	p.completedRounds.finishRound()
 	wait := clock.FromMilliseconds(max(recovery.GetWaitMs(), p.state.Directory.LongestDurationMs))
-	if p.completedRounds.hasHeld(recovery.GetId(), p.timing.MaxClockDrift.Stretch(wait), p.now) {
+	if p.state.HasNoPredecessor || p.completedRounds.hasHeld(recovery.GetId(), p.timing.MaxClockDrift.Stretch(wait), p.now) {
 		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: recovery.GetId()}})
 	}
 }
@@ -187,6 +189,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	}
 	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken)) // Guard CLOCK_FLOOR.
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
+	t.HasNoPredecessor = false
 	for _, namespace := range t.Directory.Namespaces {
 		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {
 			continue

@@ -262,3 +262,28 @@ func TestTokenRangesGrowWithTheWallClock(t *testing.T) {
 	f.surrenderNamespace("a")
 	require.Greater(t, getDaysOfTokens(), int64(550), "a new owner needs no time to reach that size")
 }
+
+func TestOnlyTheFirstRoundWithoutAPredecessorHasNoWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		isUnproven    bool
+		reportedLimit int64
+		expectedOwner string
+	}{
+		"first round":             {expectedOwner: "a"},
+		"unproven history":        {isUnproven: true},
+		"group of an earlier log": {reportedLimit: minWallClock},
+	} {
+		f := newStartingFixture(t, "a").initializeAgain(nil, "a")
+		f.runFor(time.Second)
+		require.Empty(t, f.findNamespace("a").Group, name)
+		f.startTerm(test.isUnproven)
+		for f.state.IsFrozen() {
+			reported := f.state.Directory.Recovery.CloneVT()
+			directory.OutlastDirectory(reported, &meridianv1.Directory{TokenLimit: test.reportedLimit})
+			require.Nil(t, f.commitAction(newRecoveryReport(reported, "a")))
+		}
+		f.runFor(time.Second)
+		require.Equal(t, test.expectedOwner, f.findNamespace("a").Group, name)
+		require.NotZero(t, f.state.Directory.LogId)
+	}
+}

@@ -48,9 +48,12 @@ type State struct {
 	// During a verifying round: the further groups that a fencing round would await.
 	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,11,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
 	// Each is sorted by duration. From version 2.
-	RoundTrips    []*GroupRoundTrips `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundTrips []*GroupRoundTrips `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	// Set only in a new development cluster, until its first round ends. No earlier
+	// grant exists, so no wait follows the reports of that round.
+	HasNoPredecessor bool `protobuf:"varint,150,opt,name=has_no_predecessor,json=hasNoPredecessor,proto3" json:"has_no_predecessor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -165,6 +168,13 @@ func (x *State) GetRoundTrips() []*GroupRoundTrips {
 		return x.RoundTrips
 	}
 	return nil
+}
+
+func (x *State) GetHasNoPredecessor() bool {
+	if x != nil {
+		return x.HasNoPredecessor
+	}
+	return false
 }
 
 // Command is one entry of the global log.
@@ -1292,7 +1302,7 @@ var File_internal_global_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9e\x04\n" +
+	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\xcd\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1310,7 +1320,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	" \x01(\x06R\bbranchId\x12G\n" +
 	"\x11configured_groups\x18\v \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12E\n" +
 	"\vround_trips\x18< \x03(\v2$.meridian.delegation.GroupRoundTripsR\n" +
-	"roundTrips\"\x92\v\n" +
+	"roundTrips\x12-\n" +
+	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\"\x92\v\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +

@@ -28,23 +28,20 @@ func TestInitialState(t *testing.T) {
 	} {
 		cfg := newTestConfig(test.regions...)
 		cfg.Generation, cfg.Nodes = 3, append(cfg.Nodes, config.Node{Name: "a2", Region: "a", Group: "a", Voter: true})
-		state, err := NewState(cfg, nil)
-		require.NoError(t, err)
+		state := bootstrapState(t, cfg)
 		leases := state.Directory.Groups[0].Leases
 		require.Len(t, leases[0].Terms.Regions, len(test.regions))
 		require.Equal(t, quorum.Set{{Node: "a", Group: "a"}, {Node: "a2", Group: "a"}}, quorum.ListSets(leases[0].Terms)[0])
 		require.Equal(t, test.anyPeerQuorum, leases[0].Terms.RenewalQuorum)
 		require.Equal(t, test.majorityQuorum, leases[1].Terms.RenewalQuorum)
 		require.Nil(t, leases[2].Terms)
-		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, Epoch: 1, TableId: 1}
-		expected.TokenFloor, expected.TokenLimit = protocol.MaxSequence, protocol.MaxSequence+fallbackRangeSize
+		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, Epoch: 1, TableId: state.Directory.Index}
+		expected.TokenFloor, expected.TokenLimit = minWallClock, minWallClock+tokenLead/2
 		require.True(t, expected.EqualVT(state.Directory.Namespaces[0]))
 
 		slices.Reverse(cfg.Nodes)
 		slices.Reverse(cfg.Namespaces)
-		reversed, err := NewState(cfg, nil)
-		require.NoError(t, err)
-		require.True(t, state.EqualVT(reversed))
+		require.True(t, state.EqualVT(bootstrapState(t, cfg)))
 	}
 }
 
@@ -128,9 +125,7 @@ func newFullFixture(t testing.TB) *fixture {
 	for i := range protocol.MaxNamespaceCount - 1 {
 		f.config.Namespaces = append(f.config.Namespaces, config.Namespace{Name: fmt.Sprintf("n%04d", i), Group: "a"})
 	}
-	var err error
-	f.state, err = NewState(f.config, nil)
-	require.NoError(t, err)
+	f.state = bootstrapState(t, f.config)
 	f.voters = nil
 	return f
 }
@@ -153,6 +148,7 @@ func BenchmarkApplyAtNamespaceLimit(b *testing.B) {
 
 func TestEpochIsRaisedOnRequestButNeverOverflows(t *testing.T) {
 	f := newFixture(t)
+	tableID := f.findNamespace("a").TableId
 	f.findNamespace("a").Epoch, f.findNamespace("a").TokenLimit = protocol.MaxAssignment-1, maxTokenLimit
 	requestEpoch := func(epoch uint64) *Rejection {
 		return f.commitAction(&Command_NamespaceReport{&peerpb.NamespaceReport{
@@ -161,7 +157,7 @@ func TestEpochIsRaisedOnRequestButNeverOverflows(t *testing.T) {
 	}
 	require.NotNil(t, requestEpoch(protocol.MaxAssignment-2))
 	require.Nil(t, requestEpoch(protocol.MaxAssignment-1))
-	require.EqualValues(t, 1, f.findNamespace("a").TableId)
+	require.Equal(t, tableID, f.findNamespace("a").TableId)
 	require.NotNil(t, requestEpoch(protocol.MaxAssignment))
 	require.NotNil(t, f.callAdmin(`move_namespace {name: "a" region: "b"}`))
 	f.stoppedGroups = []string{"a"}

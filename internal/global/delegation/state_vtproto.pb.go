@@ -35,6 +35,7 @@ func (m *State) CloneVT() *State {
 	r.TokenFloor = m.TokenFloor
 	r.LeaderTerm = m.LeaderTerm
 	r.BranchId = m.BranchId
+	r.HasNoPredecessor = m.HasNoPredecessor
 	if rhs := m.Directory; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.Directory = vtpb.CloneVT()
@@ -744,6 +745,9 @@ func (this *State) EqualVT(that *State) bool {
 				return false
 			}
 		}
+	}
+	if this.HasNoPredecessor != that.HasNoPredecessor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1777,6 +1781,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNoPredecessor {
+		i--
+		if m.HasNoPredecessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.RoundTrips) > 0 {
 		for iNdEx := len(m.RoundTrips) - 1; iNdEx >= 0; iNdEx-- {
@@ -3276,6 +3292,9 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasNoPredecessor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4244,6 +4263,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoPredecessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7040,6 +7079,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoPredecessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
