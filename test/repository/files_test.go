@@ -19,7 +19,7 @@ func readFiles(t *testing.T, extension string) map[string]string {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", ".meridian-dev", "dist", "node_modules"}, entry.Name()):
+		case entry.IsDir() && slices.Contains([]string{".git", ".meridian-dev", ".venv", "dist", "node_modules", "target"}, entry.Name()):
 			return fs.SkipDir
 		case path.Ext(filePath) != extension:
 			return nil

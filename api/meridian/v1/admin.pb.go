@@ -1513,7 +1513,8 @@ type StateSize struct {
 	Bytes    uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	MaxBytes uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// The identity with the most bytes: its name if the configuration has it, else its ID in hexadecimal.
-	LargestIdentity      string `protobuf:"bytes,3,opt,name=largest_identity,json=largestIdentity,proto3" json:"largest_identity,omitempty"`
+	// Without the suffix, its Java accessors would collide with that of the next field.
+	LargestIdentityName  string `protobuf:"bytes,3,opt,name=largest_identity_name,json=largestIdentityName,proto3" json:"largest_identity_name,omitempty"`
 	LargestIdentityBytes uint64 `protobuf:"varint,4,opt,name=largest_identity_bytes,json=largestIdentityBytes,proto3" json:"largest_identity_bytes,omitempty"`
 	// An identity with this many bytes cannot add more. It falls as the group fills.
 	IdentityShareBytes uint64 `protobuf:"varint,5,opt,name=identity_share_bytes,json=identityShareBytes,proto3" json:"identity_share_bytes,omitempty"`
@@ -1565,9 +1566,9 @@ func (x *StateSize) GetMaxBytes() uint64 {
 	return 0
 }
 
-func (x *StateSize) GetLargestIdentity() string {
+func (x *StateSize) GetLargestIdentityName() string {
 	if x != nil {
-		return x.LargestIdentity
+		return x.LargestIdentityName
 	}
 	return ""
 }
@@ -2149,11 +2150,11 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0eSteeringStatus\x12 \n" +
 	"\vdegradation\x18\x01 \x01(\tR\vdegradation\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\rR\x04load\"\xd1\x01\n" +
+	"\x04load\x18\x03 \x01(\rR\x04load\"\xda\x01\n" +
 	"\tStateSize\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12)\n" +
-	"\x10largest_identity\x18\x03 \x01(\tR\x0flargestIdentity\x124\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x122\n" +
+	"\x15largest_identity_name\x18\x03 \x01(\tR\x13largestIdentityName\x124\n" +
 	"\x16largest_identity_bytes\x18\x04 \x01(\x04R\x14largestIdentityBytes\x120\n" +
 	"\x14identity_share_bytes\x18\x05 \x01(\x04R\x12identityShareBytes\"\xa9\x01\n" +
 	"\x0fNodeDescription\x12\x12\n" +

@@ -570,7 +570,7 @@ func (m *StateSize) CloneVT() *StateSize {
 	r := new(StateSize)
 	r.Bytes = m.Bytes
 	r.MaxBytes = m.MaxBytes
-	r.LargestIdentity = m.LargestIdentity
+	r.LargestIdentityName = m.LargestIdentityName
 	r.LargestIdentityBytes = m.LargestIdentityBytes
 	r.IdentityShareBytes = m.IdentityShareBytes
 	if len(m.unknownFields) > 0 {
@@ -1685,7 +1685,7 @@ func (this *StateSize) EqualVT(that *StateSize) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
-	if this.LargestIdentity != that.LargestIdentity {
+	if this.LargestIdentityName != that.LargestIdentityName {
 		return false
 	}
 	if this.LargestIdentityBytes != that.LargestIdentityBytes {
@@ -3413,10 +3413,10 @@ func (m *StateSize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.LargestIdentity) > 0 {
-		i -= len(m.LargestIdentity)
-		copy(dAtA[i:], m.LargestIdentity)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LargestIdentity)))
+	if len(m.LargestIdentityName) > 0 {
+		i -= len(m.LargestIdentityName)
+		copy(dAtA[i:], m.LargestIdentityName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LargestIdentityName)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4484,7 +4484,7 @@ func (m *StateSize) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
-	l = len(m.LargestIdentity)
+	l = len(m.LargestIdentityName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7989,7 +7989,7 @@ func (m *StateSize) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LargestIdentity", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestIdentityName", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8017,7 +8017,7 @@ func (m *StateSize) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LargestIdentity = string(dAtA[iNdEx:postIndex])
+			m.LargestIdentityName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -12651,7 +12651,7 @@ func (m *StateSize) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LargestIdentity", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestIdentityName", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -12683,7 +12683,7 @@ func (m *StateSize) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.LargestIdentity = stringValue
+			m.LargestIdentityName = stringValue
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {

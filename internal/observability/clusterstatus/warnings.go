@@ -87,7 +87,7 @@ func (b *builder) checkStateSize(group string) {
 	if size := b.leaders[group].GetStateSize(); size.GetBytes() > size.GetMaxBytes()/10*7 {
 		b.addWarning("state_nearly_full", group,
 			fmt.Sprintf("group %s has %d of at most %d MiB of sessions, locks and waiters; identity %s has %d MiB, and an identity with %d MiB can add no more",
-				group, size.Bytes>>20, size.MaxBytes>>20, size.LargestIdentity, size.LargestIdentityBytes>>20, size.IdentityShareBytes>>20),
+				group, size.Bytes>>20, size.MaxBytes>>20, size.LargestIdentityName, size.LargestIdentityBytes>>20, size.IdentityShareBytes>>20),
 			"make that identity release locks, or move namespaces to another group")
 	}
 }

@@ -48,7 +48,7 @@ func (s *State) GetStateSize(getName func(protocol.IdentityID) string) *meridian
 		}
 	}
 	if size := s.capacity.sizesByIdentity[largest]; size > 0 {
-		described.LargestIdentity, described.LargestIdentityBytes = getName(largest), uint64(size)
+		described.LargestIdentityName, described.LargestIdentityBytes = getName(largest), uint64(size)
 	}
 	return described
 }

@@ -39,7 +39,7 @@ func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 		require.Contains(t, response.Message, "have reached its share")
 	}
 	described := f.state.GetStateSize(func(identity protocol.IdentityID) string { return fmt.Sprint(identity) })
-	require.Equal(t, "1", described.LargestIdentity)
+	require.Equal(t, "1", described.LargestIdentityName)
 	require.GreaterOrEqual(t, described.LargestIdentityBytes, described.IdentityShareBytes)
 
 	require.InDelta(t, firstCount/4, f.acquireUntilRefused(2), 2)
