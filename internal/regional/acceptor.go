@@ -45,16 +45,11 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 	case !host.IsReportDue(host.globalLeader, now):
 	case r.state.Group().GetLogId() != r.state.LogID():
 		// The terms name the replicas of another log, which may still run and renew leases.
-	case r.leadership != nil:
-		members := &meridianv1.GroupMembers{Nodes: r.listVotingMembers(), LogId: r.state.LogID(), Index: r.member.Membership().Index}
-		host.SendReport(host.globalLeader, members, r.leases.roundTrips.listRoundTrips(), now)
+	case r.leadership != nil && r.isRegistered(): // Guard RECORD_REGISTERED
+		host.SendReport(host.globalLeader, r.describeMembers(), r.leases.roundTrips.listRoundTrips(), now)
 	case host.IsNamed():
 		host.SendReport(host.globalLeader, nil, nil, now)
 	}
-}
-
-func (r *Replica) listVotingMembers() []string {
-	return slices.Sorted(slices.Values(r.member.GetStatus().Voters))
 }
 
 func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
@@ -67,6 +62,9 @@ func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
 // confirm an expiry, because a removed replica adopts no more directories.
 func (r *Replica) checkMemberRemoval(removedNode string) error {
 	members := r.member.Membership().GetNodes()
+	if slices.Contains(members, removedNode) && slices.Contains(r.member.ListVoters(), removedNode) && !r.mayChangeVoters() {
+		return fmt.Errorf("replica %q cannot be removed until the global group has recorded the previous change of the members of group %q", removedNode, r.group)
+	}
 	for id, lease := range directory.IterateLeases(r.state.View()) {
 		canConfirm := func(id quorum.AcceptorID) bool {
 			if id.Group == r.group {

@@ -9,9 +9,11 @@ package regional
 // So the leader logs a new, random history ID, and the group is unregistered
 // (registration.go) until a directory names that ID. The global group accepts it
 // only when every earlier grant has expired, and gives the group's namespaces empty
-// tables and new epochs. journal/unproven-history.md has the alternatives.
+// tables and new epochs. The wait starts once a majority of the recorded voters
+// (members.go) has left the registered history. journal/unproven-history.md has the alternatives.
 
 import (
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -32,8 +34,43 @@ func (r *Replica) replaceUnprovenHistory() (isProven bool) {
 	return r.member.IsHistoryProven()
 }
 
-// getHistoryAge returns the milliseconds that have passed on every client's clock
-// since the log started its current history.
+// fenceKey identifies a history, the registered one that it replaces, and the recorded voters.
+type fenceKey struct {
+	globalLogID, historyID, replacedHistoryID, membersIndex uint64
+}
+
+// historyFence measures for how long the registered history has been unable to commit.
+// Followers keep it too, so that it outlasts a change of leader.
+type historyFence struct {
+	key   fenceKey
+	since clock.Instant
+}
+
+// refreshHistoryFence restarts the measurement whenever another history may have served.
+func (r *Replica) refreshHistoryFence(now clock.Instant) {
+	group := r.state.Group()
+	key := fenceKey{r.state.View().LogId, r.state.HistoryID(), group.GetHistoryId(), group.GetMembers().GetIndex()}
+	switch isReplacing := group != nil && group.LogId == r.state.LogID() && key.historyID != key.replacedHistoryID; {
+	case !isReplacing || !r.hasRecordedMajority(): // Guard RECORDED_MAJORITY
+		r.fence = historyFence{}
+	case key != r.fence.key: // Guard WAIT_PER_HISTORY
+		r.fence = historyFence{key, now}
+	}
+}
+
+// getHistoryAge returns the milliseconds that have passed on every client's clock since
+// the registered history could last commit, or 0 if it may still do so.
 func (r *Replica) getHistoryAge(now clock.Instant) uint32 {
-	return clock.ToMilliseconds(r.environment.Config().Timing.MaxClockDrift.Shrink(now.Sub(r.state.HistorySeenAt())))
+	if r.refreshHistoryFence(now); r.fence.since == 0 {
+		return 0
+	}
+	// The view on a restored disk has an obsolete record.
+	if !r.directory.IsConfirmedSince(r.fence.since) { // Guard RECORD_CONFIRMED
+		r.directory.RequestConfirmation()
+		return 0
+	}
+	if directory.GetPosition(r.directory.Current()) != directory.GetPosition(r.state.View()) {
+		return 0
+	}
+	return clock.ToMilliseconds(r.environment.Config().Timing.MaxClockDrift.Shrink(now.Sub(r.fence.since)))
 }

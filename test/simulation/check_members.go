@@ -40,6 +40,9 @@ func (s *simulation) checkMember(r *role) {
 		if r.voter != nil && r.member.IsLeader() {
 			s.directory = r.voter.Directory()
 		}
+		if r.member.IsLeader() {
+			r.group.membership = r.member.Membership()
+		}
 		return
 	}
 	g, term, applied := r.group, r.member.Term(), r.member.Applied()

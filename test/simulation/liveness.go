@@ -65,7 +65,7 @@ func (s *simulation) checkRecovery() {
 func (s *simulation) checkMembersVote() error {
 	for _, g := range s.groups {
 		if g.findLeader() == nil && !g.isDestroyed() {
-			return fmt.Errorf("group %s has no leader", g.name)
+			return fmt.Errorf("group %s has no leader: %s", g.name, g.describeMembers())
 		}
 		for _, n := range g.nodes {
 			if !n.isDestroyed && g.isMember(n) && !g.isVoting(n) {
@@ -74,6 +74,13 @@ func (s *simulation) checkMembersVote() error {
 		}
 	}
 	return nil
+}
+
+func (g *group) describeMembers() (descriptions []string) {
+	for r := range g.iterateRoles {
+		descriptions = append(descriptions, fmt.Sprintf("%s {%v}", r.node, r.member.GetStatus()))
+	}
+	return descriptions
 }
 
 func (s *simulation) checkMembersConverged() error {

@@ -92,8 +92,10 @@ func (s *simulation) transferRandomLeadership(*node) {
 	s.transferLeadership(g, drawItem(s.random, g.nodes...))
 }
 
-func (s *simulation) addSpare(g *group) {
-	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: g.getSpare().Name}}})
+func (s *simulation) addSpare(g *group) { s.addMember(g, g.getSpare()) }
+
+func (s *simulation) addMember(g *group, n *node) {
+	s.sendToLeader(g, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: n.Name}}})
 }
 
 // advanceReplacement adds the spare of a group or, once that votes, removes one

@@ -24,6 +24,8 @@ type Options struct {
 	ElectionTimeout, QueryInterval time.Duration
 	// Marker is that of the last SaveMarker action, if the disk has reached it.
 	Marker Marker
+	// ListConfiguredNodes returns the nodes that the configuration file lists for the group.
+	ListConfiguredNodes func() []string
 }
 
 // Machine is the recovery of one start of a member. It is not safe for concurrent use.

@@ -33,9 +33,11 @@ func newTestMember(nodes ...string) *testMember {
 		membership.Members = append(membership.Members, Member{ID: uint64(i + 1), Node: node})
 	}
 	return &testMember{
-		Machine: New(Options{Node: "a", Random: rand.New(rand.NewPCG(1, 1)), ElectionTimeout: testTimeout}),
-		local:   Local{MemberID: 1, Term: testTerm, Commit: testPosition.Index, Last: testPosition, Applied: testPosition, Membership: membership},
-		now:     clock.Instant(time.Hour),
+		Machine: New(Options{
+			Node: "a", Random: rand.New(rand.NewPCG(1, 1)), ElectionTimeout: testTimeout, ListConfiguredNodes: func() []string { return nodes },
+		}),
+		local: Local{MemberID: 1, Term: testTerm, Commit: testPosition.Index, Last: testPosition, Applied: testPosition, Membership: membership},
+		now:   clock.Instant(time.Hour),
 	}
 }
 

@@ -41,7 +41,7 @@ func (m *Machine) needsRejoin(local Local, now clock.Instant) bool {
 		return m.FindSelf(local) == nil
 	}
 	hasTimedOut := now.Sub(m.round.firstQueryAt) > m.options.ElectionTimeout+rejoinDelay
-	return m.IsJoining(local) || hasTimedOut && len(m.ListAwaitedNodes(local)) != 0
+	return m.IsJoining(local) || hasTimedOut && len(m.listSilentMembers(local)) != 0
 }
 
 // requestRejoin first makes sure that the leader knows this incarnation, which it

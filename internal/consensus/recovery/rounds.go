@@ -60,8 +60,29 @@ func getReportedPosition(local Local) raftlog.Position {
 	return local.Last
 }
 
-// ListAwaitedNodes returns the other members that have not answered the current round.
+// ListAwaitedNodes returns the nodes whose silence delays this member's recovery.
 func (m *Machine) ListAwaitedNodes(local Local) []string {
+	if nodes := m.listSilentMembers(local); len(nodes) > 0 || m.hasConfiguredMajority() {
+		return nodes
+	}
+	return m.listSilentConfiguredNodes()
+}
+
+func (m *Machine) listSilentConfiguredNodes() []string {
+	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), func(node string) bool {
+		_, hasReply := m.round.replies[node]
+		return hasReply || node == m.options.Node
+	})
+}
+
+// hasConfiguredMajority is a condition for starting an unproven history. The membership
+// on a restored disk may be obsolete, and the silent nodes may run as the current one.
+func (m *Machine) hasConfiguredMajority() bool {
+	return 2*len(m.listSilentConfiguredNodes()) < len(m.options.ListConfiguredNodes())
+}
+
+// listSilentMembers returns the other members that have not answered the current round.
+func (m *Machine) listSilentMembers(local Local) []string {
 	var nodes []string
 	for _, member := range m.getNewestMembership(local).Members {
 		if member.Node != m.options.Node && !m.hasReplied(member.Node) && !slices.Contains(nodes, member.Node) {
@@ -80,7 +101,7 @@ func (m *Machine) knowsMembership(local Local) bool {
 // the floor, as a restart would: the entry that set it may have been unsynced and
 // lost since, and would then block every election.
 func (m *Machine) completeRound(local Local, now clock.Instant) {
-	if !m.knowsMembership(local) || len(m.ListAwaitedNodes(local)) > 0 { // Guard ALL_REPLIES
+	if !m.knowsMembership(local) || len(m.listSilentMembers(local)) > 0 { // Guard ALL_REPLIES
 		return
 	}
 	term, floor := m.summarizeReplies()
@@ -90,6 +111,8 @@ func (m *Machine) completeRound(local Local, now clock.Instant) {
 		m.beginIncarnation(max(term, local.Term))
 	case !m.isRoundConfirmed(local):
 	case m.isActive && (m.MayCampaign(local) || !floor.IsBehind(m.marker.VoteFloor)):
+	case lacksProof && !m.hasConfiguredMajority():
+		return
 	case lacksProof:
 		// An unproven history is costly, and one round may combine the replies of members
 		// that lacked a proof at different times.

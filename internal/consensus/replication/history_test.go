@@ -322,3 +322,26 @@ func TestMarkerFollowsEverySync(t *testing.T) {
 	restored.startMember()
 	require.EqualValues(t, 1, restored.member.counters.diskRollbacks)
 }
+
+func TestMarkerAcceptsAHigherTermOnlyFromItsInterruptedWrite(t *testing.T) {
+	_, leader, _ := startGroup(t)
+	marker := leader.member.marker.value.CloneVT()
+	marker.Term--
+	require.True(t, leader.member.hasReachedMarker(marker))
+	marker.WrittenTerm--
+	require.False(t, leader.member.hasReachedMarker(marker))
+}
+
+func TestRejectedMarkerDoesNotCoverItsReturningDisk(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	node := followers[0]
+	olderDisk := node.fs.Clone()
+	leader.commit("x")
+	for _, disk := range []*vfs.Memory{olderDisk, node.fs.Clone()} {
+		node.fs = disk
+		node.startMember()
+	}
+	followers[1].isIsolated = true
+	node.runFor(time.Second)
+	require.False(t, node.member.recovery.IsActive())
+}

@@ -39,8 +39,10 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 	}
 	if !m.hasReachedMarker(stored) { // Guard MARKER_POSITION
 		m.counters.diskRollbacks++
-		m.environment.Logger().Error("the disk lacks data that this machine has synced, so it counts as lost",
+		m.environment.Logger().Error("the disk differs from what this machine has synced, so it counts as lost",
 			"term", m.Term(), "last_index", m.node.LastPosition().Index, "synced_term", stored.Term, "synced_index", stored.LastIndex)
+		// This process acknowledges incarnations that the marker would lack if its disk returned.
+		m.marker.storeValue()
 		return recovery.Marker{}
 	}
 	return recovery.Marker{
@@ -51,17 +53,27 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 }
 
 // hasReachedMarker allows for a process that was killed between a sync and its marker.
+// Any other higher term is from an image of a history that this member has left.
 func (m *Member) hasReachedMarker(marker *peerpb.Marker) bool {
 	if marker.Lineage != m.node.FindCommittedLineage() {
 		return false // Positions from different initializations are not comparable.
 	}
 	state, last := m.node.HardState(), m.node.LastPosition()
 	term, synced := raftlog.Term(marker.Term), raftlog.NewPosition(marker.LastTerm, marker.LastIndex)
-	hasVote := state.Term > term || state.Term == term && (marker.Vote == 0 || marker.Vote == state.Vote)
+	hasInterruptedWrite := state.Term > term && state.Term == raftlog.Term(marker.WrittenTerm) // Guard MARKER_TERM
+	hasVote := hasInterruptedWrite || state.Term == term && (marker.Vote == 0 || marker.Vote == state.Vote)
 	// A leader that replaces entries has every committed one.
 	isReplaced := last.Term > synced.Term && last.Term >= term
 	isCompacted := m.node.Applied().Index > synced.Index && last.Term.Timeline() >= synced.Term.Timeline()
 	return hasVote && (m.node.HasEntry(synced) || isCompacted || isReplaced)
+}
+
+// recordWriteStart must precede a write of term to the disk.
+func (f *markerFile) recordWriteStart(term raftlog.Term) {
+	if f.value.WrittenTerm != uint64(term) {
+		f.value.WrittenTerm = uint64(term)
+		f.storeIfRecovered()
+	}
 }
 
 // recordSync must precede the responses to the write that it records.
@@ -69,6 +81,10 @@ func (f *markerFile) recordSync(state storage.HardState, last raftlog.Position, 
 	f.value.Lineage = lineage
 	f.value.Term, f.value.Vote = uint64(state.Term), state.Vote
 	f.value.LastTerm, f.value.LastIndex = uint64(last.Term), uint64(last.Index)
+	f.storeIfRecovered()
+}
+
+func (f *markerFile) storeIfRecovered() {
 	if f.value.Incarnation != 0 {
 		f.storeValue()
 	}

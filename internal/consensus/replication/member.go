@@ -77,6 +77,8 @@ type Options struct {
 	// CampaignsLast delays this member's campaigns until the others have tried.
 	CampaignsLast bool
 	Tuning        Tuning
+	// MayChangeVoters, if set, delays a leader's promotions and removals of voters while it is false.
+	MayChangeVoters func() bool
 }
 
 // Member is one node's part in a Raft group. It is not safe for concurrent use.

@@ -93,7 +93,7 @@ func (o Options) buildStoreOptions() storage.Options {
 
 func (m *Member) startRecovery(marker recovery.Marker) {
 	m.recovery = recovery.New(recovery.Options{
-		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker,
+		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker, ListConfiguredNodes: m.listConfiguredNodes,
 		ElectionTimeout: m.options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
 	})
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
@@ -31,6 +33,26 @@ func (m *Member) Applied() raftlog.Position { return m.node.Applied() }
 
 // Membership returns the applied membership, which must not be modified.
 func (m *Member) Membership() *peerpb.Membership { return m.node.Membership() }
+
+// ListVoters returns the sorted nodes that Raft counts in a majority. That includes a
+// node whose removal is requested, but not complete.
+func (m *Member) ListVoters() (nodes []string) {
+	for _, member := range m.Membership().Members {
+		if !member.Learner {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// HasAcknowledgedTerm reports whether this member leads, and the member on node has
+// its term on disk.
+func (m *Member) HasAcknowledgedTerm(node string) bool {
+	return m.isLeader && slices.ContainsFunc(m.Membership().Members, func(member *peerpb.Member) bool {
+		return member.Node == node && m.node.GetProgress(member.Id).Match != 0
+	})
+}
 
 // GetStatus describes the member to an operator.
 func (m *Member) GetStatus() *meridianv1.ConsensusStatus {

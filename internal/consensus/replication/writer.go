@@ -32,6 +32,7 @@ func (m *Member) startWrite() {
 	}
 	m.writer.startedAt = m.environment.Now()
 	hardState, last, lineage := m.node.HardState(), m.node.LastPosition(), m.Membership().Lineage
+	m.marker.recordWriteStart(hardState.Term)
 	m.runDiskWork("write the log", func() error {
 		if snapshot := write.Snapshot; snapshot != nil {
 			if err := m.store.InstallIncomingSnapshot(hardState, raftlog.NewPosition(snapshot.Term, snapshot.Index)); err != nil {

@@ -99,21 +99,10 @@ func areMembersNewer(members *meridianv1.GroupMembers, group *meridianv1.Group) 
 		(members.LogId != group.Members.GetLogId() || members.Index > group.Members.GetIndex())
 }
 
-// needsNewAcceptors ignores one member that is added to three or five. It would
-// tolerate no further failure, and is usually the first half of a replacement, whose
-// second half would have to wait for this change of terms to complete.
-func needsNewAcceptors(recorded, reported []string) bool {
-	if slices.ContainsFunc(recorded, func(node string) bool { return !slices.Contains(reported, node) }) {
-		return true
-	}
-	addedCount := len(reported) - len(recorded)
-	return addedCount > 1 || addedCount == 1 && (len(recorded) == 1 || len(recorded)%2 == 0)
-}
-
 func (p *planner) planMembers() {
 	command := &SetMembersCommand{}
 	for _, group := range p.state.Directory.Groups {
-		if members := p.reports.members[group.Name]; areMembersNewer(members, group) && needsNewAcceptors(group.Members.GetNodes(), members.Nodes) {
+		if members := p.reports.members[group.Name]; areMembersNewer(members, group) && !slices.Equal(group.Members.GetNodes(), members.Nodes) {
 			command.Groups = append(command.Groups, &meridianv1.Group{Name: group.Name, Members: members})
 		}
 	}

@@ -890,7 +890,9 @@ type Marker struct {
 	FloorIndex        uint64         `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	IsHistoryUnproven bool           `protobuf:"varint,10,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
 	// Membership.lineage at the commit index on the disk.
-	Lineage       uint64 `protobuf:"fixed64,11,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,11,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The term of the last write that was started.
+	WrittenTerm   uint64 `protobuf:"varint,120,opt,name=written_term,json=writtenTerm,proto3" json:"written_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1000,13 @@ func (x *Marker) GetIsHistoryUnproven() bool {
 func (x *Marker) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Marker) GetWrittenTerm() uint64 {
+	if x != nil {
+		return x.WrittenTerm
 	}
 	return 0
 }
@@ -1433,7 +1442,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
 	"\x05proof\x18\n" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x123\n" +
-	"\btimeline\x18\v \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"\xfb\x02\n" +
+	"\btimeline\x18\v \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"\x9e\x03\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1449,7 +1458,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"floorIndex\x12.\n" +
 	"\x13is_history_unproven\x18\n" +
 	" \x01(\bR\x11isHistoryUnproven\x12\x18\n" +
-	"\alineage\x18\v \x01(\x06R\alineage\"[\n" +
+	"\alineage\x18\v \x01(\x06R\alineage\x12!\n" +
+	"\fwritten_term\x18x \x01(\x04R\vwrittenTerm\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +

@@ -310,6 +310,7 @@ func (m *Marker) CloneVT() *Marker {
 	r.FloorIndex = m.FloorIndex
 	r.IsHistoryUnproven = m.IsHistoryUnproven
 	r.Lineage = m.Lineage
+	r.WrittenTerm = m.WrittenTerm
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -976,6 +977,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		return false
 	}
 	if this.Lineage != that.Lineage {
+		return false
+	}
+	if this.WrittenTerm != that.WrittenTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1919,6 +1923,13 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WrittenTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenTerm))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Lineage != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage))
@@ -2654,6 +2665,9 @@ func (m *Marker) SizeVT() (n int) {
 	}
 	if m.Lineage != 0 {
 		n += 9
+	}
+	if m.WrittenTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4766,6 +4780,25 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenTerm", wireType)
+			}
+			m.WrittenTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7440,6 +7473,25 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenTerm", wireType)
+			}
+			m.WrittenTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

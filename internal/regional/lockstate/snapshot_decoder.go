@@ -66,7 +66,6 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 	if s == nil || len(d.pending) > 0 {
 		return nil, fmt.Errorf("lock state snapshot has no header, or ends in %d bytes that are not a record", len(d.pending))
 	}
-	s.historySeenAt = now
 	for _, table := range s.tables {
 		table.renewAllPresences(now)
 		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()

@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
@@ -38,7 +37,6 @@ type State struct {
 
 	// firstAppliedIndex is the first entry after the snapshot that the state was loaded from.
 	firstAppliedIndex uint64
-	historySeenAt     clock.Instant
 	mayNeedReclaim    bool
 	worklist          *worklist
 	window            [prefetchWindow]decodedRequest
@@ -70,9 +68,6 @@ func (s *State) LogID() uint64 { return s.logID }
 // HistoryID changes each time that the log may have lost committed entries. It is
 // 0 until then.
 func (s *State) HistoryID() uint64 { return s.historyID }
-
-// HistorySeenAt returns an instant that is no earlier than the commit of HistoryID.
-func (s *State) HistorySeenAt() clock.Instant { return s.historySeenAt }
 
 // Tables returns the tables of the group's namespaces, sorted by name.
 func (s *State) Tables() []*Table { return s.tables }
@@ -146,7 +141,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	case *statepb.Command_SetLogId:
 		s.logID = cmp.Or(s.logID, kind.SetLogId)
 	case *statepb.Command_StartHistory:
-		s.historyID, s.historySeenAt = kind.StartHistory, context.Now
+		s.historyID = kind.StartHistory
 	case *statepb.Command_TermEvent:
 		s.applyTermEvent(kind.TermEvent, context.Now)
 	default:

@@ -1,0 +1,54 @@
+package regional
+
+// The directory records each group's voters. Restored disks may have an obsolete
+// membership, whose majority is disjoint from that of the running group. The record
+// connects the two (history.go).
+//
+// Invariant: a group that serves differs from its record by at most one voter. So each
+// of its majorities intersects each majority of the record.
+
+import (
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// countUnrecordedChanges returns the number of nodes that are voters or recorded, but not
+// both. A directory of global format version 1 has no record.
+func (r *Replica) countUnrecordedChanges() int {
+	recorded := r.state.Group().GetMembers().GetNodes()
+	if len(recorded) == 0 {
+		return 0
+	}
+	count := len(recorded)
+	for _, node := range r.member.ListVoters() {
+		if slices.Contains(recorded, node) {
+			count--
+		} else {
+			count++
+		}
+	}
+	return count
+}
+
+// mayChangeVoters is true for an unregistered log, which may need its recorded members back.
+func (r *Replica) mayChangeVoters() bool {
+	return !r.isRegistered() || r.countUnrecordedChanges() == 0 // Guard RECORD_CHANGE
+}
+
+// describeMembers returns the record that a registered leader asks for. Its index follows
+// the recorded one even if the log has been rolled back.
+func (r *Replica) describeMembers() *meridianv1.GroupMembers {
+	index := max(r.member.Membership().Index, r.state.Group().GetMembers().GetIndex()+1)
+	return &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: index}
+}
+
+// hasRecordedMajority reports whether a majority of the recorded voters has durably joined
+// this log's history.
+func (r *Replica) hasRecordedMajority() bool {
+	if r.countUnrecordedChanges() == 0 {
+		return true // They have committed its first entry.
+	}
+	recorded := r.state.Group().Members.Nodes
+	return 2*len(slices.DeleteFunc(slices.Clone(recorded), r.member.HasAcknowledgedTerm)) < len(recorded)
+}
