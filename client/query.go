@@ -56,8 +56,8 @@ func (c *Client) ForceRelease(ctx context.Context, path string, token int64, opt
 	return query.State, nil
 }
 
-// Admin performs an operator's action. If a response is lost, the action is sent
-// again. A creation fails with ErrAlreadyExists only if another call has used the name.
+// Admin performs an operator's action at most once. After ErrUnavailable, ErrClosed or the
+// end of ctx, the outcome is unknown. After any other error, the action never takes effect.
 func (c *Client) Admin(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
 	request = protocol.AddCreationID(request, rand.Uint64())
 	query, err := c.runQuery(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: request}, nil)

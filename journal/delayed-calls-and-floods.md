@@ -17,7 +17,7 @@ of the node, whose disk nobody had attested. `internal/replication/admin_test.go
 
 What remains: a client that loses its connection sends the request again as a new call, and a request that is delayed
 before it reaches the router, in a paused gateway for example, gets a fresh precondition. The router drops it only if it
-has seen the connection close. Closing that needs the precondition in the public API.
+has seen the connection close. Closing that needs the precondition in the public API. That was done later: see `admin-tickets.md`.
 
 ## A waiting HTTP Acquire started again after a Cancel elsewhere
 

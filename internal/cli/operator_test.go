@@ -78,6 +78,8 @@ func TestOperatorCommandsSendTheirRequest(t *testing.T) {
 		runCommandLine(t, record, commandLine, 0)
 		require.NotEmpty(t, requests, commandLine)
 		request := (<-requests).Admin
+		require.True(t, request.RequestTicket)
+		request.RequestTicket = false
 		if creation := request.GetCreateNamespace(); creation != nil {
 			require.NotZero(t, creation.CreationId)
 			creation.CreationId = 0

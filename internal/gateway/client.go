@@ -158,13 +158,17 @@ func (c *client) submitAfterAudit(route *routing.Connection, encoded []byte) {
 func (c *client) finishAdmin(admin *meridianv1.AdminRequest, response *meridianv1.Response) {
 	c.identity.Rights().FilterAdminResponse(response.Admin)
 	request := &meridianv1.Request{Id: response.Id, Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: admin}
-	if access.IsOperatorAction(request) {
+	isTicket := admin.RequestTicket && response.Admin.GetTicket() != 0
+	if access.IsOperatorAction(request) && !isTicket {
 		c.gateway.auditLog.AddRecord(c.newAuditRecord(access.AuditCompleted, request, response))
 	}
 }
 
 func (c *client) newAuditRecord(event access.AuditEvent, request *meridianv1.Request, outcome *meridianv1.Response) access.AuditRecord {
 	record := access.AuditRecord{Event: event, Identity: c.identity.Name, Address: c.address, Request: request}
+	if event == access.AuditRequested && request.Admin.GetRequestTicket() {
+		record.Event = access.AuditPrepared
+	}
 	if outcome != nil {
 		record.Status, record.Message = outcome.Status.String(), outcome.Message
 	}

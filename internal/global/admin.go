@@ -10,6 +10,9 @@ import (
 
 // handleAdminCall drops a call that cannot be served yet; its gateway repeats it.
 func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
+	if !v.member.AdmitAdminCall(call, v.findAdminResult) {
+		return
+	}
 	if removal := call.Request.GetRemoveMember(); removal != nil && v.leader != nil {
 		if rejection := v.promises.State().CheckVoterRemoval(removal.Node); rejection != nil {
 			v.replyToAdminCall(call, rejection)
@@ -32,24 +35,45 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 	}
 }
 
-// proposeAdminCall logs the whole call, so that the leader can answer it when it
-// is applied without tracking it until then.
+// newLoggedCall identifies call by its ticket, which its copies share across gateways.
+func newLoggedCall(call *peerpb.AdminCall) *peerpb.AdminCall {
+	return &peerpb.AdminCall{Id: call.Ticket, Request: call.Request}
+}
+
+// answerLoggedCall follows the application of a call that this leader has proposed.
+func (v *Voter) answerLoggedCall(logged *peerpb.AdminCall, rejection *delegation.Rejection) {
+	v.replyToAdminCall(&peerpb.AdminCall{Ticket: logged.Id, Request: logged.Request}, rejection)
+}
+
+func (v *Voter) findAdminResult(call *peerpb.AdminCall) *meridianv1.Response {
+	if !v.promises.State().HasExecutedCall(newLoggedCall(call)) {
+		return nil
+	}
+	return v.newDirectoryResponse()
+}
+
+func (v *Voter) newDirectoryResponse() *meridianv1.Response {
+	return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: v.Directory()}}
+}
+
 func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 	now := l.environment.Now()
-	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), call, now)
+	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), newLoggedCall(call), now)
 	switch {
 	case rejection != nil:
 		l.replyToAdminCall(call, rejection)
 	case l.mustFollowUpgrade(command):
 		l.replyToAdminCall(call, &delegation.Rejection{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: awaitingUpgradeMessage})
 	case l.hasProposalCapacity() && (call.Request.GetMoveNamespace() == nil || l.coordinator.HasCollectedReports(now)):
-		l.proposeCommand(command)
+		if l.proposeCommand(command) {
+			l.member.MarkProposed(call)
+		}
 	}
 }
 
 // replyToAdminCall answers with rejection or, if that is nil, with the directory.
 func (v *Voter) replyToAdminCall(call *peerpb.AdminCall, rejection *delegation.Rejection) {
-	response := &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: v.Directory()}}
+	response := v.newDirectoryResponse()
 	if rejection != nil {
 		response = &meridianv1.Response{Status: rejection.Status, Message: rejection.Message, RetryAfterMs: uint32(rejection.RetryAfter.Milliseconds())}
 	}

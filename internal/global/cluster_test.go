@@ -107,7 +107,7 @@ func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
 		n.globalLeader = envelope.From
 	case envelope.GetLeaseReply().GetBootId() != 0:
 		n.leaseReply = envelope.GetLeaseReply()
-	case envelope.GetAdminReply() != nil:
+	case envelope.GetAdminReply() != nil && n.adminReply == nil:
 		n.adminReply = envelope.GetAdminReply()
 	}
 }
@@ -257,7 +257,7 @@ func (c *testCluster) findNamespace(region, name string) *meridianv1.Namespace {
 }
 
 // callAdmin sends request from node "e" to every voter, or to request.Node, and
-// returns the last reply.
+// returns the first reply.
 func (c *testCluster) callAdmin(request *meridianv1.AdminRequest) *meridianv1.Response {
 	c.t.Helper()
 	return c.sendAdminCall(&peerpb.AdminCall{Id: c.random.Uint64(), Gateway: "e", Request: request})
@@ -266,6 +266,7 @@ func (c *testCluster) callAdmin(request *meridianv1.AdminRequest) *meridianv1.Re
 func (c *testCluster) sendAdminCall(call *peerpb.AdminCall) *meridianv1.Response {
 	c.t.Helper()
 	gateway, request := c.nodes["e"], call.Request
+	gateway.adminReply = nil
 	for _, voter := range c.config.ListVoters() {
 		if request.Node == "" || request.Node == voter {
 			gateway.Send(&peerpb.Envelope{To: voter, Body: &peerpb.Envelope_AdminCall{AdminCall: call}})
@@ -273,7 +274,8 @@ func (c *testCluster) sendAdminCall(call *peerpb.AdminCall) *meridianv1.Response
 	}
 	c.runFor(time.Second)
 	require.Equal(c.t, call.Id, gateway.adminReply.GetId(), "the call was not answered")
-	if call.Precondition = gateway.adminReply.Precondition; call.Precondition != 0 {
+	if gateway.adminReply.Ticket != 0 {
+		call.Ticket = gateway.adminReply.Ticket
 		return c.sendAdminCall(call)
 	}
 	return gateway.adminReply.Response

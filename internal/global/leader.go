@@ -102,10 +102,10 @@ func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 }
 
 // proposeCommand drops a command that it has recently proposed.
-func (l *leader) proposeCommand(command *delegation.Command) {
+func (l *leader) proposeCommand(command *delegation.Command) (isProposed bool) {
 	key := string(l.encodeCommand(command))
 	if _, isRecent := l.proposedAt[key]; isRecent || l.mustFollowUpgrade(command) || !l.proposeTermStart() {
-		return
+		return false
 	}
 	if l.promises.State().Version >= directory.RecoveryVersion {
 		command.WallClock = l.getWallClock()
@@ -113,9 +113,10 @@ func (l *leader) proposeCommand(command *delegation.Command) {
 	if command.WallClock == 0 && command.GetFinishRestore().GetRecoveryId() != 0 {
 		l.environment.Logger().Warn("the global log cannot recover until a majority of the voters has a wall clock from the years 2026 to 2188")
 	}
-	if l.member.Propose(l.encodeCommand(command)) {
+	if isProposed = l.member.Propose(l.encodeCommand(command)); isProposed {
 		l.proposedAt[key] = l.environment.Now()
 	}
+	return isProposed
 }
 
 func (l *leader) encodeCommand(command *delegation.Command) []byte {

@@ -46,7 +46,7 @@ func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsAdopted(t *testing.T
 	c.isolateNodes(owner.name)
 	longestMilliseconds := leader.voter.Directory().LongestDurationMs
 	request := &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_SetDuration{SetDuration: &meridianv1.SetDuration{DurationMs: 5000}}}
-	leader.voter.handleAdminCall(&peerpb.AdminCall{Id: 1 << 40, Gateway: leader.name, Request: request})
+	c.requireAdminSuccess(request)
 	c.runFor(time.Minute)
 	require.EqualValues(t, 5000, leader.voter.Directory().DurationMs)
 	require.Equal(t, longestMilliseconds, leader.voter.Directory().LongestDurationMs)

@@ -44,7 +44,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 		s.member.MarkHistoryHandled()
 	}
 	if admin := command.GetAdmin(); admin != nil {
-		s.replyToAdminCall(admin.Call, result.Rejection)
+		s.answerLoggedCall(admin.Call, result.Rejection)
 	}
 }
 

@@ -140,3 +140,16 @@ func TestFollowerPollsRemoteVotersWhenItsLocalVoterIsUnreachable(t *testing.T) {
 	c.runUntil(3*time.Second, func() bool { return c.findNamespace("a", "orders") != nil })
 	require.False(t, c.nodes["a"].follower.Accept(&meridianv1.Directory{Index: 1}))
 }
+
+func TestCopyOfAnsweredCallHasNoEffect(t *testing.T) {
+	c := startCluster(t)
+	action := &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: "orders"}}
+	deletion := &peerpb.AdminCall{Id: 1, Gateway: "e", Request: &meridianv1.AdminRequest{Action: action}}
+	require.Equal(t, meridianv1.Status_STATUS_NOT_FOUND, c.sendAdminCall(deletion).Status)
+	creation := &peerpb.AdminCall{Id: 2, Gateway: "e", Request: newCreateRequest("orders")}
+	for range 2 {
+		require.Equal(t, meridianv1.Status_STATUS_OK, c.sendAdminCall(creation).Status)
+		require.NotEqual(t, meridianv1.Status_STATUS_OK, c.sendAdminCall(deletion).Status)
+	}
+	require.Nil(t, c.findNamespace("a", "orders").Move)
+}

@@ -11,6 +11,9 @@ import (
 )
 
 func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
+	if !r.member.AdmitAdminCall(call, nil) {
+		return
+	}
 	if removal := call.Request.GetRemoveMember(); removal != nil && r.leadership != nil {
 		if err := r.checkMemberRemoval(removal.Node); err != nil {
 			r.member.ReplyToAdminCall(call, &meridianv1.Response{

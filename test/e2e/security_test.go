@@ -140,7 +140,7 @@ func testAuditLog(t *testing.T, c *testCluster) {
 				events = append(events, record.Identity+" "+record.Event)
 			}
 		}
-		require.Equal(t, []string{"worker denied", "owner requested", "owner completed"}, events)
+		require.Equal(t, []string{"worker denied", "owner prepared", "owner requested", "owner completed"}, events)
 	})
 }
 

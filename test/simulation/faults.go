@@ -48,6 +48,7 @@ var faults = []fault{
 
 	{"namespace move", 5, (*simulation).moveRandomNamespace},
 	{"namespace deletion", 1, func(s *simulation, _ *node) { s.deleteNamespace(s.drawNamespace()) }},
+	{"delayed copies of admin calls", 1, (*simulation).delayAdminCopies},
 	{"policy change", 2, (*simulation).changePolicy},
 	{"drain", 1, (*simulation).toggleDrain},
 	{"duration change", 2, func(s *simulation, _ *node) { s.setDuration(drawDelegationDuration(s.random)) }},

@@ -33,6 +33,7 @@ const (
 	kindNamespaceReport
 	kindImportChunk
 	kindImportReply
+	kindAdmin
 	kindOther
 
 	allKinds  = kindOther<<1 - 1
@@ -66,6 +67,8 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 		return kindImportChunk
 	case *peerpb.Envelope_ImportReply:
 		return kindImportReply
+	case *peerpb.Envelope_AdminCall:
+		return kindAdmin
 	default:
 		return kindOther
 	}

@@ -12,17 +12,30 @@ import (
 )
 
 const (
-	adminTimeout   = 2 * time.Second
-	repairInterval = 700 * time.Millisecond
+	adminTimeout = 2 * time.Second
+	// attestationTimeout includes the time for which the gateway probes the attested nodes.
+	attestationTimeout = 5 * time.Second
+	repairInterval     = 700 * time.Millisecond
 )
 
 // sendAdminRequest ignores the outcome. The checks observe its effects.
 func (s *simulation) sendAdminRequest(request *meridianv1.AdminRequest) {
+	s.callAdmin(request, func(error) {})
+}
+
+func (s *simulation) callAdmin(request *meridianv1.AdminRequest, done func(error)) {
 	s.operator.runStepAt(s.now, func() {
 		s.tracef("operator requests {%v}", request)
 		query := s.operator.sendQuery(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: request},
-			func(_ *clientcore.Query, err error) { s.tracef("operator's request {%v} returns %v", request, err) })
-		s.operator.runStepAt(s.now+adminTimeout, func() { query.Cancel(context.DeadlineExceeded) })
+			func(_ *clientcore.Query, err error) {
+				s.tracef("operator's request {%v} returns %v", request, err)
+				done(err)
+			})
+		timeout := adminTimeout
+		if request.GetAttestDestroyed() != nil {
+			timeout = attestationTimeout
+		}
+		s.operator.runStepAt(s.now+timeout, func() { query.Cancel(context.DeadlineExceeded) })
 	})
 }
 
@@ -49,8 +62,10 @@ func (s *simulation) changePolicy(*node) {
 	s.moveNamespace(&meridianv1.MoveNamespace{Name: s.drawNamespace(), Region: drawItem(s.random, "", s.drawRegion()), Policy: s.drawPolicy()})
 }
 
-func (s *simulation) deleteNamespace(name string) {
-	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name, Force: true}}})
+func (s *simulation) deleteNamespace(name string) { s.sendAdminRequest(newDeletion(name)) }
+
+func newDeletion(name string) *meridianv1.AdminRequest {
+	return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: name, Force: true}}}
 }
 
 func (s *simulation) createNamespace(name string) {

@@ -84,6 +84,12 @@ type AdminRequest struct {
 	Role Role `protobuf:"varint,2,opt,name=role,proto3,enum=meridian.v1.Role" json:"role,omitempty"`
 	// With node: which of its replicas the request is for. Empty selects its first.
 	Group string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	// Asks for AdminResponse.ticket instead of performing the action. A response with
+	// status OK and no ticket means that a server of an earlier release has performed it.
+	RequestTicket bool `protobuf:"varint,130,opt,name=request_ticket,json=requestTicket,proto3" json:"request_ticket,omitempty"`
+	// Of all copies of the request with this ticket, at most one takes effect, and
+	// none after a response or more than 8 s after the ticket was issued.
+	Ticket uint64 `protobuf:"fixed64,131,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*AdminRequest_GetDirectory
@@ -155,6 +161,20 @@ func (x *AdminRequest) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *AdminRequest) GetRequestTicket() bool {
+	if x != nil {
+		return x.RequestTicket
+	}
+	return false
+}
+
+func (x *AdminRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 func (x *AdminRequest) GetAction() isAdminRequest_Action {
@@ -1191,9 +1211,13 @@ func (*AttestDiskCurrent) Descriptor() ([]byte, []int) {
 }
 
 type AdminResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	NodeStatus    *NodeStatus            `protobuf:"bytes,2,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Directory  *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	NodeStatus *NodeStatus            `protobuf:"bytes,2,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	// Answers request_ticket. With an error status, it means that no copy with this ticket takes effect.
+	Ticket uint64 `protobuf:"fixed64,130,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The request was not evaluated, and needs a new ticket.
+	TicketExpired bool `protobuf:"varint,131,opt,name=ticket_expired,json=ticketExpired,proto3" json:"ticket_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1264,20 @@ func (x *AdminResponse) GetNodeStatus() *NodeStatus {
 		return x.NodeStatus
 	}
 	return nil
+}
+
+func (x *AdminResponse) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *AdminResponse) GetTicketExpired() bool {
+	if x != nil {
+		return x.TicketExpired
+	}
+	return false
 }
 
 // NodeStatus describes one role of one node.
@@ -2045,11 +2083,13 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\x80\t\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\xc1\t\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\tR\x05group\x12@\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x12&\n" +
+	"\x0erequest_ticket\x18\x82\x01 \x01(\bR\rrequestTicket\x12\x17\n" +
+	"\x06ticket\x18\x83\x01 \x01(\x06R\x06ticket\x12@\n" +
 	"\rget_directory\x18\x04 \x01(\v2\x19.meridian.v1.GetDirectoryH\x00R\fgetDirectory\x12I\n" +
 	"\x10create_namespace\x18\x05 \x01(\v2\x1c.meridian.v1.CreateNamespaceH\x00R\x0fcreateNamespace\x12I\n" +
 	"\x10delete_namespace\x18\x06 \x01(\v2\x1c.meridian.v1.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12C\n" +
@@ -2114,11 +2154,13 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12 \n" +
 	"\videntity_id\x18\x8c\x01 \x01(\x06R\n" +
 	"identityId\"\x13\n" +
-	"\x11AttestDiskCurrent\"\x7f\n" +
+	"\x11AttestDiskCurrent\"\xc0\x01\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\"\xa1\a\n" +
+	"nodeStatus\x12\x17\n" +
+	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
+	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xa1\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +

@@ -3,6 +3,7 @@ package clientcore
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Query is a request that needs no session and has one response: GET,
@@ -28,6 +29,9 @@ type Query struct {
 // StartQuery sends query.Request. done receives nil if the status is OK.
 func (c *Core) StartQuery(query *Query, done Handler) {
 	query.call = call{core: c, operation: query, done: done}
+	if admin := query.Request.Admin; admin != nil && !protocol.IsAdminQuery(admin) {
+		query.operation = newAdminAction(query)
+	}
 	if c.admitCall(&query.call) {
 		c.transmit(&query.call)
 	}

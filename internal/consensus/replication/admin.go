@@ -12,23 +12,17 @@ import (
 
 var errUnknownNode = errors.New("unknown node")
 
-// HandleAdminCall forwards a call that is for the leader, and answers the
-// actions that concern consensus. If it reports false, the caller must answer.
-// A call that cannot be served yet is dropped, and its gateway sends it again.
-func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
-	if call.Request.GetNode() == "" && !m.isLeader {
-		if leader := m.Leader(); leader != "" && !call.Forwarded {
-			forwarded := call.CloneVT()
-			forwarded.Forwarded = true
-			m.environment.Send(&peerpb.Envelope{To: leader, ToRole: m.options.Role, Body: &peerpb.Envelope_AdminCall{AdminCall: forwarded}})
-		}
-		return true
+func (m *Member) forwardAdminCall(call *peerpb.AdminCall) {
+	if leader := m.Leader(); leader != "" && !call.Forwarded {
+		forwarded := call.CloneVT()
+		forwarded.Forwarded = true
+		m.environment.Send(&peerpb.Envelope{To: leader, ToRole: m.options.Role, Body: &peerpb.Envelope_AdminCall{AdminCall: forwarded}})
 	}
-	if precondition := m.getPrecondition(call.Request); precondition != 0 && call.Precondition == 0 {
-		m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Precondition: precondition})
-		return true
-	}
+}
 
+// HandleAdminCall follows AdmitAdminCall, and executes the actions that concern consensus.
+// If it reports false, the caller must answer.
+func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 	var err error
 	switch action := call.Request.GetAction().(type) {
 	case *meridianv1.AdminRequest_AddMember:
@@ -52,9 +46,22 @@ func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 	return true
 }
 
-// ReplyToAdminCall sends response to the gateway of call.
-func (m *Member) ReplyToAdminCall(call *peerpb.AdminCall, response *meridianv1.Response) {
-	m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Response: response})
+// findConsensusResult returns success if the group is in the state that request asks for, and otherwise nil.
+func (m *Member) findConsensusResult(request *meridianv1.AdminRequest) *meridianv1.Response {
+	isDone := false
+	switch action := request.GetAction().(type) {
+	case *meridianv1.AdminRequest_AddMember:
+		isDone = slices.Contains(m.Membership().Nodes, action.AddMember.GetNode())
+	case *meridianv1.AdminRequest_RemoveMember:
+		name := action.RemoveMember.GetNode()
+		isDone = !slices.Contains(m.Membership().Nodes, name) && m.environment.Config().FindNode(name) != nil
+	case *meridianv1.AdminRequest_TransferLeadership:
+		isDone = m.Leader() != "" && m.Leader() == action.TransferLeadership.GetNode()
+	}
+	if !isDone {
+		return nil
+	}
+	return &meridianv1.Response{}
 }
 
 func (m *Member) sendAdminReply(gateway string, reply *peerpb.AdminReply) {
@@ -102,7 +109,7 @@ func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
 	if !m.isLeader {
 		return fmt.Errorf("%s does not lead group %s", m.environment.Node().Name, m.options.Group)
 	}
-	if m.isStale(call) {
+	if m.tickets[call.Ticket].nodesVersion != m.Membership().NodesVersion {
 		if !slices.Equal(nodes, m.Membership().Nodes) {
 			return fmt.Errorf("another request changed the members of group %s during this one; they are now %v", m.options.Group, m.Membership().Nodes)
 		}
@@ -115,15 +122,13 @@ func (m *Member) proposeNodes(call *peerpb.AdminCall, nodes []string) error {
 	membership.NodesVersion++
 	if m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership) {
 		m.changes.call = call
+		m.MarkProposed(call)
 	}
 	return nil
 }
 
 func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error {
 	isDone := m.isLeader && name == m.environment.Node().Name
-	if !isDone && m.isStale(call) {
-		return fmt.Errorf("group %s had an election during this request; its leader is now %q", m.options.Group, m.Leader())
-	}
 	if !isDone && !m.TransferLeadership(func(node string) bool { return name == "" || node == name }) {
 		return fmt.Errorf("group %s has no responsive voter %q to hand leadership to", m.options.Group, name)
 	}
@@ -131,10 +136,17 @@ func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error
 	return nil
 }
 
-func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
-	if m.isStale(call) {
-		return fmt.Errorf("%s restarted during this request, so its present disk is not attested", m.environment.Node().Name)
+// answerExpiredAttestation never answers with RETRY: a new ticket could cover another start of the node.
+func (m *Member) answerExpiredAttestation(call *peerpb.AdminCall) {
+	response := &meridianv1.Response{}
+	if local := m.describeLocal(); m.recovery.IsRecovering(local) || m.recovery.IsJoining(local) {
+		response.Status = meridianv1.Status_STATUS_FAILED_PRECONDITION
+		response.Message = fmt.Sprintf("the request expired or %s restarted, so its present disk is not attested", m.environment.Node().Name)
 	}
+	m.ReplyToAdminCall(call, response)
+}
+
+func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
 	local := m.describeLocal()
 	wasRecovering, awaitedNodes := m.recovery.IsRecovering(local), m.recovery.ListAwaitedNodes(local)
 	actions, err := m.recovery.Attest(local, m.environment.Now())

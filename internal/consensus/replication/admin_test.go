@@ -10,18 +10,24 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// prepareCall returns the call that a gateway sends once it has the precondition.
+// prepareCall returns the call that a gateway sends once it has the ticket.
 func (n *testNode) prepareCall(request *meridianv1.AdminRequest) *peerpb.AdminCall {
-	call := &peerpb.AdminCall{Id: n.random.Uint64(), Request: request}
-	n.member.HandleAdminCall(call.CloneVT())
-	call.Precondition = n.adminReplies[call.Id].GetPrecondition()
+	call := &peerpb.AdminCall{Id: n.random.Uint64(), Gateway: "gateway", Request: request}
+	n.member.AdmitAdminCall(call.CloneVT(), nil)
+	call.Ticket = n.adminReplies[call.Id].GetTicket()
 	return call
+}
+
+func (n *testNode) receiveCall(call *peerpb.AdminCall) {
+	if n.member.AdmitAdminCall(call, nil) {
+		n.member.HandleAdminCall(call)
+	}
 }
 
 func (n *testNode) requireCallStatus(call *peerpb.AdminCall, expected meridianv1.Status) {
 	n.t.Helper()
 	delete(n.adminReplies, call.Id)
-	n.member.HandleAdminCall(call)
+	n.receiveCall(call)
 	n.runFor(5 * time.Second)
 	response := n.adminReplies[call.Id].GetResponse()
 	require.NotNil(n.t, response)
@@ -54,12 +60,12 @@ func TestDelayedMembershipCallUndoesNoLaterChange(t *testing.T) {
 	leader.requireCallStatus(removal, meridianv1.Status_STATUS_OK)
 
 	addition := leader.executeRequest(newAddition(followers[0]))
-	leader.requireCallStatus(removal, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_RETRY)
 	require.Len(t, leader.member.GetStatus().Voters, 3)
 
 	leader.executeRequest(newRemoval(followers[0]))
 	leader.executeRequest(newTransfer(followers[1]))
-	followers[1].requireCallStatus(addition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	followers[1].requireCallStatus(addition, meridianv1.Status_STATUS_RETRY)
 	require.Len(t, followers[1].member.Membership().Nodes, 2)
 }
 
@@ -74,7 +80,8 @@ func TestMembershipCallSurvivesLeaderChange(t *testing.T) {
 	_, leader, followers := startGroup(t)
 	removal := leader.prepareCall(newRemoval(followers[0]))
 	leader.executeRequest(newTransfer(followers[1]))
-	followers[1].requireCallStatus(removal, meridianv1.Status_STATUS_OK)
+	followers[1].requireCallStatus(removal, meridianv1.Status_STATUS_RETRY)
+	followers[1].executeRequest(removal.Request)
 	require.Len(t, leader.member.Membership().Nodes, 2)
 }
 
@@ -83,7 +90,7 @@ func TestDelayedTransferUndoesNoLaterTransfer(t *testing.T) {
 	transfer := leader.executeRequest(newTransfer(followers[0]))
 	followers[0].requireCallStatus(transfer, meridianv1.Status_STATUS_OK)
 	followers[0].executeRequest(newTransfer(leader))
-	leader.requireCallStatus(transfer, meridianv1.Status_STATUS_FAILED_PRECONDITION)
+	leader.requireCallStatus(transfer, meridianv1.Status_STATUS_RETRY)
 	require.True(t, leader.member.IsLeader())
 }
 
@@ -99,4 +106,48 @@ func TestDelayedAttestationDoesNotCoverLaterStart(t *testing.T) {
 	node.prepareCall(attestation.Request)
 	node.requireCallStatus(attestation, meridianv1.Status_STATUS_FAILED_PRECONDITION)
 	require.Equal(t, "recovering", node.member.GetStatus().State)
+}
+
+func TestRejectedCallHasNoEffectOnceItsCauseHasEnded(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	followers[0].isIsolated = true
+	leader.runFor(2 * time.Second)
+	calls := []*peerpb.AdminCall{leader.prepareCall(newRemoval(followers[1])), leader.prepareCall(newTransfer(followers[0]))}
+	for _, call := range calls {
+		leader.receiveCall(call)
+		require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, leader.adminReplies[call.Id].Response.Status)
+	}
+	followers[0].isIsolated = false
+	leader.runFor(2 * time.Second)
+	for _, call := range calls {
+		leader.requireCallStatus(call, meridianv1.Status_STATUS_RETRY)
+	}
+	require.True(t, leader.member.IsLeader())
+	require.Len(t, leader.member.Membership().Nodes, 3)
+}
+
+func TestTicketExpiresWithTimeAndWithItsTerm(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	removal := leader.prepareCall(newRemoval(followers[0]))
+	leader.runFor(ticketLifetime)
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_RETRY)
+
+	removal = leader.prepareCall(removal.Request)
+	for _, handover := range [][2]*testNode{{leader, followers[1]}, {followers[1], leader}} {
+		handover[0].receiveCall(handover[0].prepareCall(newTransfer(handover[1])))
+		leader.runFor(2 * time.Second)
+	}
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_RETRY)
+	require.Len(t, leader.member.Membership().Nodes, 3)
+}
+
+func TestTicketAdmitsOneProposalOfOneRequest(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	removal := leader.prepareCall(newRemoval(followers[0]))
+	other := removal.CloneVT()
+	other.Request = newRemoval(followers[1])
+	leader.requireCallStatus(other, meridianv1.Status_STATUS_INVALID_ARGUMENT)
+
+	leader.receiveCall(removal)
+	require.False(t, leader.member.AdmitAdminCall(removal, nil), "a copy of a proposed call could be rejected")
 }

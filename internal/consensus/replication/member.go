@@ -103,6 +103,7 @@ type Member struct {
 	sender    snapshotSender
 	receiver  snapshotReceiver
 	changes   changeState
+	tickets   map[uint64]*ticket
 	counters  counters
 }
 

@@ -32,6 +32,8 @@ type AuditEvent string
 const (
 	AuditDenied    AuditEvent = "denied"
 	AuditRequested AuditEvent = "requested"
+	// AuditPrepared replaces AuditRequested if only a ticket for the action is requested.
+	AuditPrepared  AuditEvent = "prepared"
 	AuditCompleted AuditEvent = "completed"
 )
 

@@ -112,12 +112,7 @@ func IsOperatorAction(request *meridianv1.Request) bool {
 	if request.Operation != meridianv1.Operation_OPERATION_ADMIN {
 		return protocol.DescribeOperation(request.Operation).Right == protocol.RightAdmin
 	}
-	switch request.Admin.GetAction().(type) {
-	case *meridianv1.AdminRequest_GetDirectory, *meridianv1.AdminRequest_GetNodeStatus:
-		return false
-	default:
-		return true
-	}
+	return !protocol.IsAdminQuery(request.Admin)
 }
 
 // getActionScope returns the namespace that an operator action changes, or the

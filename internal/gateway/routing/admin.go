@@ -46,9 +46,11 @@ type queryKey struct {
 type adminCall struct {
 	connection *Connection
 	requestID  uint64
-	message    *peerpb.AdminCall
 	// group selects a replica at each recipient.
 	group string
+	// request is as the client sent it. That of message has no ticket fields.
+	request *meridianv1.AdminRequest
+	message *peerpb.AdminCall
 	// recipients are tried in turn. target describes them in an error message.
 	recipients   []string
 	role         meridianv1.Role
@@ -74,10 +76,13 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		connection.sendResponse(requestID, a.queryRejection)
 		return
 	}
+	action := request.CloneVT()
+	action.RequestTicket, action.Ticket = false, 0
 	call := &adminCall{
 		connection: connection,
 		requestID:  requestID,
-		message:    &peerpb.AdminCall{Id: router.allocateID(), Gateway: router.environment.Node().Name, Request: request},
+		request:    request,
+		message:    &peerpb.AdminCall{Id: router.allocateID(), Gateway: router.environment.Node().Name, Request: action, Ticket: request.Ticket},
 		timeout:    protocol.AdminCallTimeout,
 		startedAt:  router.now,
 	}
@@ -89,7 +94,8 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		call.finish(response)
 		return
 	}
-	if needsProbes(request) {
+	// The probes precede the ticket, which is valid only for the same request.
+	if needsProbes(request) && request.Ticket == 0 {
 		call.probeID = router.allocateID()
 	}
 	a.calls = append(a.calls, call)
@@ -242,15 +248,11 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 		return
 	}
 	call := a.calls[index]
-	if reply.Response == nil {
-		a.setPrecondition(call, from, reply.Precondition)
-		return
-	}
-	response := reply.Response
+	var response *meridianv1.Response
 	if call.probeID == reply.Id {
-		response = a.handleProbeReply(call, from, response.GetAdmin().GetNodeStatus())
-	} else if call.role == meridianv1.Role_ROLE_VOTER && call.message.Request.Node == "" {
-		a.lastVoter = from
+		response = a.handleProbeReply(call, from, reply.Response.GetAdmin().GetNodeStatus())
+	} else {
+		response = a.handleMemberReply(call, from, reply)
 	}
 	if response != nil {
 		a.calls = slices.Delete(a.calls, index, index+1)
@@ -258,14 +260,35 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 	}
 }
 
-// setPrecondition sends call again, to the member that reported precondition. It
-// keeps the first value: with a later one, the call could take effect twice.
-func (a *adminRelay) setPrecondition(call *adminCall, member string, precondition uint64) {
-	if call.message.Precondition != 0 || precondition == 0 || call.connection.isClosed {
+// handleMemberReply returns the response to call, or nil if the call continues.
+func (a *adminRelay) handleMemberReply(call *adminCall, member string, reply *peerpb.AdminReply) *meridianv1.Response {
+	if call.role == meridianv1.Role_ROLE_VOTER && call.request.Node == "" {
+		a.lastVoter = member
+	}
+	switch status := reply.Response.GetStatus(); {
+	case reply.Response == nil && call.request.RequestTicket:
+		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Ticket: reply.Ticket}}
+	case reply.Response == nil:
+		a.setTicket(call, member, reply.Ticket)
+	case status != meridianv1.Status_STATUS_OK && call.request.Ticket != 0:
+		rejection := reply.Response.CloneVT()
+		rejection.Admin = &meridianv1.AdminResponse{Ticket: call.request.Ticket}
+		if status == meridianv1.Status_STATUS_RETRY { // Repeating the same ticket would never succeed.
+			rejection.Status, rejection.Admin.TicketExpired = meridianv1.Status_STATUS_FAILED_PRECONDITION, true
+		}
+		return rejection
+	}
+	return reply.Response
+}
+
+// setTicket sends call again, to the member that issued ticket. It keeps the
+// first ticket: with a second one, the call could take effect twice.
+func (a *adminRelay) setTicket(call *adminCall, member string, ticket uint64) {
+	if call.message.Ticket != 0 || ticket == 0 || call.connection.isClosed {
 		return
 	}
 	call.message = call.message.CloneVT()
-	call.message.Precondition = precondition
+	call.message.Ticket = ticket
 	call.attemptCount = max(0, slices.Index(call.recipients, member))
 	a.sendCall(call)
 }
@@ -285,7 +308,7 @@ func (c *adminCall) finish(response *meridianv1.Response) {
 	response = response.CloneVT()
 	response.Id = c.requestID
 	if finishAdmin := c.connection.options.FinishAdmin; finishAdmin != nil {
-		finishAdmin(c.message.Request, response)
+		finishAdmin(c.request, response)
 	}
 	c.connection.sendResponse(c.requestID, response)
 }

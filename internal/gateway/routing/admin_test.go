@@ -83,19 +83,19 @@ func TestGatewayAnswersForItself(t *testing.T) {
 	require.Equal(t, "east-1", replies[0].GetAdminReply().Response.Admin.NodeStatus.Node)
 }
 
-func TestCallKeepsItsFirstPrecondition(t *testing.T) {
+func TestCallKeepsItsFirstTicket(t *testing.T) {
 	f := newFixture(t)
 	f.connect().send(newDirectoryQuery(false))
 	first := f.takeAdminCalls()[0].GetAdminCall()
-	for _, precondition := range []uint64{7, 8} {
-		reply := &peerpb.AdminReply{Id: first.Id, Precondition: precondition}
+	for _, ticket := range []uint64{7, 8} {
+		reply := &peerpb.AdminReply{Id: first.Id, Ticket: ticket}
 		f.receive(&peerpb.Envelope{From: "west-1", Body: &peerpb.Envelope_AdminReply{AdminReply: reply}})
 	}
 	f.advanceClock(adminRetryInterval)
 	calls := f.takeAdminCalls()
 	require.Equal(t, []string{"west-1", "east-2"}, listRecipients(calls))
 	for _, call := range calls {
-		require.EqualValues(t, 7, call.GetAdminCall().Precondition)
+		require.EqualValues(t, 7, call.GetAdminCall().Ticket)
 	}
-	require.Zero(t, first.Precondition, "a sent message must not be modified")
+	require.Zero(t, first.Ticket, "a sent message must not be modified")
 }

@@ -77,16 +77,24 @@ func validateDuration(milliseconds uint32) error {
 	return nil
 }
 
-// applyAdminCommand applies a call at most once. A gateway repeats a call until
-// it is answered, and a delayed copy must neither fail nor undo a later call.
-func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
-	// Call IDs are unique across restarts of a gateway.
+func hashCall(call *peerpb.AdminCall) uint64 {
 	hash := fnv.New64a()
-	fmt.Fprintf(hash, "%d %s", command.Call.GetId(), command.Call.GetGateway())
-	if slices.Contains(t.CallHashes, hash.Sum64()) {
+	fmt.Fprintf(hash, "%d %s", call.GetId(), call.GetGateway())
+	return hash.Sum64()
+}
+
+// HasExecutedCall reports whether call is one of the last maxCallHashCount that succeeded.
+func (s *State) HasExecutedCall(call *peerpb.AdminCall) bool {
+	return slices.Contains(s.GetCallHashes(), hashCall(call))
+}
+
+// applyAdminCommand records a successful call, so that a later leader can report its outcome.
+// The log of an earlier release can have several copies of one call.
+func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
+	if t.HasExecutedCall(command.Call) {
 		return nil
 	}
-	t.CallHashes = append(t.CallHashes[max(len(t.CallHashes)+1-maxCallHashCount, 0):], hash.Sum64())
+	t.CallHashes = append(t.CallHashes[max(len(t.CallHashes)+1-maxCallHashCount, 0):], hashCall(command.Call))
 
 	request := command.Call.GetRequest()
 	if t.Restoring && (request.GetCreateNamespace() != nil || request.GetDeleteNamespace() != nil || request.GetMoveNamespace() != nil) {

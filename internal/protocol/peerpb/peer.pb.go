@@ -2306,11 +2306,9 @@ type AdminCall struct {
 	Gateway   string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Request   *v1.AdminRequest       `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	Forwarded bool                   `protobuf:"varint,4,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// Binds a membership change to Membership.nodes_version, a leadership transfer
-	// to a term, and a disk attestation to one start of the node. A member answers
-	// such a call with the current value if this is 0, and does nothing else. The
-	// gateway sets it once, so a delayed copy cannot act on a later state.
-	Precondition  uint64 `protobuf:"fixed64,5,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// A member answers an action with a new ticket if this is 0, and does nothing else.
+	// The gateway sets it once. See internal/consensus/replication/tickets.go.
+	Ticket        uint64 `protobuf:"fixed64,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2373,9 +2371,9 @@ func (x *AdminCall) GetForwarded() bool {
 	return false
 }
 
-func (x *AdminCall) GetPrecondition() uint64 {
+func (x *AdminCall) GetTicket() uint64 {
 	if x != nil {
-		return x.Precondition
+		return x.Ticket
 	}
 	return 0
 }
@@ -2386,7 +2384,7 @@ type AdminReply struct {
 	// Sets status, message and admin.
 	Response *v1.Response `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	// Set instead of response: the value with which to send the call again.
-	Precondition  uint64 `protobuf:"fixed64,3,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	Ticket        uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2435,9 +2433,9 @@ func (x *AdminReply) GetResponse() *v1.Response {
 	return nil
 }
 
-func (x *AdminReply) GetPrecondition() uint64 {
+func (x *AdminReply) GetTicket() uint64 {
 	if x != nil {
-		return x.Precondition
+		return x.Ticket
 	}
 	return 0
 }
@@ -2618,18 +2616,18 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tstream_id\x18\x03 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vchunk_count\x18\x04 \x01(\x04R\n" +
 	"chunkCount\x12\x1a\n" +
-	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"\xac\x01\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"\xa0\x01\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x123\n" +
 	"\arequest\x18\x03 \x01(\v2\x19.meridian.v1.AdminRequestR\arequest\x12\x1c\n" +
-	"\tforwarded\x18\x04 \x01(\bR\tforwarded\x12\"\n" +
-	"\fprecondition\x18\x05 \x01(\x06R\fprecondition\"s\n" +
+	"\tforwarded\x18\x04 \x01(\bR\tforwarded\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\"g\n" +
 	"\n" +
 	"AdminReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
-	"\bresponse\x18\x02 \x01(\v2\x15.meridian.v1.ResponseR\bresponse\x12\"\n" +
-	"\fprecondition\x18\x03 \x01(\x06R\fprecondition*6\n" +
+	"\bresponse\x18\x02 \x01(\v2\x15.meridian.v1.ResponseR\bresponse\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket*6\n" +
 	"\x04Lane\x12\x10\n" +
 	"\fLANE_CONTROL\x10\x00\x12\r\n" +
 	"\tLANE_DATA\x10\x01\x12\r\n" +

@@ -793,7 +793,7 @@ func (m *AdminCall) CloneVT() *AdminCall {
 	r.Id = m.Id
 	r.Gateway = m.Gateway
 	r.Forwarded = m.Forwarded
-	r.Precondition = m.Precondition
+	r.Ticket = m.Ticket
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AdminRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -818,7 +818,7 @@ func (m *AdminReply) CloneVT() *AdminReply {
 	}
 	r := new(AdminReply)
 	r.Id = m.Id
-	r.Precondition = m.Precondition
+	r.Ticket = m.Ticket
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
 			r.Response = vtpb.CloneVT()
@@ -2282,7 +2282,7 @@ func (this *AdminCall) EqualVT(that *AdminCall) bool {
 	if this.Forwarded != that.Forwarded {
 		return false
 	}
-	if this.Precondition != that.Precondition {
+	if this.Ticket != that.Ticket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2311,7 +2311,7 @@ func (this *AdminReply) EqualVT(that *AdminReply) bool {
 	} else if !proto.Equal(this.Response, that.Response) {
 		return false
 	}
-	if this.Precondition != that.Precondition {
+	if this.Ticket != that.Ticket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4515,9 +4515,9 @@ func (m *AdminCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Precondition != 0 {
+	if m.Ticket != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Precondition))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
 		i--
 		dAtA[i] = 0x29
 	}
@@ -4598,9 +4598,9 @@ func (m *AdminReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Precondition != 0 {
+	if m.Ticket != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Precondition))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -5618,7 +5618,7 @@ func (m *AdminCall) SizeVT() (n int) {
 	if m.Forwarded {
 		n += 2
 	}
-	if m.Precondition != 0 {
+	if m.Ticket != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5644,7 +5644,7 @@ func (m *AdminReply) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Precondition != 0 {
+	if m.Ticket != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -10275,13 +10275,13 @@ func (m *AdminCall) UnmarshalVT(dAtA []byte) error {
 			m.Forwarded = bool(v != 0)
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
 			}
-			m.Precondition = 0
+			m.Ticket = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -10399,13 +10399,13 @@ func (m *AdminReply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
 			}
-			m.Precondition = 0
+			m.Ticket = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -15128,13 +15128,13 @@ func (m *AdminCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Forwarded = bool(v != 0)
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
 			}
-			m.Precondition = 0
+			m.Ticket = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -15252,13 +15252,13 @@ func (m *AdminReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Precondition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
 			}
-			m.Precondition = 0
+			m.Ticket = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Precondition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -11,3 +11,12 @@ func AddCreationID(request *meridianv1.AdminRequest, creationID uint64) *meridia
 	}
 	return request
 }
+
+// IsAdminQuery reports whether request changes nothing.
+func IsAdminQuery(request *meridianv1.AdminRequest) bool {
+	switch request.GetAction().(type) {
+	case *meridianv1.AdminRequest_GetDirectory, *meridianv1.AdminRequest_GetNodeStatus:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,33 @@
+# A rejected admin call must stay rejected
+
+## Problem
+
+`namespace delete X` got `NOT_FOUND`. X was then created, and a copy of the call that had waited in a paused voter deleted it. The log
+recorded the hashes of successful calls only. Reading the code gave four more paths to the same result:
+
+- The leader rejects some calls before the log: an unknown group, the removal of a needed voter, a transfer to a silent member.
+- One copy is rejected, a second succeeds, and the rejection reaches the gateway first.
+- A client repeats its request through another gateway, where it is a new call, and the first gateway resumes later.
+- A hash is forgotten after 4,096 calls.
+
+## Options
+
+Only the last was built.
+
+| Option | Defect |
+|---|---|
+| Also record rejected calls in the log | Closes one path, changes the stored format, and cannot cover a disk attestation, which has no log |
+| Bind each call to the directory's index | A rejection does not advance the index, and concurrent calls abort each other |
+| A ticket between gateway and leader only | Leaves the client's repetition |
+| **A single-use ticket in the executing member's memory, which the client carries** | One more round trip per action |
+
+A ticket ends with its first answer, with its term, or after 8 s, so forgetting one is always safe, and nothing new is stored. An earlier
+entry rejected a nonce because every election would fail the call. That was too pessimistic: after a linearizable read, the new leader knows
+whether the call took effect, and otherwise the client takes a new ticket. The log's hashes now serve only that question.
+
+A client of the earlier release still has the third path, and the ticket does nothing while the leader is of that release.
+
+## What failed
+
+The simulated operator canceled each call after 2 s, but a gateway probes for 2.5 s before an attestation. So every simulated attestation had
+been a canceled call that took effect later. With tickets none took effect, and three tests failed their liveness check.

@@ -1,0 +1,17 @@
+package main
+
+func init() {
+	const tickets = "consensus/replication/tickets.go"
+	safetyMutations = append(safetyMutations, []mutation{
+		{"ticket-single-use", tickets, "delete(m.tickets, call.Ticket)", "issued.isProposed = false"},
+		{"ticket-at-client", "client/clientcore/admin.go", "action.admin.Ticket = true, 0", "action.admin.Ticket = false, 0"},
+	}...)
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"ticket-term", tickets, "issued.term != m.Term() ||", ""},
+		{"ticket-lifetime", tickets, "m.environment.Now() >= issued.expiresAt", "false"},
+		{"ticket-proposed", tickets, "return !issued.isProposed", "return true"},
+		{"ticket-request", tickets, "!issued.call.Request.EqualVT(call.Request)", "false"},
+		{"admin-unknown-outcome", "client/clientcore/admin.go", "a.sendCount > 1", "false"},
+		{"incomplete-proc", "cli/supervisor/descendants_linux.go", "!isProcComplete()", "false"},
+	}...)
+}
