@@ -23,7 +23,8 @@ func TestUpgradeWaitsForEveryVoterAndGroup(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.Zero(t, c.getVersionAfterReports("a", "b", "c", "d", "e"))
 	c.isolateNodes()
-	require.EqualValues(t, directory.LatestVersion, c.getVersionAfterReports("a", "b", "c", "d", "e"))
+	// The next step follows the round of reports, which these groups never answer.
+	require.EqualValues(t, directory.RecoveryVersion, c.getVersionAfterReports("a", "b", "c", "d", "e"))
 }
 
 func (c *testCluster) getVersionAfterReports(groups ...string) uint32 {

@@ -34,7 +34,7 @@ func TestReadRejectsInvalidFiles(t *testing.T) {
 	for content, expected := range map[string]string{
 		`{"format": "meridian-backup", "vers`:         "invalid JSON",
 		`{"version": 1}`:                              `format ("")`,
-		`{"format": "meridian-backup", "version": 3}`: "version (3) must be from 1 to 2",
+		`{"format": "meridian-backup", "version": 4}`: "version (4) must be from 1 to 3",
 		`{"format": "meridian-backup", "version": 1, "created_at": "2200-01-01T00:00:00Z"}`: "wall clock",
 		`{"format": "meridian-backup", "version": 1}`:                                       "invalid directory",
 		`{"format": "meridian-backup", "version": 1, "directory": {"typo": 1}}`:             "typo",

@@ -7,6 +7,10 @@ func (t *transition) upgradeFormat(version uint32) *Rejection {
 	if version != t.Version+1 {
 		return rejectPrecondition("the format version is %d, expected %d", t.Version, version-1)
 	}
-	t.Version = version // The directory follows in startTerm, which is the leader's next command.
+	// From version 1, the directory follows in startTerm, which also starts a round of reports.
+	if t.Directory.Version >= tokenRangeVersion {
+		t.Directory.Version = version
+	}
+	t.Version = version
 	return nil
 }

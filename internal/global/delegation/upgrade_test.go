@@ -61,3 +61,12 @@ func TestUpgradeVerifiesTheHistoryOfVersion1(t *testing.T) {
 	require.True(t, state.IsFrozen())
 	require.True(t, directory.Lacks(state.Directory, lost))
 }
+
+func TestUpgradeFromVersion2NeedsNoNewTermAndNoRound(t *testing.T) {
+	f := newFixture(t)
+	f.state.Version, f.state.Directory.Version = 2, 2
+	require.Nil(t, f.commitAction(&Command_Upgrade{Upgrade: 3}))
+	require.EqualValues(t, 3, f.state.Directory.Version)
+	require.Nil(t, f.commitAction(&Command_StartTerm{&StartTermCommand{Term: 99, BranchId: 99}}))
+	require.Nil(t, f.state.Directory.Recovery)
+}
