@@ -6,7 +6,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/regional"
 )
 
 var directedRollbacks = []Scenario{
@@ -62,20 +61,21 @@ func (s *simulation) runSecondClusterRollback() {
 	s.holdLock("a", scriptDuration)
 }
 
-// growFromOneReplica founds group a with one replica, and adds two. It returns the
+// growFromOneReplica reduces group a to one replica, and adds two. It returns the
 // founder's configuration, and an image from before the growth.
 func (s *simulation) growFromOneReplica() (*config.Config, clusterImage) {
 	s.configureScript(3, 1, 1)
-	s.policies, s.faultsEndAt = []string{drawItem(s.random, "any-peer", "pinned")}, time.Hour
-	s.startCluster()
+	s.policies = []string{drawItem(s.random, "any-peer", "pinned")}
+	s.startScript()
 	g, founding := s.groups[0], *s.config
 	founding.Nodes = slices.DeleteFunc(slices.Clone(founding.Nodes), func(n config.Node) bool { return n.Name == "a1" || n.Name == "a2" })
-	for _, n := range g.nodes {
-		n.kill(s.now + time.Millisecond)
-		n.eraseDisk()
+	for _, n := range g.nodes[1:] {
+		s.waitForCondition("the member is removed", func() bool {
+			s.removeMember(g, n)
+			s.runFor(time.Second)
+			return !g.isMember(n)
+		})
 	}
-	s.requireNoError(regional.Initialize(g.nodes[0].disk, &founding, g.nodes[0].Node))
-	s.waitUntil(s.checkLocksFree)
 	s.runFor(scriptDuration)
 	image := s.saveClusterImage()
 	for _, n := range g.nodes[1:] {
@@ -87,11 +87,12 @@ func (s *simulation) growFromOneReplica() (*config.Config, clusterImage) {
 	return &founding, image
 }
 
-// restoreIsolatedFounder restores the founder of group a, and separates it from the other replicas.
+// restoreIsolatedFounder restores the founder of group a, and separates it from the other
+// replicas and their gateway.
 func (s *simulation) restoreIsolatedFounder(image clusterImage) (cuts []*rule) {
 	g := s.groups[0]
 	s.rollBackDisks(g.nodes[:1], image, true)
-	return s.separateNodes(newNodeSet(g.nodes[0]), newNodeSet(g.nodes[1:]...), allKinds)
+	return s.separateNodes(newNodeSet(g.nodes[0]), newNodeSet(slices.Concat(g.nodes[1:], s.listGateways("a"))...), allKinds)
 }
 
 func (s *simulation) addContendersFor(region string, duration time.Duration) {
