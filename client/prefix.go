@@ -23,10 +23,10 @@ type LockTable = prefixlog.Table
 // of holder or value. After an update with Complete, a LockTable equals the namespace's state at
 // the update's Revision. A slow consumer skips to each lock's latest state.
 //
-// Once it has yielded an update, the watch continues by itself after reconnects and outages. If
-// it cannot resume, it yields an update with Restart and all current states again. An error ends
-// the sequence: that of ctx, ErrFailedPrecondition if the prefix matches more than 65,536 locks
-// or 32 MiB, or ErrUnavailable if a restore of the cluster has discarded the namespace's locks.
+// Once it has yielded an update, the watch continues by itself after reconnects, outages and recoveries
+// of the cluster. If it cannot resume, it yields an update with Restart and all current states again.
+// The table is current while the last update does not have Stale. An error ends the sequence, such
+// as that of ctx, or ErrFailedPrecondition if the prefix matches more than 65,536 locks or 32 MiB.
 func (c *Client) WatchPrefix(ctx context.Context, pathPrefix string, options ...CallOption) iter.Seq2[*PrefixUpdate, error] {
 	return func(yield func(*PrefixUpdate, error) bool) {
 		namespace, prefix, err := protocol.SplitPrefixPath(pathPrefix)

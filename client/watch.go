@@ -9,9 +9,9 @@ import (
 
 // Watch yields the current state of the lock at path, and then each change of
 // holder or value, vacancy included. A slow consumer skips to the latest state.
-// Once it has yielded a state, the watch resumes by itself after reconnects and
-// outages. An error ends the sequence: that of ctx, or ErrUnavailable if a restore
-// of the cluster has discarded the namespace's locks.
+// Once it has yielded a state, the watch resumes by itself after reconnects, outages and
+// recoveries of the cluster. If it is more than a few seconds behind, it yields the last
+// state again with Stale set, and later a state without it. An error ends the sequence.
 func (c *Client) Watch(ctx context.Context, path string, options ...CallOption) iter.Seq2[*LockState, error] {
 	return func(yield func(*LockState, error) bool) {
 		if err := c.runWatch(ctx, path, options, yield); err != nil {

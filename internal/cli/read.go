@@ -96,7 +96,11 @@ func printLockState(output io.Writer, path string, state *client.LockState, asJS
 	if asJSON {
 		return printJSON(output, lock)
 	}
-	_, err := fmt.Fprintln(output, formatLock(lock))
+	line := formatLock(lock)
+	if lock.Stale {
+		line += " stale"
+	}
+	_, err := fmt.Fprintln(output, line)
 	return err
 }
 

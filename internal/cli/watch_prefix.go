@@ -16,6 +16,7 @@ type prefixUpdateReport struct {
 	Locks    []clusterstatus.Lock `json:"locks"`
 	Complete bool                 `json:"complete"`
 	Revision int64                `json:"revision,string"`
+	Stale    bool                 `json:"stale,omitempty"`
 }
 
 func watchPrefix(ctx context.Context, call *invocation, asJSON bool) error {
@@ -37,7 +38,7 @@ func printPrefixUpdate(output io.Writer, namespace string, update *client.Prefix
 		locks[i] = clusterstatus.DescribeLock(namespace, state)
 	}
 	if asJSON {
-		return printJSON(output, prefixUpdateReport{update.Restart, locks, update.Complete, update.Revision})
+		return printJSON(output, prefixUpdateReport{update.Restart, locks, update.Complete, update.Revision, update.Stale})
 	}
 	var text []byte
 	if update.Restart {
@@ -46,7 +47,9 @@ func printPrefixUpdate(output io.Writer, namespace string, update *client.Prefix
 	for _, lock := range locks {
 		text = fmt.Appendln(text, formatLockHolder(lock))
 	}
-	if update.Complete {
+	if update.Stale {
+		text = fmt.Appendln(text, "stale")
+	} else if update.Complete {
 		text = fmt.Appendf(text, "complete revision=%d\n", update.Revision)
 	}
 	_, err := output.Write(text)

@@ -110,16 +110,14 @@ func GetRequestCost(request *meridianv1.Request, size int) int {
 // GetLocalCost returns the cost of requestCount requests of size bytes in all, which a gateway answers itself.
 func GetLocalCost(size, requestCount int) int { return size + requestCount*deliveryCost }
 
-// GetNotificationCost returns the cost of sending state to one watch. The router both
-// encodes and copies its bytes.
-func GetNotificationCost(state *meridianv1.LockState) int {
-	return deliveryCost + 2*(len(state.GetName())+len(state.GetValue()))/responseBytesPerCost
+// GetResponseCost returns the cost of size bytes that a leader sends to a gateway.
+func GetResponseCost(size int) int { return size / responseBytesPerCost }
+
+// GetNotificationCost returns the cost of sending response to one watch. The router both encodes and
+// copies the bytes of a lock's state. Those of a prefix's update are already encoded.
+func GetNotificationCost(response *meridianv1.Response) int {
+	return deliveryCost + GetResponseCost(2*(len(response.State.GetName())+len(response.State.GetValue()))+response.PrefixUpdate.SizeVT()/4)
 }
 
 // PrefixReadCost is that of a gateway's poll of a prefix at the leader, besides the request's bytes.
 const PrefixReadCost = pageCost
-
-// GetPrefixUpdateCost returns the cost of sending update to one follower.
-func GetPrefixUpdateCost(update *meridianv1.PrefixUpdate) int {
-	return deliveryCost + 2*update.SizeVT()/responseBytesPerCost
-}

@@ -43,8 +43,12 @@ const (
 // the last request for it.
 const WatchSubscriptionTTL = 10 * time.Second
 
-// FeedHistoryLength is the number of a feed's latest changes that a leader can send again.
-const FeedHistoryLength = 256
+// FeedWindow is the size of the states that a leader pushes to a feed after each refresh, in bytes.
+const FeedWindow = 2 << 20
+
+// MaxWatchLag is how long a gateway or a client lets a watch go without a confirmation
+// before it reports the watch as stale.
+const MaxWatchLag = 3 * time.Second
 
 // GetLeaseRenewalInterval returns how often a group renews a delegation lease
 // of the given duration.

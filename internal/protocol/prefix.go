@@ -20,10 +20,15 @@ const (
 	MaxPrefixesPerIdentity = 64
 	MaxPrefixOverlap       = 4
 	// PrefixPollTimeout is when a gateway answers a poll without an update. It is below ResponseTimeout.
-	PrefixPollTimeout = 5 * time.Second
+	PrefixPollTimeout = time.Second
+	// An update takes no further state once it has MaxPrefixUpdateSize bytes.
+	MaxPrefixUpdateSize = 256 << 10
 
 	maxCursorLength = 128
 )
+
+// PrefixLimitFormat describes MaxPrefixesPerIdentity and a namespace.
+const PrefixLimitFormat = "the identity has reached the limit of %d watched prefixes in namespace %s"
 
 // SplitPrefixPath splits "namespace/prefix" at its first slash. The prefix may be empty.
 func SplitPrefixPath(path string) (namespace, prefix string, err error) {

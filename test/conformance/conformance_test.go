@@ -43,6 +43,8 @@ var scenarios = map[string]func(*fixture){
 	"EarlierIncarnationIsIgnored":   checkEarlierIncarnationIsIgnored,
 	"ReconnectKeepsState":           checkReconnectKeepsState,
 	"PrefixWatchResumes":            checkPrefixWatchResumes,
+	"GatewayReportsStaleWatch":      checkGatewayReportsStaleWatch,
+	"CutOffWatchesAreStale":         checkCutOffWatchesAreStale,
 	"FailoverKeepsLocks":            checkFailoverKeepsLocks,
 	"StalledSocketIsReplaced":       checkStalledSocketIsReplaced,
 	"EveryAddressIsDialed":          checkEveryAddressIsDialed,

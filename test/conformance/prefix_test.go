@@ -19,7 +19,7 @@ func checkPrefixWatchResumes(f *fixture) {
 	watch := f.sendQuery(command.WatchPrefix, f.path).requireSuccess()
 	require.Equal(f.t, "restart,"+formatState(f.path, first.requireToken())+",complete", watch.callMethod(command.ReadPrefix).requireSuccess().result.Text)
 
-	for _, interruption := range []*meridianv1.Response{{}, {Status: meridianv1.Status_STATUS_UNAVAILABLE}} {
+	for _, interruption := range []*meridianv1.Response{{}, {Status: meridianv1.Status_STATUS_UNAVAILABLE, SessionsLost: true}} {
 		poll := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_POLL_PREFIX)
 		update := watch.callMethod(command.ReadPrefix)
 		poll.sendResponse(interruption)
@@ -38,7 +38,8 @@ func checkPrefixWatchResumes(f *fixture) {
 
 	poll = gateway.interceptNextRequest(meridianv1.Operation_OPERATION_POLL_PREFIX)
 	update = watch.callMethod(command.ReadPrefix)
-	poll.sendResponse(&meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, SessionsLost: true})
-	update.requireError("UNAVAILABLE")
+	poll.sendResponse(&meridianv1.Response{Stale: true})
+	require.True(f.t, update.requireSuccess().result.Stale)
+	require.Equal(f.t, "complete", readUntilCurrent(watch, command.ReadPrefix).Text)
 	f.sendQuery(command.WatchPrefix, region).requireSuccess().callMethod(command.ReadPrefix).requireError("INVALID_ARGUMENT")
 }

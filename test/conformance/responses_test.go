@@ -130,16 +130,8 @@ func checkLostSessionsEndCalls(f *fixture) {
 	gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW).sendResponse(lossResponse)
 	grant.callMethod(command.WaitForEnd).requireError("LOCK_LOST")
 
-	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_WATCH)
-	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
-	firstState := watch.callMethod(command.ReadWatch)
-	request.sendResponse(&meridianv1.Response{State: &meridianv1.LockState{Held: true, Token: 1, Revision: 1}})
-	firstState.requireSuccess()
-	request.sendResponse(lossResponse)
-	watch.callMethod(command.ReadWatch).requireError("UNAVAILABLE")
-
 	_, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
-	request = gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
 	gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW).sendResponse(lossResponse)
 	request.sendResponse(lossResponse)
 	acquisition.requireError("UNAVAILABLE")

@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,15 +25,18 @@ var prefixFollowerCount = flag.Int("prefix-followers", 2, "the number of followe
 const (
 	watchedPrefix        = "sa-east/books/"
 	watchedElectionCount = 12_000
+	timestampSize        = 8
 )
 
 // prefixFollower stores only tokens, so that a thousand of them fit in one process.
 type prefixFollower struct {
 	mutex        sync.Mutex
 	tokens       [watchedElectionCount]int64
-	isComplete   bool
+	isCurrent    bool
 	restartCount int
 	revision     int64
+	// maxLag is the longest time from a proclamation to its arrival.
+	maxLag time.Duration
 }
 
 func (c *testCluster) startPrefixFollower(connection *client.Client) *prefixFollower {
@@ -54,11 +59,15 @@ func (f *prefixFollower) applyUpdate(t *testing.T, update *client.PrefixUpdate) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	assert.GreaterOrEqual(t, update.Revision, f.revision)
-	if f.revision, f.isComplete = update.Revision, update.Complete; update.Restart {
+	if f.revision, f.isCurrent = update.Revision, update.Complete && !update.Stale; update.Restart {
 		clear(f.tokens[:])
 		f.restartCount++
 	}
+	now := time.Now()
 	for _, state := range update.Locks {
+		if len(state.Value) == timestampSize {
+			f.maxLag = max(f.maxLag, now.Sub(time.Unix(0, int64(binary.BigEndian.Uint64(state.Value)))))
+		}
 		index, err := strconv.Atoi(strings.TrimPrefix(state.Name, "books/"))
 		if err != nil || state.Held && state.Token < f.tokens[index] {
 			t.Errorf("state {%v} is outside the prefix, or precedes token %d", state, f.tokens[index])
@@ -81,12 +90,39 @@ func waitForPrefixTables(t *testing.T, step string, followers []*prefixFollower,
 		followers = slices.DeleteFunc(slices.Clone(followers), func(f *prefixFollower) bool {
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
-			return f.isComplete && f.tokens == expectedTokens
+			return f.isCurrent && f.tokens == expectedTokens
 		})
 		staleCount := len(followers)
 		require.Zero(t, staleCount, "followers have a wrong table after: %s", step)
 	})
 	t.Logf("%s: every table is current after %s", step, time.Since(start).Round(time.Millisecond))
+}
+
+// startProclaiming makes each of grants proclaim the time once a second, until the returned function is called.
+func (c *testCluster) startProclaiming(grants []*client.Grant) (stop func()) {
+	var (
+		leaders sync.WaitGroup
+		count   atomic.Int64
+	)
+	ctx, cancel := context.WithCancel(c.ctx)
+	start := time.Now()
+	for index, grant := range grants {
+		leaders.Go(func() {
+			for dueAt := start.Add(time.Second * time.Duration(index) / time.Duration(len(grants))); ; dueAt = dueAt.Add(time.Second) {
+				if time.Sleep(time.Until(dueAt)); ctx.Err() != nil {
+					return
+				}
+				assert.NoError(c.t, (&client.Leadership{Grant: grant}).Proclaim(c.ctx, binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))))
+				count.Add(1)
+			}
+		})
+	}
+	waitUntil(c.t, func(t *assert.CollectT) { require.Greater(t, count.Load(), int64(3*len(grants))) })
+	return func() {
+		cancel()
+		c.t.Logf("%.0f proclamations per second", float64(count.Load())/time.Since(start).Seconds())
+		leaders.Wait()
+	}
 }
 
 func TestPrefixWatch(t *testing.T) {
@@ -126,6 +162,18 @@ func TestPrefixWatch(t *testing.T) {
 	replaceLeaders(0)
 	waitForPrefixTables(t, "change", followers, grants)
 
+	stopProclaiming := c.startProclaiming(grants[10:])
+	replaceLeaders(8)
+	waitForPrefixTables(t, "change among busy elections", followers, grants)
+	stopProclaiming()
+	var maxLag time.Duration
+	for _, f := range followers {
+		f.mutex.Lock()
+		maxLag = max(maxLag, f.maxLag)
+		f.mutex.Unlock()
+	}
+	t.Logf("the slowest proclamation reached a follower after %s", maxLag.Round(time.Millisecond))
+
 	require.NoError(t, c.Kill(c.findLeader(saEast)))
 	replaceLeaders(2)
 	waitForPrefixTables(t, "leader kill", followers, grants)
@@ -156,4 +204,16 @@ func testPrefixWatchCommandAndHTTP(t *testing.T, c *testCluster) {
 	require.NoError(t, err)
 	require.NoError(t, grant.Release(c.ctx))
 	text.waitForLine("us-east/jobs/a free")
+
+	remoteCLI := c.newCLI(saEast)
+	remotePrefix, remoteLock := remoteCLI.startCommand("watch", "--prefix", "us-east/jobs/"), remoteCLI.startCommand("watch", "us-east/jobs/a")
+	remotePrefix.waitForLine(`complete revision=\d+`)
+	remoteLock.waitForLine("us-east/jobs/a free .*")
+	require.NoError(t, c.Partition(saEast))
+	grant = c.acquireLock(usEast, "us-east/jobs/a")
+	remotePrefix.waitForLine("stale")
+	remoteLock.waitForLine("us-east/jobs/a free .* stale")
+	c.Heal()
+	remotePrefix.waitForLine(fmt.Sprintf("us-east/jobs/a held token=%d .*", grant.Token()))
+	remoteLock.waitForLine(fmt.Sprintf("us-east/jobs/a held token=%d .* region=us-east", grant.Token()))
 }

@@ -110,13 +110,13 @@ func TestInitWithoutBackupOutlastsTheOldCluster(t *testing.T) {
 	require.NoError(t, c.Kill(holderGateway))
 	c.initializeAgain(restartedNodes)
 	c.waitForUnavailable(otherGateway, path, "has lost its sessions")
-	for _, oldCommand := range []*process{watch, queuedCommand} {
-		oldCommand.requireExit(exitUnavailable)
-		require.Contains(t, oldCommand.stderr.String(), "has lost its sessions")
-	}
+	queuedCommand.requireExit(exitUnavailable)
+	require.Contains(t, queuedCommand.stderr.String(), "has lost its sessions")
+	watch.waitForLine(`.*"stale":true.*`)
 	grant := receiveValue(t, waiter).requireGrant(t)
 	require.False(t, oldGrant.Valid(), "%s has two holders", path)
 	require.Greater(t, grant.Token(), oldGrant.Token())
+	watch.waitForToken(grant.Token())
 }
 
 func TestVotersAreInitializedAgainWhileReplicasRun(t *testing.T) {

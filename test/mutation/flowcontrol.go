@@ -3,11 +3,16 @@ package main
 // These guards keep watches correct, and clients from harming each other.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"feed-incarnation", "gateway/routing/watchtable.go", "response.Incarnation != feed.incarnation || ", ""},
-		{"feed-unique-incarnation", "regional/lockstate/feed.go", "t.watchers.lastIncarnation+1", "0"},
-		{"feed-gap", "gateway/routing/feed.go", "missingCount > protocol.FeedHistoryLength", "false"},
+		{"feed-incarnation", "gateway/routing/feed.go", " || incarnation != feed.incarnation", " || false"},
+		{"feed-unique-incarnation", "regional/lockstate/feed.go", "t.lastIncarnation+1", "0"},
+		{"feed-gap", "gateway/routing/feed.go", "feed.receivedSequence < refresh.missingSequence", "false"},
+		{"feed-confirmed-behind", "gateway/routing/feed.go", "feed.receivedSequence < response.NotificationCount || ", ""},
+		{"feed-confirmed-unread", "gateway/routing/feed.go", " || feed.unreadCount > 0", ""},
+		{"feed-window", "regional/lockstate/feed.go", " && source.freeWindow > 0", ""},
+		{"deferred-watch-stale", "gateway/routing/watchaccount.go", "next.phase != phaseCurrent || ", ""},
+		{"silent-watch-stale", "client/clientcore/staleness.go", "case isSilent || ", "case "},
 		{"feed-value-digest", "regional/lockstate/feed.go", "bytes.Equal(digest[:], request.Value)", "bytes.Equal(digest[:0], nil)"},
-		{"feed-needs-lease", "regional/lockstate/feed.go", " && context.getLeaseMilliseconds(t) > 0", ""},
+		{"feed-needs-lease", "regional/lockstate/feed.go", "context.getLeaseMilliseconds(t) == 0 || ", ""},
 		{"delayed-unwatch", "regional/lockstate/feed.go", " && s.requestID < c.request.Id", ""},
 		{"group-share-version", "regional/lockstate/capacity.go", "c.version >= groupShareVersion", "true"},
 		{"link-epoch", "regional/gateways.go", "link.epoch = now", "_ = now"},

@@ -4,9 +4,10 @@ package main
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"prefix-discarded-tombstone", "protocol/prefixlog/log.go", "l.discardedSequence <= sequence && ", ""},
-		{"prefix-scan-complete", "regional/lockstate/prefixfeed.go", "update.Complete && source.isScanned", "update.Complete || source.isScanned"},
-		{"prefix-ended-holder", "regional/lockstate/prefixfeed.go", "holder.hasEnded && source", "false && source"},
+		{"prefix-scan-complete", "regional/lockstate/prefixfeed.go", "slot == 0 && sequence == ", "sequence == "},
+		{"prefix-ended-holder", "regional/lockstate/prefixfeed.go", "t.watchers.addPrefixChange(string(name), false)", "_ = name"},
 		{"prefix-restart-difference", "gateway/routing/prefixmirror.go", "if m.isRestarting {", "if false {"},
-		{"prefix-later-read", "gateway/routing/prefixtable.go", "poll.awaitedReadID = t.router.allocateID()", ""},
+		{"prefix-earlier-change", "gateway/routing/feed.go", "change.State.GetRevision() < feed.mirror.stagedRevision", "false"},
+		{"watch-later-read", "gateway/routing/subscription.go", "watch.awaitedReadID < readID", "true"},
 	}...)
 }

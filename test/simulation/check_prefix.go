@@ -43,6 +43,14 @@ func (c *client) startPrefixWatch() {
 		c.core.PollPrefix(&w.PrefixWatch, handleUpdate)
 	}
 	c.core.PollPrefix(&w.PrefixWatch, handleUpdate)
+	for _, name := range lockNames {
+		w.started.checkWatchLag(name, func() (*meridianv1.LockState, bool) {
+			if w.Update == nil || w.Update.Stale || !strings.HasPrefix(name, w.Prefix) {
+				return nil, c.prefixWatch != w
+			}
+			return cmp.Or(w.table[name], &meridianv1.LockState{}), false
+		})
+	}
 }
 
 // checkUpdate requires that no lock goes backward, even across a restart, and that a complete
@@ -79,7 +87,7 @@ func (w *prefixWatch) checkUpdate(update *meridianv1.PrefixUpdate) {
 func (s *simulation) checkPrefixWatchesCurrent() error {
 	for _, c := range s.listLiveClients() {
 		w := c.prefixWatch
-		if w != nil && (!w.Update.GetComplete() || slices.ContainsFunc(lockNames, func(name string) bool { return w.table[name] != nil })) {
+		if w != nil && (!w.Update.GetComplete() || w.Update.Stale || slices.ContainsFunc(lockNames, func(name string) bool { return w.table[name] != nil })) {
 			return fmt.Errorf("the watch of %s on the vacant prefix %s/%s shows %v after {%v}", c.name, w.Namespace, w.Prefix, w.table, w.Update)
 		}
 	}

@@ -147,11 +147,14 @@ func (c *client) startWatch(namespace, name string) {
 	started, w := c.startRead(namespace), &watch{Watch: clientcore.Watch{Namespace: namespace, Name: name}}
 	w.OnChange = clientcore.HandlerFunc(func(error) {
 		if state := w.TakeState(); state != nil {
-			started.checkState(state)
+			if started.checkState(state); state.Stale {
+				c.simulation.countEvent("stale watches")
+			}
 			w.lastState, started.minRevision = state, state.Revision
 		}
 	})
 	c.watches = append(c.watches, w)
+	started.checkWatchLag(name, func() (*meridianv1.LockState, bool) { return w.lastState, !slices.Contains(c.watches, w) })
 	c.core.StartWatch(&w.Watch, clientcore.HandlerFunc(func(error) {
 		c.watches = slices.DeleteFunc(c.watches, func(other *watch) bool { return other == w })
 	}))

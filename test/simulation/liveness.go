@@ -175,7 +175,7 @@ func (c *client) probeNamespace(namespace string, onGrant func()) {
 func (s *simulation) checkWatchesCurrent() error {
 	for _, c := range s.listLiveClients() {
 		for _, w := range c.watches {
-			if w.lastState == nil || w.lastState.Held {
+			if w.lastState == nil || w.lastState.Held || w.lastState.Stale {
 				return fmt.Errorf("the watch of %s on the free lock %s/%s shows {%v}", c.name, w.Namespace, w.Name, w.lastState)
 			}
 		}

@@ -4,5 +4,5 @@ import "testing"
 
 func TestRandomPrefixWatches(t *testing.T) {
 	t.Parallel()
-	requireEvents(t, runSeeds(t, RandomPrefixWatches, 30), "prefix updates", "prefix restarts", "completed moves", "dropped tables")
+	requireEvents(t, runSeeds(t, RandomPrefixWatches, 30), "prefix updates", "prefix restarts", "stale watches", "completed moves", "dropped tables")
 }

@@ -30,6 +30,8 @@ export interface CallHandlers {
   handleResponse(response: Response, sentAt: number): void;
   /** Takes UNAVAILABLE or RESOURCE_EXHAUSTED. A retry follows unless it finishes or parks the call. */
   handleUnavailable(error: MeridianError, areSessionsLost?: boolean): void;
+  /** Follows a lost connection, or a response that calls for a retry. */
+  handleInterruption?(): void;
   /** Takes an error that waiting cannot remove. Without this handler, the call continues. */
   cancel?(error: MeridianError): void;
   /** Takes the ID of a transmission on the current connection whose responses are now ignored. */
@@ -64,6 +66,7 @@ export class Call {
 
   /** Shortens the timeout of an unanswered call. */
   handleDisconnect(): void {
+    this.handlers.handleInterruption?.();
     if (this.#timeoutAt === undefined) return;
     if (this.#timeoutAt - readClock() > UNAVAILABLE_TIMEOUT_MS) this.#startTimeout(UNAVAILABLE_TIMEOUT_MS);
   }
@@ -85,6 +88,7 @@ export class Call {
 
   /** Transmits again after at least minDelayMs. The first retry needs no delay; later ones back off. */
   scheduleRetry(minDelayMs = MIN_RETRY_DELAY_MS): void {
+    this.handlers.handleInterruption?.();
     const delayMs = Math.min(minDelayMs, MAX_RETRY_AFTER_MS) + addJitter(this.#backoffMs);
     this.#backoffMs = Math.min(2 * this.#backoffMs + MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
     this.park();

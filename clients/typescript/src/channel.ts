@@ -22,6 +22,8 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   readonly calls = new Set<{ transmit(): void; handleDisconnect(): void; cancel(error: MeridianError): void }>();
   /** Names this process while the connection is to a host agent. */
   processName: RequestFields["process"];
+  /** Counts the responses and events of all connections. */
+  responseCount = 0;
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
   readonly #dialer: Dialer;
@@ -98,6 +100,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     this.#hasConnected = true;
     this.processName = connection.isLocal ? readProcessName() : undefined;
     connection.on("response", (response) => {
+      this.responseCount++;
       const transmission = this.#transmissions.get(response.id);
       transmission?.handler(response, transmission.sentAt);
       if (response.id === 0n) this.emit("event", response);

@@ -8,6 +8,7 @@ import { Query, type Reply } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { Session, type SessionOptions, waitForAll } from "./session.js";
 import { checkRange, parsePath } from "./validate.js";
+import { Watch, WatchMonitor } from "./watch.js";
 import { type LockState, LockStateSchema, Operation, type PrefixUpdate, type RequestFields } from "./wire.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
@@ -16,12 +17,14 @@ const MAX_TOKEN = 2n ** 63n - 1n;
 /** A connection to a cluster. It reconnects and fails over by itself, without losing locks or watches. */
 export class Client {
   readonly #renewer: Renewer;
+  readonly #watchMonitor: WatchMonitor;
   readonly #activeSessions = new Set<Session>();
   readonly #activeQueries = new Set<Query>();
   readonly #lifetime = new AbortController();
 
   private constructor(private readonly channel: Channel) {
     this.#renewer = new Renewer(channel);
+    this.#watchMonitor = new WatchMonitor(channel);
   }
 
   /** Resolves once one endpoint has answered. If none does, it rejects with UNAVAILABLE and the cause for each. */
@@ -56,34 +59,51 @@ export class Client {
     return Math.max(0, sentAt + response.validityMs - CLOCK_RESOLUTION_MS - readClock());
   }
 
-  /** Yields the current state, then each change of holder or value. A slow consumer skips to the latest state. */
+  /**
+   * Yields the current state, then each change of holder or value. A slow consumer skips to the latest state. If the
+   * watch is more than a few seconds behind, it yields the last state again with stale, and later one without it.
+   */
   async *watch(path: string, options: CallOptions = {}): AsyncGenerator<LockState, never> {
-    const query = this.#startQuery({ operation: Operation.WATCH, ...parsePath(path) }, options);
+    const lock = parsePath(path);
+    const watch = this.#createWatch(() => ({ operation: Operation.WATCH, ...lock }), options);
     try {
-      let previous: LockState | undefined;
-      for (;;) {
-        const state = getState(await query.takeReply());
-        if (previous?.token !== state.token || Buffer.compare(previous.value, state.value) !== 0) yield state;
+      for (let previous: LockState | undefined; ;) {
+        await watch.waitForChange();
+        if (!watch.state) continue;
+        const state = { ...watch.state, stale: watch.isStale };
+        const isRepeated = previous?.token === state.token && Buffer.compare(previous.value, state.value) === 0;
+        if (!isRepeated || previous?.stale !== state.stale) yield state;
         previous = state;
       }
     } finally {
-      query.finish();
+      watch.finish();
     }
   }
 
   /**
    * Yields the held locks whose paths start with pathPrefix, in pages, and then their changes. For each update, clear
    * your table if it has restart, store its held locks and delete the others. With complete, the table then equals the
-   * namespace's state at revision. A slow consumer skips to each lock's latest state.
+   * namespace's state at revision. A slow consumer skips to each lock's latest state. The table is current while
+   * the last update does not have stale.
    */
   async *watchPrefix(pathPrefix: string, options: CallOptions = {}): AsyncGenerator<PrefixUpdate, never> {
     const { namespace, name: prefix } = parsePath(pathPrefix);
-    for (let cursor = ""; ;) {
-      const request = { operation: Operation.POLL_PREFIX, namespace, prefixPoll: { prefix, cursor } };
-      const update = (await this.#runRead(request, options)).response.prefixUpdate;
-      if (!update) continue;
-      cursor = update.cursor;
-      yield update;
+    const buildPoll = (cursor: string) => ({
+      operation: Operation.POLL_PREFIX,
+      namespace,
+      prefixPoll: { prefix, cursor },
+    });
+    const watch = this.#createWatch(buildPoll, options);
+    try {
+      for (let previous: PrefixUpdate | undefined, wasStale = false; ;) {
+        await watch.waitForChange();
+        const { update, isStale: stale } = watch;
+        if (!update || (update === previous && stale === wasStale)) continue;
+        yield update === previous ? { ...update, restart: false, locks: [], stale } : { ...update, stale };
+        [previous, wasStale] = [update, stale];
+      }
+    } finally {
+      watch.finish();
     }
   }
 
@@ -91,7 +111,7 @@ export class Client {
   async close(): Promise<void> {
     const cause = new MeridianError("CLOSED", "the client is closed");
     this.#lifetime.abort(cause);
-    for (const query of this.#activeQueries) query.fail(cause);
+    for (const query of [...this.#activeQueries, ...this.#watchMonitor.watches]) query.fail(cause);
     let timer: NodeJS.Timeout | undefined;
     const timeout = new Promise((_, reject) => {
       const error = new MeridianError("UNAVAILABLE", `the close was not acknowledged within ${CLOSE_TIMEOUT_MS} ms`);
@@ -106,13 +126,14 @@ export class Client {
     }
   }
 
-  #startQuery(request: RequestFields, options: CallOptions): Query {
+  #createWatch(buildRequest: (cursor: string) => RequestFields, options: CallOptions): Watch {
     this.#lifetime.signal.throwIfAborted();
-    return new Query(this.channel, this.#activeQueries, request, options);
+    return new Watch(this.#watchMonitor, buildRequest, options);
   }
 
   async #runRead(request: RequestFields, options: CallOptions): Promise<Reply> {
-    const query = this.#startQuery(request, options);
+    this.#lifetime.signal.throwIfAborted();
+    const query = new Query(this.channel, this.#activeQueries, request, options);
     try {
       return await query.takeReply();
     } finally {

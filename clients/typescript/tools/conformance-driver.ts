@@ -31,10 +31,11 @@ const getSession = ({ target }: Command) => objects.get(target) as Session;
 const getGrant = ({ target }: Command) => objects.get(target) as Grant;
 const getWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watch"]>;
 const getPrefixWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watchPrefix"]>;
-const describeState = ({ token, value, label }: LockState) => ({
+const describeState = ({ token, value, label, stale }: LockState) => ({
   token: String(token),
   text: Buffer.from(value).toString(),
   label,
+  stale,
 });
 
 function storeGrant({ id }: Command, grant: Grant) {
@@ -70,9 +71,9 @@ const operations = {
   watchPrefix: ({ id, paths }: Command, signal: AbortSignal) =>
     void objects.set(id, client.watchPrefix(paths[0], { signal })),
   readPrefix: async (command: Command) => {
-    const { restart, locks, complete } = (await getPrefixWatch(command).next()).value;
+    const { restart, locks, complete, stale } = (await getPrefixWatch(command).next()).value;
     const states = locks.map(({ name, token }) => `${name}=${token}`);
-    return { text: [restart && "restart", ...states, complete && "complete"].filter(Boolean).join() };
+    return { text: [restart && "restart", ...states, complete && "complete"].filter(Boolean).join(), stale };
   },
 };
 

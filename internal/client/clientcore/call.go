@@ -114,6 +114,9 @@ func (c *Core) transmit(call *call) {
 // retryCall transmits call again, no earlier than minDelay from now. The first
 // retry needs no delay; later ones back off.
 func (c *Core) retryCall(call *call, minDelay time.Duration) {
+	if watch, ok := call.operation.(watchOperation); ok {
+		watch.getWatchCall().recordInterruption()
+	}
 	step := call.backoffStep
 	call.backoffStep = min(step+1, maxBackoffSteps)
 	if step == 0 && minDelay == 0 {
@@ -131,8 +134,8 @@ func (c *Core) retryDueCalls() {
 	}
 	for c.awaiting.head != nil && c.awaiting.head.dueAt <= c.now {
 		call := c.awaiting.head
-		if watch, ok := call.operation.(*Watch); ok {
-			watch.sendUnwatch()
+		if watch, ok := call.operation.(watchOperation); ok {
+			watch.getWatchCall().sendUnwatch()
 		}
 		if c.disconnectCause == nil || call.operation.handleUnavailable(c.newDisconnectedError()) {
 			c.transmit(call)

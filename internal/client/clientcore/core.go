@@ -52,6 +52,7 @@ type Core struct {
 	delayed callHeap
 	// waiters has the unfinished acquisitions that may be queued, by acquire ID.
 	waiters map[uint64]*Acquisition
+	watches watchMonitor
 
 	// attachments is in creation order. Ended ones stay until the next maintenance.
 	attachments     []*attachment
@@ -78,6 +79,7 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		lastRequestID:   HandshakeID,
 		callsByID:       map[uint64]*call{},
 		waiters:         map[uint64]*Acquisition{},
+		watches:         watchMonitor{calls: callList{linkIndex: attachmentLink}},
 		attachmentsByID: map[uint64]*attachment{},
 		maintenanceAt:   clock.Never,
 		renewalPhase:    time.Duration(random.Int64N(int64(time.Hour))),
@@ -95,12 +97,15 @@ func (c *Core) Advance(now clock.Instant) {
 	if c.now >= c.maintenanceAt {
 		c.maintainAttachments()
 	}
+	if c.now >= c.watches.getNextDeadline() {
+		c.checkWatches()
+	}
 	c.retryDueCalls()
 }
 
 // NextDeadline returns when Advance must next be called, or clock.Never.
 func (c *Core) NextDeadline() clock.Instant {
-	deadline := c.maintenanceAt
+	deadline := min(c.maintenanceAt, c.watches.getNextDeadline())
 	if c.awaiting.head != nil {
 		deadline = min(deadline, c.awaiting.head.dueAt)
 	}
@@ -139,6 +144,7 @@ func (c *Core) SetDisconnected(cause error) {
 	for call := c.awaiting.head; call != nil; call = call.links[coreLink].next {
 		call.dueAt = min(call.dueAt, c.now.Add(unavailableTimeout))
 	}
+	c.interruptWatches()
 	clear(c.callsByID)
 	clear(c.renewals)
 }
@@ -148,6 +154,7 @@ func (c *Core) SetDisconnected(cause error) {
 // replace the connection.
 func (c *Core) Receive(now clock.Instant, items []byte) error {
 	c.Advance(now)
+	c.watches.recordInput(c.now)
 	for len(items) > 0 {
 		item, rest, err := protocol.CutItem(items)
 		if err == nil {

@@ -15,50 +15,64 @@ type PrefixWatch struct {
 	// Update is the result of the last successful poll.
 	Update *meridianv1.PrefixUpdate
 
-	call
-	// cursor is empty until the first update.
-	cursor string
+	watchCall
+	// The last update's fields, which an update that only changes the staleness repeats.
+	cursor     string
+	revision   int64
+	isComplete bool
 }
 
 // PollPrefix waits for the next update of watch, whose previous poll must have completed.
 func (c *Core) PollPrefix(watch *PrefixWatch, done Handler) {
 	watch.call = call{core: c, operation: watch, done: done}
 	if c.admitCall(&watch.call) {
-		c.transmit(&watch.call)
+		watch.sendPoll()
 	}
 }
 
-// Cancel fails the current poll with cause, unless it has a result.
-func (w *PrefixWatch) Cancel(cause error) { w.finish(cause) }
+func (w *PrefixWatch) sendPoll() {
+	if w.core.transmit(&w.call); !w.isEstablished {
+		return
+	}
+	if w.core.watches.calls.moveToBack(&w.call); w.core.disconnectCause == nil {
+		w.park() // The response is not due before the next change.
+	} else {
+		w.recordInterruption()
+	}
+}
 
 func (w *PrefixWatch) buildRequest() *meridianv1.Request {
 	return protocol.NewPrefixPoll(w.Namespace, w.Prefix, w.cursor)
 }
 
 func (w *PrefixWatch) handleResponse(response *meridianv1.Response) {
-	switch err := GetResponseError(response); {
-	case err != nil:
+	if err := GetResponseError(response); err != nil {
 		w.finish(err)
-	case response.PrefixUpdate == nil:
-		w.core.transmit(&w.call)
-	default:
-		w.Update, w.cursor = response.PrefixUpdate, response.PrefixUpdate.Cursor
-		w.finish(nil)
+		return
 	}
+	update, wasStale := response.PrefixUpdate, w.isStale
+	switch w.acceptResponse(response); {
+	case update != nil:
+		update.Stale = w.isStale
+		w.Update, w.cursor, w.revision, w.isComplete = update, update.Cursor, update.Revision, update.Complete
+		w.finish(nil)
+	case w.isEstablished && w.isStale != wasStale:
+		w.Update = w.buildEmptyUpdate()
+		w.finish(nil)
+	default:
+		w.sendPoll()
+	}
+}
+
+func (w *PrefixWatch) buildEmptyUpdate() *meridianv1.PrefixUpdate {
+	return &meridianv1.PrefixUpdate{Complete: w.isComplete, Revision: w.revision, Cursor: w.cursor, Stale: w.isStale}
+}
+
+func (w *PrefixWatch) markStale() {
+	w.Update = w.buildEmptyUpdate()
+	w.Cancel(nil)
 }
 
 func (w *PrefixWatch) handleUnavailable(err error) bool {
-	shouldRetry := w.cursor != "" || w.WaitForAvailability
-	if !shouldRetry {
-		w.finish(err)
-	}
-	return shouldRetry
-}
-
-// handleSessionLoss ends a watch whose table may show holders that no longer exist.
-func (w *PrefixWatch) handleSessionLoss(err error) bool {
-	if w.cursor != "" {
-		w.finish(err)
-	}
-	return w.cursor == ""
+	return w.retryOrFinish(err, w.WaitForAvailability)
 }

@@ -13,20 +13,19 @@ type Watch struct {
 	// it has been.
 	OnChange Handler
 
-	call
-	isEstablished bool
-	revision      int64
-	// latest is the state that has not been taken, if there is one.
-	latest    *meridianv1.LockState
-	lastTaken stateKey
+	watchCall
+	// latest has the highest revision so far. isSignaled is set from OnChange until TakeState.
+	latest     *meridianv1.LockState
+	isSignaled bool
+	lastTaken  stateKey
 }
 
 // stateKey is the part of a state whose change is worth reporting. The zero
 // value matches no state.
 type stateKey struct {
-	isSet, isHeld bool
-	token         int64
-	value         string
+	isSet, isHeld, isStale bool
+	token                  int64
+	value                  string
 }
 
 // StartWatch starts watch. done receives the error that ends it.
@@ -37,31 +36,34 @@ func (c *Core) StartWatch(watch *Watch, done Handler) {
 	}
 }
 
-// TakeState returns the latest state, or nil if its holder and value are those
+// TakeState returns the latest state, or nil if its holder, value and staleness are those
 // of the previous one taken. Revisions never decrease.
 func (w *Watch) TakeState() *meridianv1.LockState {
-	state := w.latest
-	if state == nil {
+	if !w.isSignaled {
 		return nil
 	}
 	previous := w.lastTaken
-	w.latest, w.lastTaken = nil, stateKey{isSet: true, isHeld: state.Held, token: state.Token, value: string(state.Value)}
+	w.isSignaled, w.lastTaken = false, stateKey{isSet: true, isHeld: w.latest.Held, isStale: w.isStale, token: w.latest.Token, value: string(w.latest.Value)}
 	if w.lastTaken == previous {
 		return nil
 	}
+	state := w.latest.CloneVT()
+	state.Stale = w.isStale
 	return state
 }
 
-// Cancel ends the watch with cause, unless it has ended.
-func (w *Watch) Cancel(cause error) {
-	w.sendUnwatch()
-	w.finish(cause)
+func (w *Watch) signalChange() {
+	if !w.isSignaled {
+		w.isSignaled = true
+		w.core.QueueCompletion(w.OnChange, nil)
+	}
 }
 
-// sendUnwatch ends the subscription that the latest transmission may have made.
-func (w *Watch) sendUnwatch() {
-	if w.id != 0 {
-		w.core.sendRequest(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_UNWATCH, WatchId: w.id})
+// markStale sends the watch again if it has been answered, so that no delayed response makes it current.
+func (w *Watch) markStale() {
+	if w.signalChange(); w.staleAt == 0 {
+		w.sendUnwatch()
+		w.core.transmit(&w.call)
 	}
 }
 
@@ -74,29 +76,14 @@ func (w *Watch) handleResponse(response *meridianv1.Response) {
 		w.finish(err)
 		return
 	}
-	w.isEstablished = true
-	w.park()
-	if response.State == nil || response.State.Revision < w.revision {
-		return
+	if response.State != nil && response.State.Revision >= w.latest.GetRevision() {
+		w.latest = response.State
 	}
-	if w.latest == nil {
-		w.core.QueueCompletion(w.OnChange, nil)
+	if w.acceptResponse(response); w.isEstablished {
+		w.park()
+		w.core.watches.calls.moveToBack(&w.call)
+		w.signalChange()
 	}
-	w.latest, w.revision = response.State, response.State.Revision
 }
 
-func (w *Watch) handleUnavailable(err error) bool {
-	shouldRetry := w.isEstablished || w.WaitForAvailability
-	if !shouldRetry {
-		w.finish(err)
-	}
-	return shouldRetry
-}
-
-// handleSessionLoss ends a watch whose last state may show a holder that no longer exists.
-func (w *Watch) handleSessionLoss(err error) bool {
-	if w.isEstablished {
-		w.finish(err)
-	}
-	return !w.isEstablished
-}
+func (w *Watch) handleUnavailable(err error) bool { return w.retryOrFinish(err, w.WaitForAvailability) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestWatchFiltersCoalescesAndResumes(t *testing.T) {
@@ -41,7 +42,6 @@ func TestWatchFiltersCoalescesAndResumes(t *testing.T) {
 	deliverState(8, 0)
 	h.Nil(watch.TakeState())
 
-	h.advanceTime(time.Minute)
 	watch.Cancel(context.Canceled)
 	h.Equal(request.Id, h.expectRequest(meridianv1.Operation_OPERATION_UNWATCH).WatchId)
 	h.ErrorIs(done.err, context.Canceled)
@@ -53,5 +53,27 @@ func TestWatchReportsErrorBeforeFirstState(t *testing.T) {
 		h.core.StartWatch(&Watch{Namespace: "orders", Name: "a"}, done)
 		h.answerRequest(h.expectRequest(meridianv1.Operation_OPERATION_WATCH), status)
 		h.ErrorIs(done.err, expected)
+	}
+}
+
+func TestWatchIsStaleAfterSilenceOrALongInterruption(t *testing.T) {
+	for timeout, interrupt := range map[time.Duration]func(*harness){
+		protocol.MaxWatchLag: func(*harness) {},
+		interruptionTimeout:  func(h *harness) { h.core.SetDisconnected(nil) },
+	} {
+		h := newHarness(t)
+		watch, prefix := &Watch{Namespace: "orders", Name: "a"}, &PrefixWatch{Namespace: "orders"}
+		h.core.StartWatch(watch, nil)
+		h.deliverResponse(&meridianv1.Response{Id: h.expectRequest(meridianv1.Operation_OPERATION_WATCH).Id, State: &meridianv1.LockState{}})
+		h.False(watch.TakeState().Stale)
+		h.core.PollPrefix(prefix, nil)
+		h.deliverResponse(&meridianv1.Response{Id: h.expectRequest(meridianv1.Operation_OPERATION_POLL_PREFIX).Id, PrefixUpdate: &meridianv1.PrefixUpdate{}})
+		h.core.PollPrefix(prefix, nil)
+
+		interrupt(h)
+		h.advanceTime(timeout - time.Millisecond)
+		h.True(watch.TakeState() == nil && !prefix.Update.Stale)
+		h.advanceTime(time.Millisecond)
+		h.True(watch.TakeState().GetStale() && prefix.Update.Stale)
 	}
 }

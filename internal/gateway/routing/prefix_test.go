@@ -20,11 +20,11 @@ func newUpgradedFixture(t *testing.T) *fixture {
 
 // newFirstState returns a leader's complete first state, in which names are held.
 func newFirstState(cursor string, names ...string) *meridianv1.Response {
-	update := &meridianv1.PrefixUpdate{Restart: true, Complete: true, Cursor: cursor}
+	update := &meridianv1.PrefixUpdate{Restart: true, Complete: true, Cursor: cursor, Revision: 1}
 	for _, name := range names {
 		update.Locks = append(update.Locks, &meridianv1.LockState{Name: name, Held: true, Token: 1})
 	}
-	return &meridianv1.Response{PrefixUpdate: update}
+	return &meridianv1.Response{PrefixUpdate: update, Incarnation: testIncarnation}
 }
 
 func (c *testClient) pollPrefix(cursor string) { c.send(protocol.NewPrefixPoll("east", "", cursor)) }
@@ -37,7 +37,7 @@ func (c *testClient) takePrefixUpdate() *meridianv1.PrefixUpdate {
 func (f *fixture) connectFollower() *testClient {
 	client := f.connect()
 	client.pollPrefix("")
-	f.respondToBatches(f.takeBatches(), newFirstState("first", "a", "b"))
+	f.respondToBatches(f.takeNextPrefixRead(), newFirstState("first", "a", "b"))
 	client.pollPrefix(client.takePrefixUpdate().Cursor)
 	return client
 }
@@ -52,7 +52,8 @@ func (f *fixture) takeNextPrefixRead() []*peerpb.Envelope {
 func TestFollowerGetsOnlyTheDifferenceAfterALeaderChange(t *testing.T) {
 	f := newUpgradedFixture(t)
 	client, page := f.connectFollower(), newFirstState("second", "a")
-	page.PrefixUpdate.Complete = false
+	page.PrefixUpdate.Complete, page.Incarnation = false, 0
+	f.declareLeader("east-2", 2, 0)
 	earlierRead := f.takeNextPrefixRead()
 	f.respondToBatches(earlierRead, page)
 	f.respondToBatches(earlierRead, newFirstState("from the previous leader", "stale"))
@@ -71,7 +72,8 @@ func TestFollowerGetsOnlyTheDifferenceAfterALeaderChange(t *testing.T) {
 func TestNewFollowerWaitsForALaterRead(t *testing.T) {
 	f := newUpgradedFixture(t)
 	early, late := f.connectFollower(), f.connect()
-	unchanged := &meridianv1.Response{PrefixUpdate: &meridianv1.PrefixUpdate{Complete: true, Cursor: "first"}}
+	unchanged := &meridianv1.Response{Incarnation: testIncarnation}
+	f.advanceClock(refreshInterval)
 	earlierRead := f.takeNextPrefixRead()
 	late.pollPrefix("5-0-another gateway")
 	f.respondToBatches(earlierRead, unchanged)
@@ -80,13 +82,13 @@ func TestNewFollowerWaitsForALaterRead(t *testing.T) {
 	update := late.takePrefixUpdate()
 	require.True(t, update.Restart && update.Complete)
 	require.Len(t, update.Locks, 2)
-	require.Empty(t, early.takeResponses())
+	require.Nil(t, early.takePrefixUpdate())
 }
 
 func TestFirstStatesOfOneIdentityDoNotDelayAnother(t *testing.T) {
 	const pollCount = 200
 	f := newUpgradedFixture(t)
-	flooder, other, names := f.connect(), f.connect(), make([]string, protocol.MaxPageSize)
+	flooder, other, names := f.connect(), f.connect(), make([]string, 10_000)
 	other.connection.options.Identity++
 	for i := range names {
 		names[i] = strconv.Itoa(i)
@@ -95,9 +97,7 @@ func TestFirstStatesOfOneIdentityDoNotDelayAnother(t *testing.T) {
 		flooder.pollPrefix("")
 	}
 	other.pollPrefix("")
-	for range 2 {
-		f.respondToBatches(f.takeNextPrefixRead(), newFirstState("first", names...))
-	}
+	f.respondToBatches(f.takeNextPrefixRead(), newFirstState("first", names...))
 	require.Len(t, other.takePrefixUpdate().Locks, len(names))
 	sentCount := len(flooder.takeResponses())
 	require.Less(t, sentCount, pollCount/2)
@@ -121,10 +121,84 @@ func TestPrefixPollEndsWhenTheReadRightIsRevoked(t *testing.T) {
 func TestAbandonedPrefixWatchLeavesNoState(t *testing.T) {
 	f := newUpgradedFixture(t)
 	client := f.connectFollower()
-	f.advanceClock(protocol.PrefixPollTimeout + 2*pollExpiryInterval)
+	f.advanceClock(protocol.PrefixPollTimeout)
 	require.Nil(t, client.takePrefixUpdate())
-	f.advanceClock(protocol.WatchSubscriptionTTL)
-	require.Empty(t, f.router.prefixes.mirrorsByKey)
-	require.Empty(t, f.router.prefixes.mirrorsByReadID)
-	require.Empty(t, f.router.prefixes.accounts)
+	f.respondFor(protocol.WatchSubscriptionTTL, &meridianv1.Response{Incarnation: testIncarnation})
+	table := f.router.watches
+	require.Zero(t, len(table.subscriptions)+len(table.feeds)+len(table.feedsByIncarnation)+len(table.accounts)+len(table.queuedAccounts))
+}
+
+// pushPrefixChange covers the changes from first to last, which gave the lock name the token revision.
+func (f *fixture) pushPrefixChange(first, last uint64, name string, revision int64, hasMore bool) {
+	f.sendReply("east-1", &peerpb.BatchReply{Changes: []*peerpb.LockChange{{
+		Namespace: "east", FeedIncarnation: testIncarnation, Sequence: last, EarlierCount: last - first, HasMore: hasMore,
+		State: &meridianv1.LockState{Name: name, Held: true, Token: revision, Revision: revision},
+	}}})
+}
+
+func TestFollowerGetsOnlyCompleteAndConsecutiveChanges(t *testing.T) {
+	f := newUpgradedFixture(t)
+	client := f.connectFollower()
+	f.pushPrefixChange(3, 4, "after a gap", 10, false)
+	f.advanceClock(readRetryInterval)
+	require.EqualValues(t, 1, f.decodeBatches(f.takeBatches())[0].AcquireId)
+	f.pushPrefixChange(1, 1, "a", 30, true)
+	f.pushPrefixChange(1, 2, "delayed", 5, false)
+	require.Empty(t, client.takeResponses())
+
+	f.pushPrefixChange(2, 6, "b", 30, false)
+	update := client.takePrefixUpdate()
+	require.Len(t, update.Locks, 2)
+	require.EqualValues(t, 30, update.Revision)
+}
+
+func TestFollowerIsStaleWhileItsGatewayIsBehind(t *testing.T) {
+	f := newUpgradedFixture(t)
+	client := f.connectFollower()
+	f.pushPrefixChange(1, 1, "a", 10, false)
+	cursor := client.takePrefixUpdate().Cursor
+	f.pushPrefixChange(2, 2, "a", 20, true)
+	f.respondFor(protocol.MaxWatchLag, &meridianv1.Response{Incarnation: testIncarnation, NotificationCount: 2})
+	client.pollPrefix(cursor)
+	f.advanceClock(protocol.PrefixPollTimeout)
+	client.requireStaleness(true)
+}
+
+func TestLeaderWithoutPrefixFeedsIsPolled(t *testing.T) {
+	f := newUpgradedFixture(t)
+	client, cursor := f.connect(), ""
+	for index := range 2 * protocol.MaxWatchLag / readRetryInterval {
+		client.pollPrefix(cursor)
+		page := newFirstState("next", index.String())
+		page.Incarnation = 0
+		f.respondFor(readRetryInterval, page)
+		response := client.requireResponse(meridianv1.Status_STATUS_OK, "")
+		require.False(t, response.Stale)
+		cursor = response.PrefixUpdate.Cursor
+	}
+}
+
+func TestPrefixLimitsApplyToEachIdentity(t *testing.T) {
+	f := newUpgradedFixture(t)
+	client, names := f.connect(), make([]string, protocol.MaxPrefixLocks)
+	for i := range names {
+		names[i] = strconv.Itoa(i)
+	}
+	followPrefix := func(prefix string, names ...string) {
+		client.send(protocol.NewPrefixPoll("east", prefix, ""))
+		f.respondToBatches(f.takeNextPrefixRead(), newFirstState("first", names...))
+	}
+	followPrefix("large", append(names, "excess")...)
+	client.requireResponse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "at most 65536 held locks")
+	for i := range protocol.MaxPrefixOverlap {
+		followPrefix(names[i], names...)
+		client.requireStaleness(true) // The first page is not the whole table.
+	}
+	followPrefix("overlap", "a")
+	client.requireResponse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "together")
+
+	for _, prefix := range names[:protocol.MaxPrefixesPerIdentity+1] {
+		client.send(protocol.NewPrefixPoll("east", prefix, ""))
+	}
+	client.requireResponse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "limit of 64 watched prefixes")
 }

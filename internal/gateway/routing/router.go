@@ -45,7 +45,6 @@ type Router struct {
 	// batches holds the unanswered batches of all groups, by ID.
 	batches       map[uint64]*batch
 	watches       *watchTable
-	prefixes      *prefixTable
 	admin         *adminRelay
 	drain         drain
 	counters      counters
@@ -70,7 +69,6 @@ func NewRouter(environment actor.Environment) *Router {
 		batches:     map[uint64]*batch{},
 	}
 	r.watches = newWatchTable(r)
-	r.prefixes = newPrefixTable(r)
 	r.admin = newAdminRelay(r)
 	return r
 }
@@ -130,10 +128,8 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 
 func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.Request, item []byte) {
 	switch request.Operation {
-	case meridianv1.Operation_OPERATION_WATCH:
+	case meridianv1.Operation_OPERATION_WATCH, meridianv1.Operation_OPERATION_POLL_PREFIX:
 		r.watches.addWatch(connection, request)
-	case meridianv1.Operation_OPERATION_POLL_PREFIX:
-		r.prefixes.addPoll(connection, request)
 	case meridianv1.Operation_OPERATION_UNWATCH:
 		if watch := connection.watches[request.WatchId]; watch != nil {
 			r.watches.removeWatch(watch)
@@ -183,7 +179,6 @@ func (r *Router) Tick() {
 		group.sealDueBatches()
 	}
 	r.watches.tick()
-	r.prefixes.tick()
 	r.admin.tick()
 	r.tickDrain()
 }
@@ -191,7 +186,6 @@ func (r *Router) Tick() {
 // Flush implements actor.Actor.
 func (r *Router) Flush() {
 	r.watches.sendReads()
-	r.prefixes.sendReads()
 	for _, group := range r.groups {
 		group.drainBacklogs()
 		group.flushBatches()

@@ -15,22 +15,31 @@ import (
 // maxRequestsPerFlush bounds the time for which one queue of reads or removals occupies the router.
 const maxRequestsPerFlush = 64
 
-type lockKey struct{ namespace, name string }
+type subscriptionKey struct {
+	namespace, name string
+	// isPrefix makes name a prefix.
+	isPrefix bool
+}
 
 // subscription is the gateway's one registration at the leader for all watches
-// of a lock. It has ended when it has no watches.
+// of a lock or a prefix. That of a lock has ended when it has no watches.
 type subscription struct {
 	setIndex
-	key     lockKey
+	key     subscriptionKey
 	feed    *feed
 	watches [phaseCount]indexedSet[*watch]
+	// reader was charged for the last read, and is charged for the removal.
+	reader protocol.IdentityID
+
+	// The other fields are only for a lock.
+
 	// state has the highest revision seen. It is nil at first.
-	state     *meridianv1.LockState
-	needsRead bool
-	// reader was charged for the last read, if wasRead is set, and is charged for the removal.
-	reader     protocol.IdentityID
+	state      *meridianv1.LockState
+	needsRead  bool
 	wasRead    bool
 	isRetrying bool
+	// isUnread is set while the subscription counts in feed.unreadCount.
+	isUnread bool
 }
 
 // readQueue holds one identity's watches that need a read from one group. They wait
@@ -43,12 +52,19 @@ type readQueue struct {
 }
 
 // ensureSubscription does not retain the strings of key.
-func (t *watchTable) ensureSubscription(key lockKey) *subscription {
+func (t *watchTable) ensureSubscription(key subscriptionKey) *subscription {
 	if existing := t.subscriptions[key]; existing != nil {
 		return existing
 	}
-	key = lockKey{namespace: strings.Clone(key.namespace), name: strings.Clone(key.name)}
-	added := &subscription{key: key, feed: t.ensureFeed(key.namespace)}
+	key.namespace, key.name = strings.Clone(key.namespace), strings.Clone(key.name)
+	added := &subscription{key: key, feed: t.lockFeeds[key.namespace]}
+	if key.isPrefix {
+		added.feed = t.addFeed(key.namespace)
+		added.feed.mirror = newPrefixMirror(added.feed.id)
+	} else if added.feed == nil {
+		added.feed = t.addFeed(key.namespace)
+		t.lockFeeds[key.namespace] = added.feed
+	}
 	t.subscriptions[key] = added
 	added.feed.subscriptions.add(added)
 	return added
@@ -56,12 +72,18 @@ func (t *watchTable) ensureSubscription(key lockKey) *subscription {
 
 func (t *watchTable) removeSubscription(removed *subscription) {
 	delete(t.subscriptions, removed.key)
-	if removed.wasRead {
+	if removed.markRead(); removed.wasRead {
 		t.removed = append(t.removed, removed)
 	}
 	if removed.feed.subscriptions.remove(removed); len(removed.feed.subscriptions) == 0 {
-		delete(t.feedsByNamespace, removed.key.namespace)
-		t.feeds.remove(removed.feed)
+		t.removeFeed(removed.feed)
+	}
+}
+
+func (s *subscription) markRead() {
+	if s.isUnread {
+		s.isUnread = false
+		s.feed.unreadCount--
 	}
 }
 
@@ -120,7 +142,7 @@ func (t *watchTable) sendRead(subscription *subscription, identity protocol.Iden
 		digest := sha256.Sum256(known.Value)
 		request.Token, request.Value = known.Token, digest[:]
 	}
-	t.sendRequest(request, feedRequest{feed: subscription.feed, subscription: subscription, knownState: subscription.state}, identity, 1)
+	t.sendRequest(request, feedRequest{feed: subscription.feed, subscription: subscription, knownState: subscription.state}, identity, flowcontrol.StateCost)
 }
 
 func (t *watchTable) handleReadResponse(read feedRequest, response *meridianv1.Response) {
@@ -130,11 +152,12 @@ func (t *watchTable) handleReadResponse(read feedRequest, response *meridianv1.R
 			response.State.Value = read.knownState.GetValue()
 		}
 		t.updateState(subscription, response.State)
-		for _, watch := range slices.Clone(subscription.watches[phaseStarting]) {
-			if watch.awaitedReadID < response.Id {
-				t.sendState(watch)
-			}
+		if read.isCurrent() {
+			subscription.markRead()
+			t.acceptIncarnation(read.feed, response.Incarnation)
+			t.confirmFeed(read, response)
 		}
+		t.startWatches(subscription, response.Id)
 	case !isTransient(response):
 		t.endSubscription(subscription, response)
 	case !subscription.isRetrying:
@@ -143,9 +166,33 @@ func (t *watchTable) handleReadResponse(read feedRequest, response *meridianv1.R
 	}
 }
 
+// startWatches sends the first state to the watches that began before the read readID was sent.
+func (t *watchTable) startWatches(subscription *subscription, readID uint64) {
+	for _, watch := range slices.Clone(subscription.watches[phaseStarting]) {
+		if watch.awaitedReadID < readID {
+			t.notifyWatch(watch)
+		}
+	}
+}
+
+func (t *watchTable) notifyWatches(subscription *subscription) {
+	// Removing a watch moves the last one, so that is visited first.
+	for _, watch := range slices.Backward(subscription.watches[phaseCurrent]) {
+		if !watch.hasLatestUpdate() {
+			t.notifyWatch(watch)
+		} else if subscription.feed.isStale {
+			t.sendNotification(watch, &meridianv1.Response{Stale: true})
+		}
+	}
+}
+
 func (t *watchTable) endSubscription(subscription *subscription, failure *meridianv1.Response) {
 	for _, watch := range slices.Concat(subscription.watches[:]...) {
 		t.endWatch(watch, failure)
+	}
+	// A mirror that has a state outlasts an outage, so that its followers resume.
+	if mirror := subscription.feed.mirror; mirror != nil && (failure.Status != meridianv1.Status_STATUS_UNAVAILABLE || mirror.revision == 0) {
+		t.removeFollowers(subscription, func(*watchAccount) *meridianv1.Response { return failure })
 	}
 }
 
@@ -158,8 +205,5 @@ func (t *watchTable) updateState(subscription *subscription, state *meridianv1.L
 	if previous == nil || state.Held == previous.Held && state.Token == previous.Token && bytes.Equal(state.Value, previous.Value) {
 		return
 	}
-	// Deferring a watch moves the last one, so that is visited first.
-	for _, watch := range slices.Backward(subscription.watches[phaseCurrent]) {
-		t.sendState(watch)
-	}
+	t.notifyWatches(subscription)
 }

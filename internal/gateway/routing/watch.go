@@ -1,11 +1,12 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/prefixlog"
 )
 
 type watchPhase uint8
@@ -21,7 +22,7 @@ const (
 	phaseCount
 )
 
-// watch is one client's WATCH request.
+// watch is one client's WATCH request, or its POLL_PREFIX request, which ends with one response.
 type watch struct {
 	setIndex
 	connection *Connection
@@ -34,44 +35,14 @@ type watch struct {
 	awaitedReadID uint64
 	// isScheduled is set while the watch is in a readQueue.
 	isScheduled bool
-}
-
-// watchAccount limits one identity's watches, and the states that they are sent.
-type watchAccount struct {
-	notificationMeter
-	watchCount int
-	deferred   []*watch
-}
-
-// notificationMeter applies flowcontrol.NotificationAllowance.
-type notificationMeter struct {
-	// cost is that of the states sent since the tick at tickedAt.
-	cost     int
-	tickedAt clock.Instant
-}
-
-func (a *notificationMeter) hasAllowance(tickedAt clock.Instant) bool {
-	if a.tickedAt != tickedAt {
-		a.cost, a.tickedAt = 0, tickedAt
-	}
-	return a.cost < flowcontrol.NotificationAllowance
-}
-
-// sendQueued calls trySend for the elements of queue while meter has allowance. It returns the
-// remaining ones, with those for which trySend failed at the end.
-func sendQueued[T any](meter *notificationMeter, now clock.Instant, queue []*T, trySend func(*T) bool) []*T {
-	for count := len(queue); count > 0 && meter.hasAllowance(now); count-- {
-		next := queue[0]
-		if queue[0], queue = nil, queue[1:]; !trySend(next) {
-			queue = append(queue, next)
-		}
-	}
-	return queue
+	// cursor is the position of a prefix's follower.
+	cursor prefixlog.Cursor
+	// dueAt is when a poll, or a deferred watch, is told whether it is stale. It is 0 for any other watch.
+	dueAt clock.Instant
 }
 
 // ReauthorizeWatches ends the watches for which ConnectionOptions.CanRead is false.
 func (r *Router) ReauthorizeWatches() {
-	r.prefixes.reauthorizePolls()
 	for _, connection := range listByKey(r.connections) {
 		for _, watch := range listByKey(connection.watches) {
 			if failure := connection.checkReadRight(watch.subscription.key.namespace); failure != nil {
@@ -101,35 +72,58 @@ func (t *watchTable) addWatch(connection *Connection, request *meridianv1.Reques
 	if connection.watches[request.Id] != nil {
 		return // A duplicate of a request that is being served.
 	}
-	account := t.accounts[connection.options.Identity]
-	if account == nil {
-		account = &watchAccount{}
+	key := subscriptionKey{namespace: request.Namespace, name: request.Name}
+	if request.PrefixPoll != nil {
+		key.name, key.isPrefix = request.PrefixPoll.Prefix, true
 	}
-	if failure := connection.checkWatchLimit(account.watchCount); failure != nil {
+	account := t.ensureAccount(connection.options.Identity)
+	// A reload may have removed the read right since the request's admission.
+	if failure := cmp.Or(connection.checkReadRight(key.namespace), connection.checkWatchLimit(account.watchCount), t.checkPrefixLimit(account, key)); failure != nil {
+		t.removeAccountIfUnused(account)
 		connection.sendResponse(request.Id, failure)
 		return
 	}
-	subscription := t.ensureSubscription(lockKey{namespace: request.Namespace, name: request.Name})
-	added := &watch{connection: connection, account: account, requestID: request.Id, subscription: subscription, awaitedReadID: t.router.allocateID()}
-	subscription.watches[phaseStarting].add(added)
+	added := &watch{connection: connection, account: account, requestID: request.Id, subscription: t.ensureSubscription(key), awaitedReadID: t.router.allocateID()}
+	added.subscription.watches[phaseStarting].add(added)
 	if connection.watches == nil {
 		connection.watches = map[uint64]*watch{}
 	}
 	connection.watches[request.Id] = added
-	t.accounts[connection.options.Identity] = account
-	account.watchCount++
-	t.scheduleRead(added)
+	if account.watchCount++; key.isPrefix {
+		t.startPoll(added, prefixlog.ParseCursor(request.PrefixPoll.Cursor))
+	} else {
+		t.scheduleRead(added)
+	}
+}
+
+func (t *watchTable) startPoll(poll *watch, cursor prefixlog.Cursor) {
+	feed := poll.subscription.feed
+	t.addFollower(poll.subscription, poll.account)
+	t.startTimeout(poll)
+	switch poll.cursor = cursor; {
+	case !feed.mirror.log.CanResume(cursor):
+		// A later read makes its first state no older than what another gateway has sent the follower.
+		feed.refreshAt = t.router.now
+	case poll.hasLatestUpdate():
+		poll.setPhase(phaseCurrent)
+	default:
+		t.notifyWatch(poll)
+	}
+}
+
+// hasLatestUpdate reports whether w is a poll at the end of its prefix's log.
+func (w *watch) hasLatestUpdate() bool {
+	return w.subscription.key.isPrefix && w.subscription.feed.mirror.log.IsAtEnd(w.cursor)
 }
 
 func (t *watchTable) removeWatch(removed *watch) {
 	subscription := removed.subscription
 	removed.subscription = nil
 	delete(removed.connection.watches, removed.requestID)
-	if removed.account.watchCount--; removed.account.watchCount == 0 {
-		delete(t.accounts, removed.connection.options.Identity)
-	}
+	removed.account.watchCount--
+	t.removeAccountIfUnused(removed.account)
 	subscription.watches[removed.phase].remove(removed)
-	if !slices.ContainsFunc(subscription.watches[:], func(watches indexedSet[*watch]) bool { return len(watches) > 0 }) {
+	if !subscription.key.isPrefix && !slices.ContainsFunc(subscription.watches[:], func(watches indexedSet[*watch]) bool { return len(watches) > 0 }) {
 		t.removeSubscription(subscription)
 	}
 }
@@ -137,40 +131,6 @@ func (t *watchTable) removeWatch(removed *watch) {
 func (t *watchTable) endWatch(watch *watch, failure *meridianv1.Response) {
 	t.removeWatch(watch)
 	watch.connection.sendResponse(watch.requestID, failure)
-}
-
-// sendState sends the latest state now, or else once the client has caught up and its
-// identity has allowance. The watch must not be in phaseDeferred.
-func (t *watchTable) sendState(watch *watch) {
-	account := watch.account
-	if account.hasAllowance(t.router.now) && watch.trySendState() {
-		return
-	}
-	if len(account.deferred) == 0 {
-		t.deferringAccounts = append(t.deferringAccounts, account)
-	}
-	watch.setPhase(phaseDeferred)
-	account.deferred = append(account.deferred, watch)
-}
-
-func (t *watchTable) sendDeferredStates() {
-	t.deferringAccounts = slices.DeleteFunc(t.deferringAccounts, func(account *watchAccount) bool {
-		account.deferred = sendQueued(&account.notificationMeter, t.router.now, account.deferred, func(next *watch) bool {
-			return next.subscription == nil || next.trySendState()
-		})
-		return len(account.deferred) == 0
-	})
-}
-
-func (w *watch) trySendState() bool {
-	if isCongested := w.connection.options.IsCongested; isCongested != nil && isCongested() {
-		w.account.cost += flowcontrol.CongestionCheckCost
-		return false
-	}
-	w.account.cost += flowcontrol.GetNotificationCost(w.subscription.state)
-	w.setPhase(phaseCurrent)
-	w.connection.sendResponse(w.requestID, &meridianv1.Response{State: w.subscription.state})
-	return true
 }
 
 func (w *watch) setPhase(phase watchPhase) {

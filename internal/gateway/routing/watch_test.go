@@ -23,7 +23,7 @@ func newState(revision, token int64) *meridianv1.LockState {
 }
 
 func (f *fixture) pushChange(revision, token int64) {
-	f.sendReply("east-1", &peerpb.BatchReply{Changes: []*peerpb.LockChange{{Namespace: "east", State: newState(revision, token)}}})
+	f.sendReply("east-1", &peerpb.BatchReply{Changes: []*peerpb.LockChange{{Namespace: "east", State: newState(revision, token), FeedIncarnation: testIncarnation}}})
 }
 
 // connectWatcher returns a client that has received the first state of east/lock.
@@ -84,7 +84,7 @@ func TestCongestedWatcherGetsOnlyTheLatestState(t *testing.T) {
 	f.pushChange(2, 20)
 	f.pushChange(3, 30)
 	f.advanceClock(time.Second)
-	require.Empty(t, slow.takeRevisions())
+	slow.requireStaleness(true)
 	require.Equal(t, []int64{2, 3}, fast.takeRevisions())
 
 	slow.isCongested = false
@@ -108,13 +108,10 @@ func TestWatchFollowsLeaderAndOwner(t *testing.T) {
 func TestWatchEndsWhenItCannotBeRefreshed(t *testing.T) {
 	f := newFixture(t)
 	client := f.connectWatcher()
-	for range protocol.WatchSubscriptionTTL / time.Second {
-		require.Empty(t, client.takeResponses())
-		f.advanceClock(time.Second)
-		for _, batch := range f.takeBatches() {
-			f.sendOutcome(batch, peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
-		}
-	}
+	overloaded := &meridianv1.Response{Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED}
+	f.respondFor(protocol.WatchSubscriptionTTL-time.Second, overloaded)
+	client.requireStaleness(true)
+	f.respondFor(2*time.Second, overloaded)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "has refused reads")
 
 	client = f.connectWatcher()
@@ -171,16 +168,57 @@ func TestFeedResumesAfterTheLastChangeThatArrived(t *testing.T) {
 }
 
 func TestLocksAreReadAgainIfTheFeedCannotResume(t *testing.T) {
-	for name, response := range map[string]*meridianv1.Response{
-		"lost feed":       {Incarnation: testIncarnation + 1},
-		"long gap":        {Incarnation: testIncarnation, NotificationCount: protocol.FeedHistoryLength + 1},
-		"earlier release": {},
-	} {
-		f := newFixture(t)
-		client := f.connectWatcher()
-		f.answerBatches(f.answerRefresh(response.Incarnation, response.NotificationCount), newState(6, 60))
-		require.Equal(t, []int64{6}, client.takeRevisions(), name)
+	f := newFixture(t)
+	client := f.connectWatcher()
+	f.answerBatches(f.answerRefresh(testIncarnation+1, 0), newState(6, 60))
+	require.Equal(t, []int64{6}, client.takeRevisions(), "after a lost feed")
+
+	f.respondToBatches(f.answerRefresh(testIncarnation, 1), &meridianv1.Response{Incarnation: testIncarnation, NotificationCount: 1})
+	f.answerBatches(f.takeBatches(), newState(7, 70))
+	require.Equal(t, []int64{7}, client.takeRevisions(), "after a gap that the leader did not fill")
+}
+
+// respondFor answers every request with response, for duration.
+func (f *fixture) respondFor(duration time.Duration, response *meridianv1.Response) {
+	for range duration / readRetryInterval {
+		f.advanceClock(readRetryInterval)
+		f.respondToBatches(f.takeBatches(), response)
 	}
+}
+
+func (c *testClient) requireStaleness(expected bool) {
+	c.fixture.t.Helper()
+	require.Equal(c.fixture.t, expected, c.requireResponse(meridianv1.Status_STATUS_OK, "").Stale)
+}
+
+func TestWatchIsStaleUntilItsFeedIsConfirmed(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectWatcher()
+	f.respondFor(2*protocol.MaxWatchLag, &meridianv1.Response{Incarnation: testIncarnation})
+	require.Empty(t, client.takeResponses())
+
+	f.advanceClock(protocol.MaxWatchLag + readRetryInterval)
+	client.requireStaleness(true)
+	f.respondToBatches(f.takeBatches(), &meridianv1.Response{Incarnation: testIncarnation, NotificationCount: 1})
+	require.Empty(t, client.takeResponses(), "a change is missing")
+
+	f.sendReply("east-1", &peerpb.BatchReply{Changes: []*peerpb.LockChange{{Namespace: "east", State: newState(1, 0), FeedIncarnation: testIncarnation, Sequence: 1}}})
+	f.respondFor(refreshInterval, &meridianv1.Response{Incarnation: testIncarnation, NotificationCount: 1})
+	client.requireStaleness(false)
+}
+
+func TestRestartedFeedIsStaleUntilEveryLockIsRead(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectWatcher()
+	f.leaders["east-1"]++
+	f.declareLeader("east-1", 2, 0)
+	reads := f.takeBatches()
+	f.respondFor(protocol.MaxWatchLag-readRetryInterval, &meridianv1.Response{Incarnation: testIncarnation})
+	f.advanceClock(2 * readRetryInterval)
+	client.requireStaleness(true)
+	f.answerBatches(reads, newState(1, 0))
+	f.respondFor(refreshInterval, &meridianv1.Response{Incarnation: testIncarnation})
+	client.requireStaleness(false)
 }
 
 func TestOmittedValueComesFromTheKnownState(t *testing.T) {

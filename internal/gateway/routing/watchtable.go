@@ -4,7 +4,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -13,17 +12,18 @@ import (
 // readRetryInterval applies after RETRY or RESOURCE_EXHAUSTED.
 const readRetryInterval = 100 * time.Millisecond
 
-// watchTable holds a router's watches. The watches of one lock share a subscription,
-// and the subscriptions of one namespace share a feed. The table is a client of the
-// leaders, with the connection ID 0.
+// watchTable holds a router's watches. The watches of one lock or prefix share a subscription,
+// which a feed keeps current. The table is a client of the leaders, with the connection ID 0.
 type watchTable struct {
-	router           *Router
-	feeds            indexedSet[*feed]
-	feedsByNamespace map[string]*feed
-	subscriptions    map[lockKey]*subscription
-	accounts         map[protocol.IdentityID]*watchAccount
-	// deferringAccounts holds those that have deferred watches.
-	deferringAccounts []*watchAccount
+	router *Router
+	feeds  indexedSet[*feed]
+	// lockFeeds has the feed of each namespace's subscriptions to locks.
+	lockFeeds          map[string]*feed
+	feedsByIncarnation map[incarnationKey]*feed
+	subscriptions      map[subscriptionKey]*subscription
+	accounts           map[protocol.IdentityID]*watchAccount
+	// queuedAccounts holds those that have deferred watches or timeouts.
+	queuedAccounts []*watchAccount
 
 	// requests holds the unanswered requests by ID. requestIDs is ascending, and also has answered ones.
 	requests   map[uint64]feedRequest
@@ -44,21 +44,27 @@ type feedRequest struct {
 	// knownState has the value that the response to a read may omit.
 	knownState *meridianv1.LockState
 	isRemoval  bool
-	sentAt     clock.Instant
+	// missingSequence is the first change that a refresh asks for again, or 0.
+	missingSequence uint64
+	sentAt          clock.Instant
 }
+
+// isCurrent is false once the feed has been restarted or removed.
+func (r *feedRequest) isCurrent() bool { return r.feedID == r.feed.id && len(r.feed.subscriptions) > 0 }
 
 func newWatchTable(router *Router) *watchTable {
 	return &watchTable{
-		router:           router,
-		feedsByNamespace: map[string]*feed{},
-		subscriptions:    map[lockKey]*subscription{},
-		accounts:         map[protocol.IdentityID]*watchAccount{},
-		requests:         map[uint64]feedRequest{},
+		router:             router,
+		lockFeeds:          map[string]*feed{},
+		feedsByIncarnation: map[incarnationKey]*feed{},
+		subscriptions:      map[subscriptionKey]*subscription{},
+		accounts:           map[protocol.IdentityID]*watchAccount{},
+		requests:           map[uint64]feedRequest{},
 	}
 }
 
 func (t *watchTable) tick() {
-	t.sendDeferredStates()
+	t.serveQueuedAccounts()
 	t.expireRequests()
 	t.refreshFeeds()
 	if len(t.retrying) > 0 && t.router.now >= t.retryAt {
@@ -71,13 +77,13 @@ func (t *watchTable) tick() {
 	}
 }
 
-// sendRequest completes request, and charges identity for it and for stateCount states in the response.
-func (t *watchTable) sendRequest(request *meridianv1.Request, pending feedRequest, identity protocol.IdentityID, stateCount int) {
+// sendRequest completes request, and charges identity for it and responseCost.
+func (t *watchTable) sendRequest(request *meridianv1.Request, pending feedRequest, identity protocol.IdentityID, responseCost int) {
 	request.Id, request.Namespace, request.WatchId = t.router.allocateID(), pending.feed.namespace, pending.feed.id
 	pending.feedID, pending.sentAt = pending.feed.id, t.router.now
 	t.requests[request.Id], t.requestIDs = pending, append(t.requestIDs, request.Id)
 	t.item = protocol.AppendItem(t.item[:0], request)
-	cost := len(t.item) + stateCount*flowcontrol.StateCost
+	cost := len(t.item) + responseCost
 	t.router.forward(request.Namespace, peerpb.BatchKind_BATCH_KIND_READ, protocol.Segment{Identity: identity, Items: t.item}, cost, 1)
 }
 
@@ -113,27 +119,24 @@ func (t *watchTable) handleResponses(items []byte) {
 func (t *watchTable) handleResponse(response *meridianv1.Response) {
 	pending, isUnanswered := t.requests[response.Id]
 	if !isUnanswered {
-		t.router.prefixes.handleResponse(response)
 		return
 	}
 	delete(t.requests, response.Id)
 	feed, isOK := pending.feed, response.Status == meridianv1.Status_STATUS_OK
-	isCurrent := pending.feedID == feed.id
+	if isOK {
+		feed.answeredAt = t.router.now
+	}
 	switch {
-	case !isCurrent:
+	case pending.subscription != nil && feed.mirror == nil:
+		t.handleReadResponse(pending, response)
+	case !pending.isCurrent():
 	case pending.isRemoval:
 		// Otherwise the leader would keep that subscription for as long as the feed lasts.
 		feed.needsRestart = feed.needsRestart || !isOK
-	case isOK && feed.incarnation == 0 && response.Incarnation != 0:
-		feed.incarnation = response.Incarnation
-	case isOK && (response.Incarnation != feed.incarnation || response.Incarnation == 0):
-		// A leader of a release without feeds answers 0, so its locks are read after each refresh.
-		feed.needsRestart = true
-	}
-	if pending.subscription != nil {
-		t.handleReadResponse(pending, response)
-	} else if isCurrent && !pending.isRemoval {
-		t.handleRefreshResponse(feed, response)
+	case pending.subscription != nil:
+		t.handlePageResponse(pending, response)
+	default:
+		t.handleRefreshResponse(pending, response)
 	}
 }
 

@@ -2,6 +2,7 @@ package rpcadapter
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
+
+var errResponseTimeout = errors.New("the owner's response was lost")
 
 // connection matches the responses on an in-process connection to their requests.
 type connection struct {
@@ -113,7 +116,7 @@ func (c *connection) awaitResponse(ctx context.Context, responses mailbox, timeo
 	case response := <-responses:
 		return response, nil
 	case <-timeout:
-		return nil, newStatusError(meridianv1.Status_STATUS_UNAVAILABLE, "the owner's response was lost")
+		return nil, errResponseTimeout
 	case <-c.closed:
 		return nil, convertGatewayError(gateway.ErrClosed)
 	case <-ctx.Done():

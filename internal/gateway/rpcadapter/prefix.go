@@ -20,12 +20,22 @@ func (*Service) FollowPrefix(ctx context.Context, call *meridianv1.WatchPrefixRe
 	if err != nil {
 		return newArgumentError("%v", err)
 	}
-	for cursor := call.Cursor; ; {
-		response, err := getCaller(ctx).queries.execute(ctx, protocol.NewPrefixPoll(namespace, prefix, cursor))
-		if update := response.GetPrefixUpdate(); update != nil {
-			cursor, err = update.Cursor, sendUpdate(update)
-		}
+	last, hasStarted := &meridianv1.PrefixUpdate{Cursor: call.Cursor}, call.Cursor != ""
+	for {
+		response, err := getCaller(ctx).queries.execute(ctx, protocol.NewPrefixPoll(namespace, prefix, last.Cursor))
 		if err != nil {
+			return err
+		}
+		switch {
+		case response.PrefixUpdate != nil:
+			last, hasStarted = response.PrefixUpdate, true
+		case call.Heartbeats || hasStarted && response.Stale != last.Stale:
+			last = &meridianv1.PrefixUpdate{Complete: last.Complete, Revision: last.Revision, Cursor: last.Cursor}
+		default:
+			continue
+		}
+		last.Stale = response.Stale
+		if err := sendUpdate(last); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package rpcadapter
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -48,7 +49,11 @@ func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) 
 	defer c.removeMailbox(request.Id)
 	timeout := time.NewTimer(responseTimeout)
 	defer timeout.Stop()
-	return c.awaitResponse(ctx, responses, timeout.C)
+	response, err := c.awaitResponse(ctx, responses, timeout.C)
+	if errors.Is(err, errResponseTimeout) {
+		return nil, newStatusError(meridianv1.Status_STATUS_UNAVAILABLE, "%v", err)
+	}
+	return response, err
 }
 
 // waitForRetry returns nil when the refused request should be sent again, and

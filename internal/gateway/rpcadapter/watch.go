@@ -3,25 +3,28 @@ package rpcadapter
 import (
 	"bytes"
 	"context"
+	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Watch implements LockService.
 func (s *Service) Watch(ctx context.Context, call *meridianv1.WatchRequest, stream *connect.ServerStream[meridianv1.LockState]) error {
-	return s.WatchLock(ctx, call.Lock, stream.Send)
+	return s.WatchLock(ctx, call, stream.Send)
 }
 
-// WatchLock calls sendState with the state of the lock at path, and again after
-// each change of holder or value. It returns the error that ends the watch.
-func (*Service) WatchLock(ctx context.Context, path string, sendState func(*meridianv1.LockState) error) error {
-	request, err := buildLockQuery(meridianv1.Operation_OPERATION_WATCH, path)
+// WatchLock calls sendState with the state of call.Lock, and again after
+// each change of holder, value or staleness. It returns the error that ends the watch.
+func (*Service) WatchLock(ctx context.Context, call *meridianv1.WatchRequest, sendState func(*meridianv1.LockState) error) error {
+	request, err := buildLockQuery(meridianv1.Operation_OPERATION_WATCH, call.Lock)
 	if err != nil {
 		return err
 	}
-	w := watch{connection: getCaller(ctx).queries, sendState: sendState}
+	w := watch{connection: getCaller(ctx).queries, sendState: sendState, hasHeartbeats: call.Heartbeats}
 	for ; ; w.attemptIndex++ {
 		refusal, err := w.followSubscription(ctx, request)
 		if err != nil {
@@ -34,8 +37,9 @@ func (*Service) WatchLock(ctx context.Context, path string, sendState func(*meri
 }
 
 type watch struct {
-	connection *connection
-	sendState  func(*meridianv1.LockState) error
+	connection    *connection
+	sendState     func(*meridianv1.LockState) error
+	hasHeartbeats bool
 	// latest is the state with the highest revision so far, or nil.
 	latest *meridianv1.LockState
 	// attemptIndex counts the refusals since the last state.
@@ -50,23 +54,35 @@ func (w *watch) followSubscription(ctx context.Context, request *meridianv1.Requ
 	}
 	defer w.endSubscription(context.WithoutCancel(ctx), request.Id)
 	for {
-		response, err := w.connection.awaitResponse(ctx, responses, nil)
-		if err != nil || response.Status != meridianv1.Status_STATUS_OK {
+		var heartbeat <-chan time.Time
+		if w.hasHeartbeats && w.latest != nil {
+			heartbeat = time.After(protocol.PrefixPollTimeout)
+		}
+		response, err := w.connection.awaitResponse(ctx, responses, heartbeat)
+		switch {
+		case errors.Is(err, errResponseTimeout):
+			err = w.sendState(w.latest)
+		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
+			w.attemptIndex, err = 0, w.acceptResponse(response)
+		default:
 			return response, err
 		}
-		if err := w.acceptState(response.State); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (w *watch) acceptState(state *meridianv1.LockState) error {
-	previous := w.latest
-	if state.GetRevision() < previous.GetRevision() {
+func (w *watch) acceptResponse(response *meridianv1.Response) error {
+	previous, state := w.latest, response.State
+	if state == nil || state.Revision < previous.GetRevision() {
+		state = previous.CloneVT()
+	}
+	if state == nil {
 		return nil
 	}
-	w.latest, w.attemptIndex = state, 0
-	if previous != nil && state.GetToken() == previous.Token && bytes.Equal(state.GetValue(), previous.Value) {
+	w.latest, state.Stale = state, response.Stale
+	if previous != nil && state.Token == previous.Token && bytes.Equal(state.Value, previous.Value) && state.Stale == previous.Stale {
 		return nil
 	}
 	return w.sendState(state)

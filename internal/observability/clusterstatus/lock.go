@@ -22,6 +22,8 @@ type Lock struct {
 	SessionID   string `json:"session_id,omitempty"`
 	Label       string `json:"label,omitempty"`
 	WaiterCount uint32 `json:"waiter_count"`
+	// Stale is set by a watch that is not current.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // Waiter is the JSON form of a queued acquisition.
@@ -49,7 +51,7 @@ func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // DescribeLock converts the state of a lock in namespace.
 func DescribeLock(namespace string, state *meridianv1.LockState) Lock {
-	lock := Lock{Held: state.GetHeld(), Region: state.GetRegion(), Path: namespace + "/" + state.GetName(), WaiterCount: state.GetWaiterCount()}
+	lock := Lock{Held: state.GetHeld(), Region: state.GetRegion(), Path: namespace + "/" + state.GetName(), WaiterCount: state.GetWaiterCount(), Stale: state.GetStale()}
 	if !lock.Held {
 		return lock
 	}

@@ -30,12 +30,16 @@ type Log struct {
 	// discardedSequence is that of the latest discarded tombstone.
 	lastSequence, discardedSequence uint64
 	heldCount, heldSize             int
+	// encodedLocks is scratch space.
+	encodedLocks []byte
 }
 
 type entry struct {
 	sequence uint64
 	// state is nil once a later entry has superseded it.
 	state *meridianv1.LockState
+	// encoded is state as an element of PrefixUpdate.locks, so that each reader costs only a copy.
+	encoded []byte
 }
 
 // New returns an empty log. No other log of the same prefix may ever have id.
@@ -79,11 +83,11 @@ func (l *Log) PutState(state *meridianv1.LockState) {
 		l.heldCount, l.heldSize = l.heldCount+1, l.heldSize+state.SizeVT()
 	}
 	if index, exists := l.indexes[state.Name]; exists {
-		l.entries[index].state = nil
+		l.entries[index].state, l.entries[index].encoded = nil, nil
 	}
 	l.lastSequence++
 	l.indexes[state.Name] = len(l.entries)
-	l.entries = append(l.entries, entry{l.lastSequence, state})
+	l.entries = append(l.entries, entry{l.lastSequence, state, protocol.Marshal(&meridianv1.PrefixUpdate{Locks: []*meridianv1.LockState{state}})})
 	if tombstoneCount := max(l.heldCount, minTombstoneCount); len(l.entries) > 2*(l.heldCount+tombstoneCount) {
 		l.compactEntries(tombstoneCount)
 	}
@@ -116,27 +120,26 @@ func (l *Log) IsAtEnd(cursor Cursor) bool {
 	return cursor.logID == l.id && cursor.sequence == l.lastSequence
 }
 
-// ReadUpdate returns the page that follows cursor, for a log that is current at revision.
-// The update shares its states with the log.
+// ReadUpdate returns the page that follows cursor, for a log that is current at revision. The
+// update is only for encoding: its locks are raw fields, which are valid until the next call.
 func (l *Log) ReadUpdate(cursor Cursor, revision int64) *meridianv1.PrefixUpdate {
 	update := &meridianv1.PrefixUpdate{Restart: !l.CanResume(cursor), Complete: true, Revision: revision}
 	if update.Restart {
 		cursor = Cursor{logID: l.id, startSequence: l.lastSequence}
 	}
 	unread := l.entries[sort.Search(len(l.entries), func(i int) bool { return l.entries[i].sequence > cursor.sequence }):]
-	update.Locks = make([]*meridianv1.LockState, 0, min(len(unread), protocol.MaxPageSize))
-	cursor.sequence = l.lastSequence
-	size := 0
+	cursor.sequence, l.encodedLocks = l.lastSequence, l.encodedLocks[:0]
 	for _, entry := range unread {
-		if entry.state == nil || !entry.state.Held && entry.sequence <= cursor.startSequence {
+		if entry.state == nil || entry.sequence <= cursor.startSequence && !entry.state.Held {
 			continue
 		}
-		if len(update.Locks) == protocol.MaxPageSize || size > protocol.MaxPageBytes {
+		if len(l.encodedLocks) >= protocol.MaxPrefixUpdateSize {
 			update.Complete, cursor.sequence = false, entry.sequence-1
 			break
 		}
-		update.Locks, size = append(update.Locks, entry.state), size+entry.state.SizeVT()
+		l.encodedLocks = append(l.encodedLocks, entry.encoded...)
 	}
 	update.Cursor = cursor.String()
+	update.ProtoReflect().SetUnknown(l.encodedLocks)
 	return update
 }

@@ -19,15 +19,18 @@ func TestReadersOfAnySpeedConvergeInBoundedMemory(t *testing.T) {
 		table                  Table
 	}
 	random, log, expected := rand.New(rand.NewPCG(1, 2)), New("log"), Table{}
+	hasSameToken := func(a, b *meridianv1.LockState) bool { return a.Token == b.Token }
+	value := make([]byte, protocol.MaxPrefixUpdateSize/1000)
 	readPage := func(r *reader) bool {
-		update := log.ReadUpdate(r.cursor, 0)
-		require.LessOrEqual(t, len(update.Locks), protocol.MaxPageSize)
+		update := &meridianv1.PrefixUpdate{}
+		require.NoError(t, update.UnmarshalVT(protocol.Marshal(log.ReadUpdate(r.cursor, 0))))
+		require.LessOrEqual(t, update.SizeVT(), protocol.MaxPrefixUpdateSize+2*len(value))
 		if update.Restart {
 			r.restartCount++
 		}
 		r.table.ApplyUpdate(update)
 		r.cursor = ParseCursor(update.Cursor)
-		require.True(t, !update.Complete || maps.Equal(expected, r.table), "the reader with interval %d has a wrong table", r.interval)
+		require.True(t, !update.Complete || maps.EqualFunc(expected, r.table, hasSameToken), "the reader with interval %d has a wrong table", r.interval)
 		return update.Complete
 	}
 	readers := []*reader{{interval: 400, table: Table{}}, {interval: 2000, table: Table{}}, {interval: 30_000, table: Table{}}}
@@ -38,7 +41,7 @@ func TestReadersOfAnySpeedConvergeInBoundedMemory(t *testing.T) {
 		if names[index] == "" || random.IntN(2) == 0 {
 			changes.Locks, names[index] = append(changes.Locks, &meridianv1.LockState{Name: names[index]}), strconv.Itoa(token)
 		}
-		changes.Locks = append(changes.Locks, &meridianv1.LockState{Name: names[index], Held: true, Token: int64(token)})
+		changes.Locks = append(changes.Locks, &meridianv1.LockState{Name: names[index], Held: true, Token: int64(token), Value: value})
 		expected.ApplyUpdate(changes)
 		for _, state := range changes.Locks {
 			log.PutState(state)

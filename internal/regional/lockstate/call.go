@@ -14,6 +14,8 @@ type call struct {
 	// leaseMilliseconds is how long the namespace's lease covers a client.
 	leaseMilliseconds uint32
 	electionSets      *electionset.Registry
+	// prefixTables includes the tables that have watched prefixes.
+	prefixTables []*Table
 	// isLogged is set if the request is from a log entry.
 	isLogged bool
 	// deferredSegments has the reads of the batch that must go through the log.

@@ -1,8 +1,8 @@
 package lockstate
 
-// A feed numbers the changes that a leader sends to one gateway for one namespace, so
-// the gateway detects a lost change without reading its locks again. peerpb.Batch defines
-// the requests. Feeds are not replicated.
+// A feed pushes numbered changes to one gateway: those of the locks that it watches by name in one
+// namespace, or those under one prefix. So the gateway detects a lost change without reading its locks
+// again. peerpb.Batch defines the requests. Feeds are not replicated.
 
 import (
 	"bytes"
@@ -11,19 +11,20 @@ import (
 	"slices"
 	"strings"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
+// lockLogSize bounds the changeLog of the locks that one gateway watches by name.
+const lockLogSize = 160 << 10
+
 // watchers exists while a table has feeds.
 type watchers struct {
 	feeds map[feedKey]*feed
 	// subscriptions is indexed by lock name.
-	subscriptions   map[string][]subscription
-	lastIncarnation uint64
-	prefixFeeds     []*prefixFeed
+	subscriptions map[string][]subscription
+	prefixes      []*watchedPrefix
 }
 
 type feedKey struct {
@@ -37,9 +38,12 @@ type feed struct {
 	// gateway distinguishes the changes of its current feed from all others by it alone.
 	incarnation uint64
 	expiresAt   clock.Instant
-	sequence    uint64
-	// history has the lock names of the latest changes. Its last element belongs to sequence.
-	history []string
+	log         *changeLog
+	// prefix is nil for a feed of locks that are watched by name.
+	prefix *watchedPrefix
+	// The changes up to sentSequence have been sent. Later ones are sent while freeWindow, in bytes, is positive.
+	sentSequence uint64
+	freeWindow   int
 }
 
 type subscription struct {
@@ -54,22 +58,41 @@ func (t *Table) ensureWatchers() {
 	}
 }
 
-func (t *Table) ensureFeed(key feedKey, now clock.Instant) *feed {
-	t.ensureWatchers()
-	if t.watchers.feeds[key] == nil {
-		t.watchers.lastIncarnation = max(t.watchers.lastIncarnation+1, uint64(now))
-		t.watchers.feeds[key] = &feed{gateway: key.gateway, incarnation: t.watchers.lastIncarnation}
+func (t *Table) allocateIncarnation(now clock.Instant) uint64 {
+	t.lastIncarnation = max(t.lastIncarnation+1, uint64(now))
+	return t.lastIncarnation
+}
+
+// createFeed replaces any feed that c names.
+func (t *Table) createFeed(c *call, log *changeLog) *feed {
+	key := feedKey{c.route.Gateway, c.request.WatchId}
+	if previous := t.watchers.feeds[key]; previous != nil {
+		previous.freeWindow = 0
+	}
+	t.watchers.feeds[key] = &feed{
+		gateway: key.gateway, incarnation: t.allocateIncarnation(c.Now), expiresAt: c.Now.Add(protocol.WatchSubscriptionTTL),
+		log: log, freeWindow: protocol.FeedWindow,
 	}
 	return t.watchers.feeds[key]
 }
 
 func (t *Table) answerWatch(c *call) {
+	t.ensureWatchers()
 	request := c.request
-	source := t.ensureFeed(feedKey{c.route.Gateway, request.WatchId}, c.Now)
-	source.expiresAt = c.Now.Add(protocol.WatchSubscriptionTTL)
-	c.response.Incarnation, c.response.NotificationCount = source.incarnation, source.sequence
+	source := t.watchers.feeds[feedKey{c.route.Gateway, request.WatchId}]
+	if source == nil {
+		source = t.createFeed(c, &changeLog{maxSize: lockLogSize})
+	}
+	if source.expiresAt = c.Now.Add(protocol.WatchSubscriptionTTL); source.prefix != nil {
+		source.prefix.expiresAt = source.expiresAt
+	}
+	c.response.Incarnation, c.response.NotificationCount = source.incarnation, source.log.sequence
 	if request.Name == "" {
-		t.resendChanges(c.Context, source, request.AcquireId)
+		if request.AcquireId != 0 {
+			source.sentSequence = request.AcquireId - 1
+		}
+		source.freeWindow, c.response.Token = protocol.FeedWindow, int64(t.revision)
+		t.pushChanges(c.Context, source, map[uint64]changePage{})
 		return
 	}
 
@@ -109,8 +132,11 @@ func (t *Table) ExpireWatchers(now clock.Instant) {
 	}
 	previousCount := len(t.watchers.feeds)
 	maps.DeleteFunc(t.watchers.feeds, func(_ feedKey, source *feed) bool { return now >= source.expiresAt })
-	t.watchers.prefixFeeds = slices.DeleteFunc(t.watchers.prefixFeeds, func(source *prefixFeed) bool { return now >= source.expiresAt })
-	if len(t.watchers.feeds)+len(t.watchers.prefixFeeds) == 0 {
+	t.watchers.prefixes = slices.DeleteFunc(t.watchers.prefixes, func(watched *watchedPrefix) bool {
+		watched.feeds = slices.DeleteFunc(watched.feeds, func(source *feed) bool { return now >= source.expiresAt })
+		return now >= watched.expiresAt
+	})
+	if len(t.watchers.feeds)+len(t.watchers.prefixes) == 0 {
 		t.watchers = nil
 	} else if len(t.watchers.feeds) < previousCount {
 		for name := range t.watchers.subscriptions {
@@ -119,31 +145,47 @@ func (t *Table) ExpireWatchers(now clock.Instant) {
 	}
 }
 
-// publishChange numbers a change even if it may not be sent, so that the gateway asks for it later.
-func (t *Table) publishChange(context *Context, name string) {
-	state := t.describeLock(name, context.Region)
-	for _, subscription := range t.watchers.subscriptions[name] {
-		source := subscription.feed
-		if len(source.history) == protocol.FeedHistoryLength {
-			source.history = source.history[1:]
-		}
-		source.sequence, source.history = source.sequence+1, append(source.history, name)
-		t.sendChange(context, source, source.sequence, state)
-	}
-}
-
-// resendChanges repeats the changes from firstSequence on, with each lock's current
-// state. It does nothing if firstSequence is not in the history.
-func (t *Table) resendChanges(context *Context, source *feed, firstSequence uint64) {
-	if count := source.sequence + 1 - firstSequence; count <= uint64(len(source.history)) {
-		for i, name := range source.history[len(source.history)-int(count):] {
-			t.sendChange(context, source, firstSequence+uint64(i), t.describeLock(name, context.Region))
+// publishChanges logs and pushes the changes of the last command. It numbers a change even
+// if it may not be sent yet.
+func (t *Table) publishChanges(context *Context) {
+	for _, name := range t.changedNames {
+		// A prefix's table must show the release before a tentative grant, but no watch is woken for that vacancy.
+		isFinal := !t.isTentative(t.findLock(name))
+		if t.watchers.addPrefixChange(name, isFinal); isFinal {
+			for _, subscription := range t.watchers.subscriptions[name] {
+				subscription.feed.log.addChange(name)
+				t.pushChanges(context, subscription.feed, nil)
+			}
 		}
 	}
+	t.pushPrefixChanges(context)
 }
 
-func (t *Table) sendChange(context *Context, source *feed, sequence uint64, state *meridianv1.LockState) {
-	if context.Output != nil && context.getLeaseMilliseconds(t) > 0 {
-		context.Output.SendChange(source.gateway, &peerpb.LockChange{Namespace: t.namespace.Name, State: state, FeedIncarnation: source.incarnation, Sequence: sequence})
+// pushChanges sends the unsent changes of source that fit in its window. For a prefix, pages
+// caches the page that follows each sequence, while the table is unchanged.
+func (t *Table) pushChanges(context *Context, source *feed, pages map[uint64]changePage) {
+	if context.getLeaseMilliseconds(t) == 0 || !source.log.retainsChangesAfter(source.sentSequence) {
+		return
+	}
+	for source.sentSequence < source.log.sequence && source.freeWindow > 0 {
+		names := source.log.listChangesAfter(source.sentSequence)
+		change := &peerpb.LockChange{Namespace: t.namespace.Name, FeedIncarnation: source.incarnation}
+		if source.prefix == nil {
+			change.State = t.describeLock(names[0], context.Region)
+			source.freeWindow -= change.State.SizeVT()
+		} else {
+			page, isCached := pages[source.sentSequence]
+			if !isCached {
+				page = t.readChanges(names)
+				pages[source.sentSequence] = page
+			}
+			lastIndex := len(page.states) - 1
+			change.State, change.EarlierStates, change.EarlierCount = page.states[lastIndex].CloneVT(), page.states[:lastIndex], page.changeCount-1
+			change.State.Revision = int64(t.revision)
+			source.freeWindow -= page.size
+		}
+		source.sentSequence += change.EarlierCount + 1
+		change.Sequence, change.HasMore = source.sentSequence, source.sentSequence < source.log.sequence
+		context.Output.SendChange(source.gateway, change)
 	}
 }

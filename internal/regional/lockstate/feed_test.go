@@ -28,10 +28,9 @@ func TestFeedRepeatsAChangeThatWasWithheldWithoutALease(t *testing.T) {
 
 	f.setLease(12_000)
 	require.EqualValues(t, 2, f.read(buildWatch("")).NotificationCount)
-	require.Len(t, f.changes, 1)
+	require.Equal(t, []string{"a", "b"}, f.takeChangedNames())
 	f.read(resumption)
-	require.Len(t, f.changes, 2)
-	require.Equal(t, "b", f.changes[1].Name)
+	require.Equal(t, []string{"b"}, f.takeChangedNames())
 }
 
 func TestFeedLastsWhileItIsRefreshed(t *testing.T) {

@@ -66,7 +66,7 @@ func (f *fixture) SendResponse(_ Route, response *meridianv1.Response) {
 }
 
 func (f *fixture) SendChange(_ GatewayID, change *peerpb.LockChange) {
-	f.changes = append(f.changes, change.State)
+	f.changes = append(append(f.changes, change.EarlierStates...), change.State)
 }
 func (f *fixture) CompleteBatch(GatewayID, uint64)                        {}
 func (f *fixture) SendImportReply(_, _ string, reply *peerpb.ImportReply) { f.importReply = reply }

@@ -34,14 +34,11 @@ func (t *Table) sendNotifications(context *Context) {
 			t.sendEvent(event.session, context)
 		}
 	}
-	t.changedNames = slices.Compact(t.changedNames)
-	for _, name := range t.changedNames {
-		if !t.isTentative(t.findLock(name)) {
-			t.publishChange(context, name)
-		}
+	if context.Output == nil {
+		t.watchers = nil
 	}
-	if len(t.changedNames) > 0 {
-		t.publishPrefixChanges(context)
+	if t.changedNames = slices.Compact(t.changedNames); t.watchers != nil {
+		t.publishChanges(context)
 	}
 	t.grantEvents, t.changedNames = t.grantEvents[:0], t.changedNames[:0]
 }

@@ -1,10 +1,8 @@
 package lockstate
 
-// A leader keeps one prefixlog.Log for each watched prefix, which all gateways poll. Each poll
-// scans one more page of the table into the log, and commands add their changes from the start,
-// so the log equals the table once the scan has ended. A poll that finds no change is answered
-// at once, and a second time after the next change. So a gateway gets no more than it has
-// requested and been charged for, however often the locks change. Feeds are not replicated.
+// A gateway reads the first state of a prefix in pages. Each page has the changes since the
+// previous one, and then continues the scan of the table. The last page starts a feed. Until then
+// the gateway's position is only in its cursor.
 
 import (
 	"fmt"
@@ -14,206 +12,172 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/protocol/prefixlog"
 )
 
-type prefixFeed struct {
+const (
+	// prefixLogSize holds about 5 s of changes to 12,000 elections that each change once a second.
+	prefixLogSize = 2 << 20
+	// cursorFormat has watchedPrefix.id, a sequence, and the next slot of the scan or 0 after its end.
+	cursorFormat = "%s %d %d"
+)
+
+// watchedPrefix is shared by the feeds of all gateways that watch one prefix.
+type watchedPrefix struct {
+	changeLog
 	prefix string
-	// reader sent the last poll. The feed counts against its limits.
+	// id differs from that of every other log of the prefix, at any leader.
+	id string
+	// reader read the last page. The prefix counts against its limit.
 	reader    protocol.IdentityID
 	expiresAt clock.Instant
-	log       *prefixlog.Log
-	// The scan continues at scanSlot, unless isScanned is set.
-	scanSlot  uint32
-	isScanned bool
-	// matchCount held locks match below countSlot. Counting is faster than the scan, so it
-	// finds early that a prefix matches too many locks.
-	countSlot  lockSlot
-	matchCount int
-	// lockCounts has the number of locks in log for each session ID.
-	lockCounts map[uint64]int
-	// endedHolders are the sessions that have ended while they had locks in log.
-	endedHolders []sessionSlot
-	// polls has at most one element for each gateway.
-	polls []pendingPoll
+	feeds     []*feed
+	// isThrottled is set from a push until the next tick, so the changes to a busy prefix share messages.
+	isThrottled bool
+	// isPushDue is set if that tick must push.
+	isPushDue bool
 }
 
-type pendingPoll struct {
-	route     Route
-	requestID uint64
-	cursor    prefixlog.Cursor
-}
-
-func (f *prefixFeed) matchesName(name []byte) bool {
-	return len(name) >= len(f.prefix) && string(name[:len(f.prefix)]) == f.prefix
+func (p *watchedPrefix) matchesName(name []byte) bool {
+	return len(name) >= len(p.prefix) && string(name[:len(p.prefix)]) == p.prefix
 }
 
 func (w *watchers) matchesPrefix(name []byte) bool {
-	return slices.ContainsFunc(w.prefixFeeds, func(source *prefixFeed) bool { return source.matchesName(name) })
+	return slices.ContainsFunc(w.prefixes, func(watched *watchedPrefix) bool { return watched.matchesName(name) })
 }
 
 func (t *Table) answerPrefixPoll(c *call) {
-	source := t.ensurePrefixFeed(c)
-	if source == nil {
+	watched := t.ensurePrefix(c)
+	if watched == nil {
 		return
 	}
-	source.reader, source.expiresAt = c.identity, c.Now.Add(protocol.WatchSubscriptionTTL)
-	if !source.isScanned {
-		t.scanPrefix(source)
+	watched.reader, watched.expiresAt = c.identity, c.Now.Add(protocol.WatchSubscriptionTTL)
+	var (
+		id       string
+		sequence uint64
+		slot     uint32
+	)
+	_, err := fmt.Sscanf(c.request.PrefixPoll.Cursor, cursorFormat, &id, &sequence, &slot)
+	isRestart := err != nil || id != watched.id || !watched.retainsChangesAfter(sequence)
+	if isRestart {
+		sequence, slot = watched.sequence, 0
 	}
-	if !t.checkPrefixSize(c, source) {
-		t.watchers.prefixFeeds = slices.DeleteFunc(t.watchers.prefixFeeds, func(other *prefixFeed) bool { return other == source })
-		return
+	page := t.readChanges(watched.listChangesAfter(sequence))
+	if sequence += page.changeCount; isRestart || slot != 0 {
+		page.states, slot = t.appendScannedStates(page.states, watched.prefix, slot)
 	}
-	cursor := prefixlog.ParseCursor(c.request.PrefixPoll.Cursor)
-	source.polls = slices.DeleteFunc(source.polls, func(poll pendingPoll) bool { return poll.route == c.route })
-	mustWait := source.isScanned && t.hasEndedHolder(source)
-	if !mustWait {
-		update := source.log.ReadUpdate(cursor, int64(t.revision))
-		update.Complete = update.Complete && source.isScanned
-		c.response.PrefixUpdate = update
+	c.response.PrefixUpdate = &meridianv1.PrefixUpdate{
+		Restart: isRestart, Locks: page.states, Complete: slot == 0 && sequence == watched.sequence,
+		Revision: int64(t.revision), Cursor: fmt.Sprintf(cursorFormat, watched.id, sequence, slot),
 	}
-	if mustWait || source.isScanned && source.log.IsAtEnd(cursor) {
-		source.polls = append(source.polls, pendingPoll{c.route, c.request.Id, cursor})
+	if slot == 0 && c.request.WatchId != 0 {
+		// A copy of the request replaces the feed, so that no change of it is older than this page.
+		source := t.createFeed(c, &watched.changeLog)
+		source.prefix, source.sentSequence, watched.feeds, watched.isPushDue = watched, sequence, append(watched.feeds, source), true
+		c.response.Incarnation, c.response.NotificationCount = source.incarnation, sequence
 	}
 }
 
-// ensurePrefixFeed returns nil if it has refused c. No limit gives RESOURCE_EXHAUSTED, which
-// a running watch would retry forever with a stale table.
-func (t *Table) ensurePrefixFeed(c *call) *prefixFeed {
+// ensurePrefix returns nil if it has refused c. The limit does not give RESOURCE_EXHAUSTED, which
+// a running watch would retry forever.
+func (t *Table) ensurePrefix(c *call) *watchedPrefix {
 	if c.request.PrefixPoll == nil {
 		c.refuse(meridianv1.Status_STATUS_RETRY, "the group has not yet upgraded from format version %d", c.version)
 		return nil
 	}
 	t.ensureWatchers()
-	var source *prefixFeed
-	feedCount := 0
-	for _, candidate := range t.watchers.prefixFeeds {
+	var watched *watchedPrefix
+	otherCount := 0
+	for _, candidate := range t.watchers.prefixes {
 		if candidate.prefix == c.request.PrefixPoll.Prefix {
-			source = candidate
+			watched = candidate
 		} else if candidate.reader == c.identity {
-			feedCount++
+			otherCount++
 		}
 	}
-	// The limit applies to an existing feed too, because the poll removes it from its previous reader's count.
-	if feedCount >= protocol.MaxPrefixesPerIdentity {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			"the identity has reached the limit of %d watched prefixes in namespace %s", protocol.MaxPrefixesPerIdentity, t.namespace.Name)
+	// The limit applies to an existing prefix too, because the poll removes it from its previous reader's count.
+	if otherCount >= protocol.MaxPrefixesPerIdentity {
+		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, protocol.PrefixLimitFormat, protocol.MaxPrefixesPerIdentity, t.namespace.Name)
 		return nil
 	}
-	if source != nil {
-		return source
-	}
-	source = &prefixFeed{
-		prefix: strings.Clone(c.request.PrefixPoll.Prefix), lockCounts: map[uint64]int{},
-		log: prefixlog.New(fmt.Sprintf("%x.%x.%x", t.namespace.TableId, c.Term, uint64(c.Now))),
-	}
-	t.watchers.prefixFeeds = append(t.watchers.prefixFeeds, source)
-	return source
-}
-
-func (t *Table) scanPrefix(source *prefixFeed) {
-	if t.locks.getCount() > protocol.MaxPrefixLocks && source.countSlot < t.locks.getCapacity() {
-		for index, record := range t.locks.iterate(source.countSlot, source.countSlot+protocol.MaxScannedRecords) {
-			if source.matchesName(t.getLockName(index)) && record.holder != 0 && !t.sessions.get(record.holder).hasEnded {
-				source.matchCount++
-			}
+	if watched == nil {
+		watched = &watchedPrefix{
+			changeLog: changeLog{maxSize: prefixLogSize}, prefix: strings.Clone(c.request.PrefixPoll.Prefix),
+			id: fmt.Sprintf("%x.%x.%x", t.namespace.TableId, c.Term, t.allocateIncarnation(c.Now)),
 		}
-		source.countSlot += protocol.MaxScannedRecords
-	}
-	states, next := t.scanHeldLocks(source.scanSlot, &meridianv1.ListQuery{Prefix: source.prefix}, "")
-	for _, state := range states {
-		source.putState(state)
-	}
-	source.scanSlot, source.isScanned = next, next == 0
-}
-
-func (f *prefixFeed) isOversized() bool {
-	return max(f.matchCount, f.log.HeldCount()) > protocol.MaxPrefixLocks || f.log.HeldSize() > protocol.MaxPrefixSize
-}
-
-// checkPrefixSize refuses c and returns false if source exceeds a limit.
-func (t *Table) checkPrefixSize(c *call, source *prefixFeed) bool {
-	if source.isOversized() {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "prefix %q must match at most %d held locks, of %d bytes in all; use a longer prefix",
-			source.prefix, protocol.MaxPrefixLocks, protocol.MaxPrefixSize)
-		return false
-	}
-	const maxCount, maxSize = protocol.MaxPrefixOverlap * protocol.MaxPrefixLocks, protocol.MaxPrefixOverlap * protocol.MaxPrefixSize
-	count, size := 0, 0
-	for _, other := range t.watchers.prefixFeeds {
-		if other.reader == source.reader {
-			count, size = count+other.log.HeldCount(), size+other.log.HeldSize()
+		t.watchers.prefixes = append(t.watchers.prefixes, watched)
+		if !slices.Contains(c.prefixTables, t) {
+			c.prefixTables = append(c.prefixTables, t)
 		}
 	}
-	if count > maxCount || size > maxSize {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			"the prefixes that one identity watches in namespace %s must together match at most %d held locks, of %d bytes in all", t.namespace.Name, maxCount, maxSize)
-		return false
-	}
-	return true
+	return watched
 }
 
-// putState clears the fields of state that can change without a new holder or value.
-func (f *prefixFeed) putState(state *meridianv1.LockState) {
-	state.WaiterCount, state.Revision = 0, 0
-	if state.Held {
-		f.lockCounts[state.SessionId]++
-	}
-	if previous := f.log.FindHeld(state.Name); previous != nil {
-		if f.lockCounts[previous.SessionId]--; f.lockCounts[previous.SessionId] == 0 {
-			delete(f.lockCounts, previous.SessionId)
+// appendScannedStates appends the held locks under prefix from slot start on, and returns the next slot or 0.
+func (t *Table) appendScannedStates(states []*meridianv1.LockState, prefix string, start uint32) ([]*meridianv1.LockState, uint32) {
+	for slot, size := start, 0; ; {
+		held, next := t.scanHeldLocks(slot, &meridianv1.ListQuery{Prefix: prefix}, "")
+		for _, state := range held {
+			states, size = append(states, trimState(state)), size+state.SizeVT()
+		}
+		if slot = next; slot == 0 || slot-start >= protocol.MaxScannedRecords || size >= protocol.MaxPrefixUpdateSize {
+			return states, slot
 		}
 	}
-	f.log.PutState(state)
 }
 
+// addPrefixChange logs a change for each prefix of name. Unless isPushDue is set, it is sent
+// with the next change or refresh.
+func (w *watchers) addPrefixChange(name string, isPushDue bool) {
+	for _, watched := range w.prefixes {
+		if strings.HasPrefix(name, watched.prefix) {
+			watched.addChange(name)
+			watched.isPushDue = watched.isPushDue || isPushDue
+		}
+	}
+}
+
+// recordEndedHolder logs the locks of an ended session. They are free for every reader, so a
+// table that shows them is no state of the namespace. The reclaim that hands them on pushes them.
 func (t *Table) recordEndedHolder(index sessionSlot) {
-	if t.watchers == nil {
+	if t.watchers == nil || len(t.watchers.prefixes) == 0 {
 		return
 	}
-	for _, source := range t.watchers.prefixFeeds {
-		if source.lockCounts[t.sessions.get(index).id] > 0 {
-			source.endedHolders = append(source.endedHolders, index)
-		}
+	holder := t.sessions.get(index)
+	if holder.lockCount > protocol.MaxPrefixLocks {
+		t.watchers = nil // The gateways read their locks again, in pages, instead of one long pause here.
+		return
 	}
-}
-
-// hasEndedHolder reports whether the log still shows a lock of an ended session. Such a lock is
-// free for every reader, but its change is published only when it is reclaimed.
-func (t *Table) hasEndedHolder(source *prefixFeed) bool {
-	for ; len(source.endedHolders) > 0; source.endedHolders = source.endedHolders[1:] {
-		if holder := t.sessions.get(source.endedHolders[0]); holder.hasEnded && source.lockCounts[holder.id] > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// publishPrefixChanges adds all changes of the last command before it answers any poll.
-func (t *Table) publishPrefixChanges(context *Context) {
-	t.watchers.prefixFeeds = slices.DeleteFunc(t.watchers.prefixFeeds, func(source *prefixFeed) bool { return context.Output == nil || source.isOversized() })
-	for _, source := range t.watchers.prefixFeeds {
-		hasChanged := false
-		for _, name := range t.changedNames {
-			if strings.HasPrefix(name, source.prefix) {
-				source.putState(t.describeLock(name, ""))
-				// A first state must show the release before a tentative grant, but no poll is woken for that vacancy.
-				hasChanged = hasChanged || !t.isTentative(t.findLock(name))
+	for _, first := range []lockSlot{holder.urgentLocks, holder.otherLocks} {
+		for lockIndex := range iterateList(first, func(lockIndex lockSlot) lockSlot { return t.locks.get(lockIndex).holderLinks.next }) {
+			if name := t.getLockName(lockIndex); t.watchers.matchesPrefix(name) {
+				t.watchers.addPrefixChange(string(name), false)
 			}
 		}
-		if hasChanged && !t.hasEndedHolder(source) && context.getLeaseMilliseconds(t) > 0 {
-			t.answerPendingPolls(context, source)
+	}
+}
+
+// pushPrefixChanges sends the changes of each prefix that is due and not throttled.
+func (t *Table) pushPrefixChanges(context *Context) {
+	for _, watched := range t.watchers.prefixes {
+		if watched.isPushDue && !watched.isThrottled {
+			watched.isPushDue, watched.isThrottled = false, true
+			pages := map[uint64]changePage{}
+			for _, source := range watched.feeds {
+				t.pushChanges(context, source, pages)
+			}
 		}
 	}
 }
 
-func (t *Table) answerPendingPolls(context *Context, source *prefixFeed) {
-	source.polls = slices.DeleteFunc(source.polls, func(poll pendingPoll) bool {
-		if source.log.IsAtEnd(poll.cursor) {
-			return false
-		}
-		context.Output.SendResponse(poll.route, &meridianv1.Response{Id: poll.requestID, PrefixUpdate: source.log.ReadUpdate(poll.cursor, int64(t.revision))})
-		return true
+// PushThrottledChanges must be called on the leader in each tick.
+func (s *State) PushThrottledChanges(context *Context) {
+	s.call.prefixTables = slices.DeleteFunc(s.call.prefixTables, func(table *Table) bool {
+		return table.watchers == nil || len(table.watchers.prefixes) == 0 || s.tablesByName[table.namespace.Name] != table
 	})
+	for _, table := range s.call.prefixTables {
+		for _, watched := range table.watchers.prefixes {
+			watched.isThrottled = false
+		}
+		table.pushPrefixChanges(context)
+	}
 }

@@ -2,7 +2,9 @@ package lockstate
 
 import (
 	"fmt"
+	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,61 +30,111 @@ func (f *fixture) acquireNumberedLocks(prefix string, count int) {
 }
 
 func TestFirstPrefixStateIncludesChangesDuringTheScan(t *testing.T) {
+	const lockCount = 2 * protocol.MaxScannedRecords
 	f, table := newFixture(t), prefixlog.Table{}
-	f.acquireNumberedLocks("books/", 3200)
+	f.acquireNumberedLocks("books/", lockCount)
 	f.acquire(1, "other")
 	update := f.pollPrefix("books/", "").PrefixUpdate
 	table.ApplyUpdate(update)
 	require.Contains(t, table, "books/0")
 	f.releaseHolder("books/0")
 	f.acquire(2, "books/reused-slot")
-	f.releaseHolder("books/3000")
+	f.releaseHolder("books/30000")
 	for !update.Complete {
 		update = f.pollPrefix("books/", update.Cursor).PrefixUpdate
 		table.ApplyUpdate(update)
 	}
-	require.Len(t, table, 3199)
+	require.Len(t, table, lockCount-1)
 	for name, state := range table {
 		require.Equal(t, f.getLock(name).Token, state.Token)
 	}
 }
 
-func TestPendingPrefixPollGetsOneUpdateUnderALease(t *testing.T) {
-	f := newFixture(t)
-	cursor := f.pollPrefix("books/", "").PrefixUpdate.Cursor
-	pollID := f.pollPrefix("books/", cursor).Id
-	require.Nil(t, f.acquire(1, "other").PrefixUpdate)
-	f.setLease(0)
-	require.Nil(t, f.acquire(1, "books/a").PrefixUpdate)
-	f.setLease(12_000)
-	pushed := f.acquire(1, "books/b", "books/c")
-	require.Equal(t, pollID, pushed.Id)
-	require.Len(t, pushed.PrefixUpdate.Locks, 3)
-	require.Nil(t, f.acquire(1, "books/d").PrefixUpdate)
+// startPrefixFeed starts the feed that buildWatch names.
+func (f *fixture) startPrefixFeed(prefix string) *meridianv1.Response {
+	request := protocol.NewPrefixPoll(testNamespace, prefix, "")
+	request.WatchId = 1
+	return f.read(request)
 }
 
-func TestPrefixPollWaitsUntilAnEndedHolderIsReclaimed(t *testing.T) {
+// takeChangedNames runs the leader's tick first.
+func (f *fixture) takeChangedNames() (names []string) {
+	f.state.PushThrottledChanges(f.context)
+	for _, state := range f.changes {
+		names = append(names, state.Name)
+	}
+	f.changes = nil
+	return names
+}
+
+func TestPrefixChangesArePushedUnderALeaseAndCoalesced(t *testing.T) {
+	f := newFixture(t)
+	require.NotZero(t, f.startPrefixFeed("books/").Incarnation)
+	f.acquire(1, "other")
+	f.setLease(0)
+	f.acquire(1, "books/a")
+	require.Empty(t, f.takeChangedNames())
+	f.setLease(12_000)
+	f.acquire(1, "books/b")
+	require.Len(t, f.changes, 2, "an idle prefix is pushed without a tick")
+	f.changes = nil
+	for range 10 {
+		f.acquire(1, "books/c")
+		f.releaseHolder("books/c")
+	}
+	require.Equal(t, []string{"books/c"}, f.takeChangedNames())
+}
+
+func TestPushIncludesTheLocksOfAnEndedHolder(t *testing.T) {
 	f := newFixture(t)
 	f.acquire(1, "a", "b")
-	f.pollPrefix("", "")
+	f.startPrefixFeed("")
 	f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: 1})
-	f.pollPrefix("", "")
-	f.reclaim(2)
-	require.Nil(t, f.response.PrefixUpdate)
-	f.reclaim(100)
-	require.True(t, f.response.PrefixUpdate.Complete)
-	require.Empty(t, f.response.PrefixUpdate.Locks)
+	f.acquire(2, "c")
+	require.ElementsMatch(t, []string{"a", "b", "c"}, f.takeChangedNames())
 }
 
-func TestOversizedPrefixIsRejectedBeforeItsScanEnds(t *testing.T) {
-	f := newFixture(t)
-	f.acquireNumberedLocks("books/", protocol.MaxPrefixLocks+protocol.MaxLocksPerAcquire)
-	for range protocol.MaxPrefixLocks/protocol.MaxScannedRecords + 1 {
-		f.pollPrefix("books/", "")
+func (f *fixture) acquireLargeValues(prefix string, count int) {
+	for index := range count {
+		request := buildAcquire(1, false, prefix+strconv.Itoa(index))
+		request.Value = make([]byte, protocol.MaxValueSize)
+		f.write(request)
+		f.entries = nil
 	}
-	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.response.Status)
-	require.Contains(t, f.response.Message, "at most 65536 held locks")
-	require.Empty(t, f.getTable().watchers.prefixFeeds)
+}
+
+func TestFeedPushesOneWindowPerRefresh(t *testing.T) {
+	const windowStateCount = protocol.FeedWindow / protocol.MaxValueSize
+	f := newFixture(t)
+	f.startPrefixFeed("")
+	f.acquireLargeValues("", windowStateCount*3/2)
+	pushedCount := len(f.takeChangedNames())
+	require.InDelta(t, windowStateCount, pushedCount, protocol.MaxPrefixUpdateSize/protocol.MaxValueSize)
+	f.read(buildWatch(""))
+	require.Len(t, f.takeChangedNames(), windowStateCount*3/2-pushedCount)
+}
+
+func TestAbandonedPrefixesStoreNoValues(t *testing.T) {
+	readHeapSize := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	f, initialSize := newFixture(t), readHeapSize()
+	for length := range protocol.MaxPrefixesPerIdentity {
+		require.Equal(t, statusOK, f.pollPrefix(strings.Repeat("a", length), "").Status)
+	}
+	f.acquireLargeValues(strings.Repeat("a", protocol.MaxPrefixesPerIdentity), 2000)
+	require.Less(t, readHeapSize()-initialSize, 2*f.getTable().Size())
+}
+
+func TestReaderBehindTheChangeLogRestarts(t *testing.T) {
+	f := newFixture(t)
+	cursor := f.pollPrefix("", "").PrefixUpdate.Cursor
+	f.acquireNumberedLocks(strings.Repeat("a", 500), 2*prefixLogSize/512)
+	require.LessOrEqual(t, f.getTable().watchers.prefixes[0].size, prefixLogSize)
+	require.True(t, f.pollPrefix("", cursor).PrefixUpdate.Restart)
 }
 
 func TestPrefixCountIsLimitedForEachIdentityUntilFeedsExpire(t *testing.T) {

@@ -19,6 +19,8 @@ type Table struct {
 	// Invariant: nextScanTime <= every element of checkTimes.
 	nextScanTime clock.Instant
 	watchers     *watchers
+	// lastIncarnation is that of the latest feed.
+	lastIncarnation uint64
 
 	// worklist is nil until the state has listed the table, at heapIndex in its scans.
 	worklist  *worklist

@@ -48,15 +48,17 @@ func (s *Server) writeError(writer http.ResponseWriter, request *http.Request, e
 }
 
 func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
 	serveStream(s, writer, request, func(sendState func(*meridianv1.LockState) error) error {
-		return s.service.WatchLock(request.Context(), request.URL.Query().Get("lock"), sendState)
+		return s.service.WatchLock(request.Context(), &meridianv1.WatchRequest{Lock: query.Get("lock"), Heartbeats: query.Has("heartbeats")}, sendState)
 	})
 }
 
 func (s *Server) servePrefixWatch(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
 	serveStream(s, writer, request, func(sendUpdate func(*meridianv1.PrefixUpdate) error) error {
-		return s.service.FollowPrefix(request.Context(), &meridianv1.WatchPrefixRequest{Prefix: query.Get("prefix"), Cursor: query.Get("cursor")}, sendUpdate)
+		call := &meridianv1.WatchPrefixRequest{Prefix: query.Get("prefix"), Cursor: query.Get("cursor"), Heartbeats: query.Has("heartbeats")}
+		return s.service.FollowPrefix(request.Context(), call, sendUpdate)
 	})
 }
 

@@ -55,4 +55,6 @@ type Result struct {
 	Text       string `json:"text"`
 	Token      int64  `json:"token,string"`
 	DurationMs int64  `json:"durationMs"`
+	// Stale is that of the state or update that a watch has yielded.
+	Stale bool `json:"stale"`
 }

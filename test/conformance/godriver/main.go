@@ -145,8 +145,9 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 		result.Token = output.Token()
 	case *client.LockState:
 		result.Token, result.Text, result.Label = output.Token, string(output.Value), output.Label
+		result.Stale = output.Stale
 	case *client.PrefixUpdate:
-		result.Text = formatPrefixUpdate(output)
+		result.Text, result.Stale = formatPrefixUpdate(output), output.Stale
 	case time.Duration:
 		result.DurationMs = output.Milliseconds()
 	}

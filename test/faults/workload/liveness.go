@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-
-	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 const livenessScenario = "liveness"
@@ -17,15 +14,9 @@ var errViolation = errors.New("promise violated")
 
 func (w *worker) formatProbePath() string { return w.formatPath("probe-" + w.label) }
 
-// watchProbe keeps one watch open for the whole run, and checkLiveness detects its
-// failure. Only the documented end after a recovery of the global log starts another.
+// watchProbe keeps one watch open for the whole run.
 func (w *worker) watchProbe(ctx context.Context) {
-	for ; ctx.Err() == nil; retry.Sleep(ctx, retryInterval) {
-		err := w.watchLock(ctx, w.formatProbePath(), w.watchedToken.Store)
-		if !w.config.MayLoseSessions || !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "has lost its sessions") {
-			return
-		}
-	}
+	_ = w.watchLock(ctx, w.formatProbePath(), w.watchedToken.Store) // checkLiveness detects its failure.
 }
 
 // checkLiveness runs after the faults. Before ctx ends, the worker's session must

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -124,10 +125,17 @@ func (r *reader) listLocks(ctx context.Context, prefix string) ([]history.State,
 // passes each token to onToken.
 func (r *reader) watchLock(ctx context.Context, path string, onToken func(int64)) error {
 	record := r.startRecord(history.Watch, 0, path)
-	var failure error
+	var (
+		failure  error
+		previous *client.LockState
+	)
 	for state, err := range r.connection.Watch(ctx, path, client.WithWaitForAvailability()) {
 		if err == nil {
-			record.States = append(record.States, r.convertState(state))
+			// Only a change of staleness may repeat a state.
+			if previous == nil || state.Stale == previous.Stale || state.Token != previous.Token || !bytes.Equal(state.Value, previous.Value) {
+				record.States = append(record.States, r.convertState(state))
+			}
+			previous = state
 			onToken(state.Token)
 		} else if ctx.Err() == nil || len(record.States) == 0 {
 			failure = err

@@ -1,0 +1,52 @@
+package conformance_test
+
+import (
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+func checkGatewayReportsStaleWatch(f *fixture) {
+	gateway := f.startInterceptor()
+	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_WATCH)
+	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
+	state := &meridianv1.LockState{Held: true, Token: 1, Revision: 1}
+	for _, response := range []*meridianv1.Response{{State: state}, {Stale: true}, {State: state}} {
+		read := watch.callMethod(command.ReadWatch)
+		request.sendResponse(response)
+		require.EqualValues(f.t, 1, read.requireToken())
+		require.Equal(f.t, response.Stale, read.result.Stale)
+	}
+
+	// The watch continues after a recovery of the cluster.
+	request.sendResponse(&meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, SessionsLost: true})
+	require.Zero(f.t, readUntilCurrent(watch, command.ReadWatch).Token)
+}
+
+func readUntilCurrent(watch *call, operation command.Operation) command.Result {
+	for {
+		if result := watch.callMethod(operation).requireSuccess().result; !result.Stale {
+			return result
+		}
+	}
+}
+
+func checkCutOffWatchesAreStale(f *fixture) {
+	watches := map[command.Operation]*call{
+		command.ReadWatch: f.sendQuery(command.Watch, f.path).requireSuccess(), command.ReadPrefix: f.sendQuery(command.WatchPrefix, f.path).requireSuccess(),
+	}
+	var reads []*call
+	for operation, watch := range watches {
+		readUntilCurrent(watch, operation)
+		reads = append(reads, watch.callMethod(operation))
+	}
+	f.stallResponses()
+	for _, read := range reads {
+		require.True(f.t, read.requireSuccess().result.Stale)
+	}
+	f.restoreLinks()
+	for operation, watch := range watches {
+		require.False(f.t, watch.callMethod(operation).requireSuccess().result.Stale)
+	}
+}
