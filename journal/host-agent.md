@@ -49,3 +49,19 @@ three times that acquire's, and showed no dependence on the TTL.
 An agent uses 98 µs of CPU per operation at 900 operations/s. The guess that idle Go processors cause that was wrong:
 `GOMAXPROCS=1` gave 96 µs, so the default stays. At that rate few requests share a system call. It has not been profiled.
 The full peak, with 200 agents, finished its setup in 136 s at a load average of 700, and was stopped there.
+
+## Limits per stream and per process
+
+Three kinds of faulty client harmed their neighbours behind one agent.
+
+| Fault | Cause | Change |
+|---|---|---|
+| A flood of renewals under a rate limit | The gateway kept one reserve of renewals for the agent's whole connection, and its streams' request IDs collided in it | One reserve per stream |
+| 1 MB requests on many connections | Each connection had a window of four blocks of any size, a pause of at most 100 ms, and a 1 MB read buffer | One window in bytes per process, which outlives its streams; one rate of cost for the host; eight large frames per process |
+| A reconnect loop | A rejected connection kept its pidfd for a second | One pidfd per process, and rejection inside the accept loop |
+
+A limit per process alone made a flood on one connection stop the same process's other connections, and all clients behind one socket proxy.
+With a fixed allowance of 4 KiB/s per stream their locks survived, but the end-to-end flood test took 7 s for 100 acquisitions. A stream now
+gets an equal part of 1 MiB/s while the gateway keeps up.
+
+A goroutine per connection could not bound the read buffers without blocking inside a frame, so one goroutine now polls all sockets.

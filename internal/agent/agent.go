@@ -8,17 +8,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/agent/multiplexer"
 	"github.com/cinderholt/meridian/internal/client/gatewaylink"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
+	acceptWarning    = "cannot accept a connection"
 	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval is the shortest time between two warnings with one message.
 	warningInterval = 10 * time.Second
@@ -26,17 +27,26 @@ const (
 
 // Agent serves the processes of one host.
 type Agent struct {
-	logger *slog.Logger
+	logger          *slog.Logger
+	poller          *netio.Poller
+	connectionLimit int
+	goroutines      sync.WaitGroup
 
 	// mutex guards the fields below, and all streams.
 	mutex       sync.Mutex
 	multiplexer *multiplexer.Multiplexer
 	link        *gatewaylink.Link
 	// nextConnection is closed, and replaced, when a gateway connects.
-	nextConnection   chan struct{}
-	timer            *time.Timer
-	timerDeadline    clock.Instant
-	connectionCounts map[processKey]int
+	nextConnection  chan struct{}
+	timer           *time.Timer
+	timerDeadline   clock.Instant
+	nextIdleCheckAt clock.Instant
+	processes       map[processKey]*process
+	// connections is keyed by descriptor.
+	connections map[int]*connection
+	// paused has the connections that are not read. None can continue before resumeAt.
+	paused   []*connection
+	resumeAt clock.Instant
 	// unflushed has the connections whose streams have new output.
 	unflushed []*connection
 	warnedAt  map[string]time.Time
@@ -51,7 +61,8 @@ func New(config gatewaylink.Config, logger *slog.Logger) (*Agent, error) {
 	}
 	a := &Agent{
 		logger: logger, multiplexer: multiplexer.New(clock.Now()), nextConnection: make(chan struct{}),
-		timerDeadline: clock.Never, connectionCounts: map[processKey]int{}, warnedAt: map[string]time.Time{},
+		timerDeadline: clock.Never, warnedAt: map[string]time.Time{},
+		connectionLimit: getConnectionLimit(), processes: map[processKey]*process{}, connections: map[int]*connection{},
 	}
 	var err error
 	a.link, err = gatewaylink.New(config, &a.mutex, a.multiplexer, gatewaylink.Hooks{
@@ -62,32 +73,46 @@ func New(config gatewaylink.Config, logger *slog.Logger) (*Agent, error) {
 }
 
 // Serve accepts clients until ctx ends, and then closes listener. Stopping releases no lock.
-func (a *Agent) Serve(ctx context.Context, listener *Listener) {
+func (a *Agent) Serve(ctx context.Context, listener *Listener) (err error) {
+	defer listener.Close()
+	if a.poller, err = netio.NewPoller(); err != nil {
+		return fmt.Errorf("create a socket poller: %w", err)
+	}
 	a.beginUpdate()
 	a.timer = time.AfterFunc(math.MaxInt64, a.handleTimer)
 	a.link.ConnectInBackground(protocol.StreamsCapability)
 	a.endUpdate()
+	a.goroutines.Go(a.readRequests)
+	defer a.stop()
 
-	var goroutines sync.WaitGroup
-	goroutines.Go(func() {
-		<-ctx.Done()
-		listener.Close()
-	})
+	context.AfterFunc(ctx, func() { _ = listener.socket.SetDeadline(time.Now()) })
 	for ctx.Err() == nil {
 		if socket, err := listener.socket.AcceptUnix(); err == nil {
-			goroutines.Go(func() { a.serveConnection(ctx, socket) })
-		} else if !errors.Is(err, net.ErrClosed) {
+			a.acceptConnection(socket)
+		} else if ctx.Err() == nil {
 			a.beginUpdate()
-			a.logWarning("cannot accept a connection", err.Error())
+			a.logWarning(acceptWarning, err.Error())
 			a.endUpdate()
 			time.Sleep(acceptRetryDelay)
 		}
 	}
-	goroutines.Wait()
+	return nil
+}
+
+func (a *Agent) stop() {
 	a.beginUpdate()
-	defer a.endUpdate()
 	a.link.Close(errors.New("it is stopping"))
 	a.timer.Stop()
+	for _, p := range a.processes {
+		for c := range p.connections {
+			c.close()
+			a.removeConnection(c)
+		}
+	}
+	a.endUpdate()
+	a.poller.Interrupt()
+	a.goroutines.Wait()
+	a.poller.Close()
 }
 
 func (a *Agent) beginUpdate() {
@@ -102,12 +127,17 @@ func (a *Agent) endUpdate() {
 
 // flushOutput starts the writes in both directions, and schedules the timer. It never blocks.
 func (a *Agent) flushOutput() {
-	deadline := min(a.link.Flush(), a.multiplexer.NextDeadline())
-	for _, c := range a.unflushed {
-		c.startWrite()
+	for a.resumeAt <= a.multiplexer.Now() || len(a.unflushed) > 0 {
+		if a.resumeAt <= a.multiplexer.Now() {
+			a.resumeConnections()
+		}
+		for index := 0; index < len(a.unflushed); index++ { // A write can append to the list.
+			a.unflushed[index].startWrite()
+		}
+		clear(a.unflushed)
+		a.unflushed = a.unflushed[:0]
 	}
-	clear(a.unflushed)
-	a.unflushed = a.unflushed[:0]
+	deadline := min(a.link.Flush(), a.multiplexer.NextDeadline(), a.resumeAt, a.nextIdleCheckAt)
 	if deadline < a.timerDeadline && !a.link.IsClosed() {
 		a.timerDeadline = deadline
 		a.timer.Reset(deadline.Sub(clock.Now()))
@@ -119,6 +149,10 @@ func (a *Agent) handleTimer() {
 	defer a.endUpdate()
 	a.timerDeadline = clock.Never
 	a.link.CheckLiveness()
+	if now := a.multiplexer.Now(); now >= a.nextIdleCheckAt {
+		a.nextIdleCheckAt = now.Add(idleCheckInterval)
+		a.closeIdleConnections()
+	}
 }
 
 func (a *Agent) announceConnection(bool) {

@@ -19,7 +19,9 @@ var ErrSocketInUse = errors.New("the socket is in use")
 // Listener is an agent's socket, with the file lock that excludes other agents.
 type Listener struct {
 	socket *net.UnixListener
-	lock   *os.File
+	// info identifies the socket's file.
+	info fs.FileInfo
+	lock *os.File
 }
 
 // Listen creates the socket at path, or replaces one that a crashed agent has left. Only this
@@ -58,7 +60,11 @@ func (l *Listener) createSocket(path, group string) error {
 	previousMask := unix.Umask(0o177)
 	l.socket, err = net.ListenUnix("unix", &net.UnixAddr{Name: path})
 	unix.Umask(previousMask)
-	if err != nil || group == "" {
+	if err != nil {
+		return err
+	}
+	l.socket.SetUnlinkOnClose(false)
+	if l.info, err = os.Lstat(path); err != nil || group == "" {
 		return err
 	}
 	return grantGroupAccess(path, group)
@@ -102,6 +108,11 @@ func grantGroupAccess(path, group string) error {
 // Close removes the socket, and then lets another agent use its path.
 func (l *Listener) Close() {
 	if l.socket != nil {
+		// If the directory was recreated, the path can be that of another agent's socket.
+		path := l.socket.Addr().String()
+		if info, err := os.Lstat(path); err == nil && os.SameFile(info, l.info) {
+			_ = os.Remove(path) // The next agent replaces a stale socket.
+		}
 		_ = l.socket.Close()
 	}
 	_ = l.lock.Close()

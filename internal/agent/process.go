@@ -1,21 +1,24 @@
 package agent
 
 import (
-	"context"
 	"fmt"
 	"net"
-	"sync"
+	"syscall"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/agent/multiplexer"
 	"github.com/cinderholt/meridian/internal/platform/hostprocess"
+	"github.com/cinderholt/meridian/internal/platform/netio"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
-	// maxConnectionsPerProcess keeps one process from using all of the agent's descriptors.
-	// A closed connection counts for as long as it has bindings, and at least for
-	// minRetention, which limits the rate at which a process opens streams at the gateway.
+	// A process may have maxConnectionsPerProcess, and at most 1/descriptorShareDivisor of the
+	// agent's descriptors. A closed connection counts for as long as it has bindings, and at
+	// least for minRetention, which limits the rate at which a process opens streams at the gateway.
 	maxConnectionsPerProcess = 1024
+	descriptorShareDivisor   = 4
 	minRetention             = time.Second
 	// gatewayTimeout is how long a new client waits for the agent's failover before it is
 	// rejected. It is below the silence after which a client tries its next endpoint.
@@ -24,81 +27,159 @@ const (
 	unboundWarning = "a session will not be released on exit"
 )
 
-// processKey is the comparable part of a ProcessName.
+// processKey is the comparable part of a ProcessName. Unknown processes can share one.
 type processKey struct {
 	pidfdInode, pidNamespace uint64
 	pid                      uint32
 }
 
-// serveConnection serves socket, and watches its peer until the bindings no longer matter.
-func (a *Agent) serveConnection(ctx context.Context, socket *net.UnixConn) {
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	var name *meridianv1.ProcessName
-	peer, peerErr := hostprocess.OpenPeer(socket)
-	if peerErr == nil {
-		name = peer.Name
-	}
-	a.waitForGateway()
+// process is the peer of some connections. Agent.mutex guards it.
+type process struct {
+	key processKey
+	// handle is nil if the process is unknown.
+	handle *hostprocess.Process
+	window multiplexer.Process
+	// connections includes the closed ones that are retained. connectionCount also
+	// includes those that wait for a gateway.
+	connections     map[*connection]struct{}
+	connectionCount int
+	largeFrameQueue []*connection
+	hasExited       bool
+}
 
-	key := processKey{name.GetPidfdInode(), name.GetPidNamespace(), name.GetPid()}
+func getConnectionLimit() int {
+	limit := syscall.Rlimit{Cur: descriptorShareDivisor * maxConnectionsPerProcess}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // The default applies after a failure.
+	return int(min(limit.Cur/descriptorShareDivisor, maxConnectionsPerProcess))
+}
+
+// getWindow gives each connection of an unknown process its own window.
+func (p *process) getWindow() *multiplexer.Process {
+	if p.handle == nil {
+		return &multiplexer.Process{}
+	}
+	return &p.window
+}
+
+// acceptConnection keeps no descriptor for a connection that it rejects.
+func (a *Agent) acceptConnection(conn *net.UnixConn) {
+	handle, peerErr := hostprocess.OpenPeer(conn)
+	socket := &netio.DetachedSocket{}
+	err := socket.Adopt(conn)
 	a.beginUpdate()
-	c := a.newConnection(socket, name)
-	if a.connectionCounts[key]++; a.connectionCounts[key] > maxConnectionsPerProcess {
-		c.stream.Fail(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Sprintf("a process must not have more than %d connections to the host agent", maxConnectionsPerProcess))
+	defer a.endUpdate()
+	if err != nil {
+		a.logWarning(acceptWarning, err.Error())
+		return
 	}
 	if peerErr != nil {
 		a.logWarning(unboundWarning, peerErr.Error())
 	}
-	a.endUpdate()
-	defer a.removeConnection(c, key)
-	if peerErr != nil {
-		c.serve()
+	owner := a.findOrAddProcess(handle)
+	if owner.connectionCount >= a.connectionLimit {
+		rejectSocket(socket, fmt.Sprintf("a process must not have more than %d connections to the host agent", a.connectionLimit))
 		return
 	}
+	owner.connectionCount++
+	if a.multiplexer.IsConnected() {
+		a.openConnection(socket, owner)
+		return
+	}
+	connected := a.nextConnection
+	a.goroutines.Go(func() { a.openAfterFailover(socket, owner, connected) })
+}
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		if peer.WaitForExit() {
-			a.handleExit(c, name)
-			cancel()
-		}
-	})
+func rejectSocket(socket *netio.DetachedSocket, message string) {
+	rejection := protocol.AppendItem(nil, &meridianv1.Response{Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, Message: message})
+	_, _ = socket.TryWrite(protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), rejection)) // The client may have left.
+	socket.Close()
+}
+
+func (a *Agent) openAfterFailover(socket *netio.DetachedSocket, owner *process, connected <-chan struct{}) {
 	select {
-	case <-time.After(max(c.serve(), minRetention)):
-	case <-ctx.Done():
+	case <-connected:
+	case <-time.After(gatewayTimeout):
 	}
-	peer.Close()
-	watcher.Wait()
+	a.beginUpdate()
+	defer a.endUpdate()
+	if owner.hasExited || a.link.IsClosed() {
+		socket.Close()
+		a.releaseProcess(owner)
+	} else {
+		a.openConnection(socket, owner)
+	}
 }
 
-func (a *Agent) waitForGateway() {
-	a.mutex.Lock()
-	isConnected, connected := a.multiplexer.IsConnected(), a.nextConnection
-	a.mutex.Unlock()
-	if !isConnected {
-		select {
-		case <-connected:
-		case <-time.After(gatewayTimeout):
+// findOrAddProcess takes ownership of handle, which is nil for an unknown process.
+func (a *Agent) findOrAddProcess(handle *hostprocess.Process) *process {
+	var key processKey
+	if handle != nil {
+		// A PID without its namespace does not identify a process.
+		if name := handle.Name; name.PidfdInode != 0 || name.PidNamespace != 0 {
+			key = processKey{name.PidfdInode, name.PidNamespace, name.Pid}
+		} else {
+			handle.Close()
+			key.pid, handle = name.Pid, nil
 		}
 	}
+	// An exited process may have left its PID to this one.
+	if known := a.processes[key]; known != nil && (handle == nil || !known.handle.HasExited()) {
+		if handle != nil {
+			handle.Close()
+		}
+		return known
+	}
+	added := &process{key: key, handle: handle, connections: map[*connection]struct{}{}}
+	if a.processes[key] = added; handle != nil {
+		added.window.Name = handle.Name
+		a.goroutines.Go(func() { a.watchExit(added) })
+	}
+	return added
 }
 
-func (a *Agent) handleExit(c *connection, name *meridianv1.ProcessName) {
+func (a *Agent) watchExit(p *process) {
+	if !p.handle.WaitForExit() {
+		return
+	}
 	a.beginUpdate()
-	attachmentCount := c.stream.HandleExit()
+	p.hasExited = true
+	attachmentCount := 0
+	for c := range p.connections {
+		attachmentCount += c.stream.HandleExit()
+		c.close()
+		a.removeConnection(c)
+	}
 	a.endUpdate()
-	if attachmentCount > 0 {
+	if name := p.handle.Name; attachmentCount > 0 {
 		a.logger.Info("closing the sessions of a process that has exited", "pid", name.Pid, "pid_namespace", name.PidNamespace, "session_count", attachmentCount)
 	}
 }
 
-func (a *Agent) removeConnection(c *connection, key processKey) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	c.stream.Discard()
-	if a.connectionCounts[key]--; a.connectionCounts[key] == 0 {
-		delete(a.connectionCounts, key)
+// retainConnection keeps a closed connection until its bindings no longer matter.
+func (a *Agent) retainConnection(c *connection) {
+	time.AfterFunc(max(c.stream.BindingLifetime(), minRetention), func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.removeConnection(c)
+	})
+}
+
+func (a *Agent) removeConnection(c *connection) {
+	if _, isListed := c.process.connections[c]; isListed {
+		c.stream.Discard()
+		delete(c.process.connections, c)
+		a.releaseProcess(c.process)
+	}
+}
+
+func (a *Agent) releaseProcess(p *process) {
+	if p.connectionCount--; p.connectionCount > 0 {
+		return
+	}
+	if a.processes[p.key] == p {
+		delete(a.processes, p.key)
+	}
+	if p.handle != nil {
+		p.handle.Close()
 	}
 }

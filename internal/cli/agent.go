@@ -53,6 +53,5 @@ func runAgent(command *cobra.Command, socketPath, socketGroup string) error {
 		return err
 	}
 	logger.Info("listening", "socket", socketPath)
-	hostAgent.Serve(ctx, listener)
-	return nil
+	return hostAgent.Serve(ctx, listener)
 }

@@ -22,16 +22,36 @@ const (
 // client is the part of a connection that does not depend on its transport:
 // access control, the path to the router, and the output queue.
 type client struct {
-	gateway           *Gateway
-	identity          *access.Identity
-	address           string
-	route             *routing.Connection
-	output            outputQueue
-	pendingAuditCount atomic.Int32
-	overdraft         access.Overdraft
+	gateway  *Gateway
+	identity *access.Identity
+	address  string
+	route    *routing.Connection
+	output   outputQueue
 
 	// intake is that of the current call of addFrame.
 	intake *intake
+}
+
+// requester has the limits of one client connection, or of one stream of a host agent's connection.
+type requester struct {
+	*client
+	pendingAuditCount atomic.Int32
+	overdraft         access.Overdraft
+}
+
+// addRequester makes the connection or stream of options use limits of its own.
+func (c *client) addRequester(options *routing.ConnectionOptions) {
+	r, deliver := &requester{client: c}, options.Deliver
+	options.Admit = r.admitRequest
+	options.Deliver = func(items []byte) {
+		r.overdraft.SettleResponses(c.identity, items)
+		deliver(items)
+	}
+}
+
+func (c *client) addStream(options *routing.ConnectionOptions) error {
+	c.addRequester(options)
+	return c.identity.AddConnection()
 }
 
 // open registers the client until close. On the router's thread, it calls
@@ -43,22 +63,22 @@ func (c *client) open(identity string, notifyWriter func()) error {
 	}
 	c.gateway.counters.openedCount.Add(1)
 	deliver := func(items []byte) {
-		c.overdraft.SettleResponses(c.identity, items)
 		if c.output.add(items) {
 			notifyWriter()
 		}
 	}
-	c.route = c.gateway.router.NewConnection(routing.ConnectionOptions{
+	options := routing.ConnectionOptions{
 		Identity:      c.identity.ID,
 		Deliver:       deliver,
-		Admit:         c.admitRequest,
-		AddStream:     c.identity.AddConnection,
+		AddStream:     c.addStream,
 		RemoveStream:  c.identity.RemoveConnection,
 		IsCongested:   c.output.isCongested,
 		GetWatchLimit: c.identity.MaxWatches,
 		CanRead:       func(namespace string) bool { return c.identity.Rights().CanRead(namespace) },
 		FinishAdmin:   c.finishAdmin,
-	})
+	}
+	c.addRequester(&options)
+	c.route = c.gateway.router.NewConnection(options)
 	return nil
 }
 
@@ -79,18 +99,18 @@ func (c *client) addFrame(destination *intake, frame []byte, now time.Time) (nee
 	return len(responses) > 0 && c.output.add(responses), err
 }
 
-func (c *client) admitRequest(route *routing.Connection, request *meridianv1.Request) *meridianv1.Response {
-	c.intake.requestCount++
-	if err := c.identity.Rights().Authorize(request); err != nil {
-		c.gateway.counters.deniedCount.Add(1)
+func (r *requester) admitRequest(route *routing.Connection, request *meridianv1.Request) *meridianv1.Response {
+	r.intake.requestCount++
+	if err := r.identity.Rights().Authorize(request); err != nil {
+		r.gateway.counters.deniedCount.Add(1)
 		denial := newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED, err)
 		if access.IsOperatorAction(request) {
-			c.gateway.auditLog.AddRecord(c.newAuditRecord(access.AuditDenied, request, denial))
+			r.gateway.auditLog.AddRecord(r.newAuditRecord(access.AuditDenied, request, denial))
 		}
 		return denial
 	}
-	if retryAfter, err := c.chargeRequest(request); err != nil {
-		c.gateway.counters.rateLimitedCount.Add(1)
+	if retryAfter, err := r.chargeRequest(request); err != nil {
+		r.gateway.counters.rateLimitedCount.Add(1)
 		refusal := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err)
 		refusal.RetryAfterMs = clock.ToMilliseconds(retryAfter)
 		return refusal
@@ -98,23 +118,23 @@ func (c *client) admitRequest(route *routing.Connection, request *meridianv1.Req
 	if !access.IsOperatorAction(request) {
 		return nil
 	}
-	if c.pendingAuditCount.Load() >= maxPendingAudits {
+	if r.pendingAuditCount.Load() >= maxPendingAudits {
 		return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
 			fmt.Errorf("%d operator actions of this connection are waiting for the audit log", maxPendingAudits))
 	}
-	c.pendingAuditCount.Add(1)
-	go c.submitAfterAudit(route, protocol.Marshal(request))
+	r.pendingAuditCount.Add(1)
+	go r.submitAfterAudit(route, protocol.Marshal(request))
 	return routing.Deferred
 }
 
-func (c *client) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
+func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
 	switch {
 	case !protocol.HasPriority(request.Operation):
-		return c.intake.quota.Consume()
+		return r.intake.quota.Consume()
 	case request.Operation == meridianv1.Operation_OPERATION_UNWATCH:
 		return 0, nil // It has no response that could reject it. Like a PING, it is limited by getReadPause.
 	default:
-		return priorityRetryDelay, c.overdraft.Admit(&c.intake.priorityQuota, request)
+		return priorityRetryDelay, r.overdraft.Admit(&r.intake.priorityQuota, request)
 	}
 }
 
@@ -135,24 +155,24 @@ func (c *client) getReadPause(now time.Time) <-chan struct{} {
 
 // submitAfterAudit lets no action take effect without a durable record. It runs
 // on its own goroutine, so the sync delays no other request.
-func (c *client) submitAfterAudit(route *routing.Connection, encoded []byte) {
-	defer c.pendingAuditCount.Add(-1)
+func (r *requester) submitAfterAudit(route *routing.Connection, encoded []byte) {
+	defer r.pendingAuditCount.Add(-1)
 	request := &meridianv1.Request{}
 	err := request.UnmarshalVT(encoded)
 	if err == nil {
-		err = c.gateway.auditLog.SyncRecord(c.newAuditRecord(access.AuditRequested, request, nil))
+		err = r.gateway.auditLog.SyncRecord(r.newAuditRecord(access.AuditRequested, request, nil))
 	}
 	if err != nil {
 		failure := protocol.AppendItem(nil, &meridianv1.Response{
 			Id: request.Id, Status: meridianv1.Status_STATUS_UNAVAILABLE,
 			Message: "this gateway cannot write its audit log; use another gateway: " + err.Error(),
 		})
-		c.gateway.options.Loop.Post(func() { route.Deliver(failure) })
+		r.gateway.options.Loop.Post(func() { route.Deliver(failure) })
 		return
 	}
 	var submission routing.Submission
 	submission.AddAdmittedRequest(route, request, protocol.AppendItem(nil, request))
-	c.gateway.inbox.add(&submission)
+	r.gateway.inbox.add(&submission)
 }
 
 func (c *client) finishAdmin(admin *meridianv1.AdminRequest, response *meridianv1.Response) {

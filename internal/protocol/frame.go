@@ -178,9 +178,14 @@ func (r *FrameReader) peekSize() (int, error) {
 	if err := r.fillBuffer(FrameHeaderSize); err != nil {
 		return 0, err
 	}
-	size := binary.BigEndian.Uint32(r.buffer[r.start:])
-	if int64(size) > int64(r.maxSize) {
-		return 0, fmt.Errorf("%w: payload (%d bytes) must not exceed %d bytes", ErrFrameTooLarge, size, r.maxSize)
+	return ParseFrameHeader(r.buffer[r.start:], r.maxSize)
+}
+
+// ParseFrameHeader returns the payload size in the first FrameHeaderSize bytes of data.
+func ParseFrameHeader(data []byte, maxSize int) (int, error) {
+	size := binary.BigEndian.Uint32(data)
+	if int64(size) > int64(maxSize) {
+		return 0, fmt.Errorf("%w: payload (%d bytes) must not exceed %d bytes", ErrFrameTooLarge, size, maxSize)
 	}
 	return int(size), nil
 }

@@ -133,7 +133,7 @@ func (a *hostAgent) acceptClient(c *client) bool {
 	}
 	name := &meridianv1.ProcessName{BootId: c.name, PidfdInode: 1}
 	socket := &localSocket{process: p, client: c}
-	socket.stream = p.multiplexer.OpenStream(name, multiplexer.StreamHooks{
+	socket.stream = p.multiplexer.OpenStream(&multiplexer.Process{Name: name}, multiplexer.StreamHooks{
 		NotifyOutput: func() {}, NotifyWindow: func() {}, // flushOutput polls instead.
 		ReportRejectedBinding: func(cause string) { s.failCheck(checkNoFailure, "a binding of %s was rejected: %s", c.name, cause) },
 	})

@@ -36,10 +36,10 @@ func (s *Stream) updateBinding(request *meridianv1.Request) (meridianv1.Status, 
 		return meridianv1.Status_STATUS_INVALID_ARGUMENT, err
 	case request.Process == nil:
 		delete(s.bindings, attachmentKey{request.Namespace, request.SessionId})
-	case !isSameProcess(request.Process, s.peer):
+	case !isSameProcess(request.Process, s.process.Name):
 		// The peer may be a proxy, whose exit says nothing about the client behind it.
 		return meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			fmt.Errorf("process (pid %d) cannot be identified as the socket's peer (pid %d)", request.Process.Pid, s.peer.GetPid())
+			fmt.Errorf("process (pid %d) cannot be identified as the socket's peer (pid %d)", request.Process.Pid, s.process.Name.GetPid())
 	case len(s.bindings) >= maxBindingsPerStream:
 		return meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Errorf("a connection must not bind more than %d attachments", maxBindingsPerStream)
 	case !s.canGrow(len(s.bindings) * bindingSize):

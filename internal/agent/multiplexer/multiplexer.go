@@ -34,7 +34,7 @@ type Multiplexer struct {
 	now clock.Instant
 	// disconnectCause is nil while there is a gateway connection.
 	disconnectCause error
-	// streams has the open streams. It is empty without a connection.
+	// streams has the open streams, and those with unacknowledged blocks. It is empty without a connection.
 	streams      map[uint64]*Stream
 	lastStreamID uint64
 	// requestStreamID and responseStreamID are those of the last marker in each direction.
@@ -43,6 +43,8 @@ type Multiplexer struct {
 	closer                            closer
 	// totalSize is the memory of all streams' output and bindings (memory.go).
 	totalSize int
+	// costRefilledAt is when the token bucket that all processes share is full again (window.go).
+	costRefilledAt clock.Instant
 	// request and marker are scratch space for decoding and encoding.
 	request, marker meridianv1.Request
 }
@@ -79,7 +81,10 @@ func (m *Multiplexer) SetConnected(now clock.Instant) {
 func (m *Multiplexer) SetDisconnected(cause error) {
 	m.disconnectCause = cause
 	for _, id := range slices.Sorted(maps.Keys(m.streams)) {
-		m.streams[id].failAsUnavailable()
+		stream := m.streams[id]
+		stream.acknowledgeBlocks(len(stream.window.blockSizes), 0)
+		stream.failAsUnavailable()
+		stream.removeIfFinished()
 	}
 	m.output, m.requestStreamID, m.responseStreamID = m.output[:0], 0, 0
 	m.closer.requeueUnanswered()

@@ -24,7 +24,11 @@ func newConnectedMultiplexer() *Multiplexer {
 }
 
 func openStream(m *Multiplexer, peer *meridianv1.ProcessName) *Stream {
-	return m.OpenStream(peer, StreamHooks{NotifyOutput: func() {}, NotifyWindow: func() {}, ReportRejectedBinding: func(string) {}})
+	return openProcessStream(m, &Process{Name: peer})
+}
+
+func openProcessStream(m *Multiplexer, process *Process) *Stream {
+	return m.OpenStream(process, StreamHooks{NotifyOutput: func() {}, NotifyWindow: func() {}, ReportRejectedBinding: func(string) {}})
 }
 
 func encodeItems(messages ...protocol.Message) (items []byte) {
@@ -138,11 +142,11 @@ func TestFloodStopsAtItsOwnWindow(t *testing.T) {
 	for items := bytes.Repeat(encodeItems(testPing), 100_000); len(items) > 0 && flooder.NextForwardTime() <= m.Now(); {
 		items = flooder.Forward(items)
 	}
-	require.Less(t, len(m.TakeOutput(nil)), (maxUnacknowledgedBlocks+1)*blockSize)
+	require.Less(t, len(m.TakeOutput(nil)), windowSize+blockSize)
 	require.LessOrEqual(t, neighbor.NextForwardTime(), m.Now())
 
 	require.NoError(t, m.Receive(0, encodeItems(&meridianv1.Response{StreamId: flooder.id, StreamAcknowledged: true, StreamLocalCost: 1 << 40})))
-	require.Equal(t, m.Now().Add(maxPause), flooder.NextForwardTime())
+	require.Equal(t, m.Now().Add((costPerSecond+streamCost)*time.Second/costPerSecond-costBurst), flooder.NextForwardTime())
 }
 
 func TestFailureOfOneStreamSparesTheOthers(t *testing.T) {
@@ -204,4 +208,33 @@ func TestOnlySmallStreamsGrowAtTheTotalLimit(t *testing.T) {
 		stream.Discard()
 	}
 	require.Equal(t, maxTotalSize, m.totalSize)
+}
+
+func TestNewStreamsOpenNoWindow(t *testing.T) {
+	m, process := newConnectedMultiplexer(), &Process{}
+	item := encodeItems(&meridianv1.Request{Id: 2, Operation: meridianv1.Operation_OPERATION_PROCLAIM, Value: make([]byte, 1<<19)})
+	for range 10 {
+		stream := openProcessStream(m, process)
+		stream.Forward(item)
+		stream.Close()
+	}
+	require.Less(t, len(m.TakeOutput(nil)), 2*len(item))
+	require.Empty(t, openProcessStream(m, process).Forward(encodeItems(testPing)), "a small request needs no window")
+	require.Empty(t, openStream(m, nil).Forward(item), "another process has its own window")
+
+	m.SetConnected(0)
+	require.Empty(t, m.streams)
+	require.Empty(t, openProcessStream(m, process).Forward(item))
+}
+
+func TestProcessesShareOneRateOfCost(t *testing.T) {
+	m := newConnectedMultiplexer()
+	for index := range 4 {
+		flooder := &Process{}
+		m.chargeCost(flooder, costPerSecond)
+		require.Equal(t, m.Now().Add(time.Duration(index+1)*time.Second-costBurst), flooder.getOpenTime())
+	}
+	neighbor := &Process{}
+	m.chargeCost(neighbor, streamCost)
+	require.LessOrEqual(t, neighbor.getOpenTime(), m.Now())
 }

@@ -22,12 +22,12 @@ const (
 type Stream struct {
 	multiplexer *Multiplexer
 	id          uint64
-	// peer is the process that made the connection, or nil if that is unknown.
-	peer     *meridianv1.ProcessName
-	hooks    StreamHooks
-	output   []byte
-	isClosed bool
-	window   window
+	process     *Process
+	hooks       StreamHooks
+	output      []byte
+	// isUsed is set once the gateway has been told of the stream.
+	isClosed, isUsed bool
+	window           streamWindow
 	// bindings outlive the connection, because a closed socket is no proof of an exit.
 	bindings   map[attachmentKey]*meridianv1.Attach
 	longestTTL time.Duration
@@ -48,9 +48,9 @@ type StreamHooks struct {
 
 // OpenStream returns the stream of a new local connection. Without a gateway connection,
 // it is already closed, and its output has the cause.
-func (m *Multiplexer) OpenStream(peer *meridianv1.ProcessName, hooks StreamHooks) *Stream {
+func (m *Multiplexer) OpenStream(process *Process, hooks StreamHooks) *Stream {
 	m.lastStreamID++
-	s := &Stream{multiplexer: m, id: m.lastStreamID, peer: peer, hooks: hooks, bindings: map[attachmentKey]*meridianv1.Attach{}}
+	s := &Stream{multiplexer: m, id: m.lastStreamID, process: process, hooks: hooks, bindings: map[attachmentKey]*meridianv1.Attach{}}
 	m.streams[s.id] = s
 	if !m.IsConnected() {
 		s.failAsUnavailable()
@@ -66,10 +66,10 @@ func (s *Stream) NextForwardTime() clock.Instant {
 	case len(s.output) >= congestedOutputSize:
 		return clock.Never
 	}
-	return s.window.getOpenTime()
+	return s.getAdmissionTime()
 }
 
-// Forward handles about turnSize bytes of a client's Request items, which it does not
+// Forward handles up to about turnSize bytes of a client's Request items, which it does not
 // retain, and returns the rest. A closed stream discards all.
 func (s *Stream) Forward(items []byte) (rest []byte) {
 	m := s.multiplexer
@@ -88,26 +88,46 @@ func (s *Stream) Forward(items []byte) (rest []byte) {
 			s.Fail(meridianv1.Status_STATUS_INVALID_ARGUMENT, fmt.Sprintf("%s must be sent to a gateway", m.request.Operation))
 		case m.request.Operation == meridianv1.Operation_OPERATION_BIND_SESSION:
 			s.handleBinding(&m.request)
+		case !s.admitRequest(len(item)):
+			return items
 		default:
-			m.selectStream(s.id)
-			m.output = append(m.output, item...)
-			if s.window.addRequest(len(item)) {
-				m.sendMarker(s.id, meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE)
-			}
+			s.sendRequest(item)
 		}
 		size, items = size+len(item), items[len(item):]
 	}
 	return nil
 }
 
+func (s *Stream) sendRequest(item []byte) {
+	m := s.multiplexer
+	if !s.isUsed {
+		s.isUsed = true
+		m.chargeCost(s.process, streamCost)
+	}
+	m.selectStream(s.id)
+	m.output = append(m.output, item...)
+	s.countRequest(len(item))
+}
+
 func (s *Stream) handleMarker(marker *meridianv1.Response) {
 	if marker.Status != meridianv1.Status_STATUS_OK {
+		s.acknowledgeBlocks(len(s.window.blockSizes), uint64(s.process.unacknowledgedSize)) // The gateway has discarded them.
 		s.Fail(marker.Status, marker.Message)
 	} else if marker.StreamAcknowledged {
-		s.window.acknowledge(s.multiplexer.now, marker.StreamLocalCost)
-		s.hooks.NotifyWindow()
+		s.acknowledgeBlocks(1, marker.StreamLocalCost)
+	}
+	s.removeIfFinished()
+}
+
+// removeIfFinished keeps a closed stream until its blocks are acknowledged, so that reconnecting opens no window.
+func (s *Stream) removeIfFinished() {
+	if s.isClosed && len(s.window.blockSizes) == 0 {
+		delete(s.multiplexer.streams, s.id)
 	}
 }
+
+// IsClosed reports whether the stream has ended.
+func (s *Stream) IsClosed() bool { return s.isClosed }
 
 func (s *Stream) deliver(item []byte) {
 	switch {
@@ -116,7 +136,7 @@ func (s *Stream) deliver(item []byte) {
 		s.output = nil
 		s.Fail(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Sprintf("unread responses must not exceed %d bytes, or %d for all clients", maxOutputSize, maxTotalSize))
 	default:
-		s.window.responseSize += len(item)
+		s.process.responseSize += len(item)
 		if s.output = append(s.output, item...); len(s.output) == len(item) {
 			s.hooks.NotifyOutput()
 		}
@@ -155,10 +175,11 @@ func (s *Stream) Close() {
 		return
 	}
 	s.isClosed = true
-	delete(s.multiplexer.streams, s.id)
-	if s.multiplexer.IsConnected() {
+	if s.isUsed && s.multiplexer.IsConnected() {
+		s.endBlock() // Its acknowledgement has the rest of the stream's cost.
 		s.multiplexer.sendMarker(s.id, meridianv1.StreamAction_STREAM_ACTION_CLOSE)
 	}
+	s.removeIfFinished()
 	s.hooks.NotifyOutput()
 	s.hooks.NotifyWindow()
 }

@@ -33,8 +33,8 @@ type ConnectionOptions struct {
 	// inside Submission.AddFrame, and must not retain any part of request. connection
 	// is this one, or one of its streams.
 	Admit func(connection *Connection, request *meridianv1.Request) *meridianv1.Response
-	// AddStream may reject a new stream, and RemoveStream reverses its success. Any goroutine may call them.
-	AddStream    func() error
+	// AddStream may reject a new stream or change its options, and RemoveStream reverses its success. Any goroutine may call them.
+	AddStream    func(options *ConnectionOptions) error
 	RemoveStream func()
 	// IsCongested reports that the client is behind, so watch updates are coalesced.
 	IsCongested func() bool

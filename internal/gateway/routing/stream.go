@@ -75,11 +75,6 @@ func (c *Connection) openStream(id uint64) (*Connection, error) {
 	if set.isClosed {
 		return nil, errors.New("the connection is closed")
 	}
-	if c.options.AddStream != nil {
-		if err := c.options.AddStream(); err != nil {
-			return nil, err
-		}
-	}
 	stream := &Connection{options: c.options, region: c.region, clusterVersion: c.clusterVersion, carrier: c, streamID: id}
 	marker := protocol.AppendItem(nil, &meridianv1.Response{StreamId: id})
 	stream.options.Deliver = func(items []byte) {
@@ -88,6 +83,11 @@ func (c *Connection) openStream(id uint64) (*Connection, error) {
 		c.options.Deliver(set.delivery)
 		if cap(set.delivery) > maxRetainedDeliverySize {
 			set.delivery = nil
+		}
+	}
+	if c.options.AddStream != nil {
+		if err := c.options.AddStream(&stream.options); err != nil {
+			return nil, err
 		}
 	}
 	if set.byID == nil {

@@ -17,7 +17,7 @@ func TestStreamsCountAsConnectionsAndEndWithTheirCarrier(t *testing.T) {
 	f := newFixture(t)
 	client, streamCount := f.connect(), 0
 	client.connection.options.RemoveStream = func() { streamCount-- }
-	client.connection.options.AddStream = func() error {
+	client.connection.options.AddStream = func(*ConnectionOptions) error {
 		if streamCount == 2 {
 			return errors.New("max_connections")
 		}

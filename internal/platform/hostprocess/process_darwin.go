@@ -15,3 +15,6 @@ func OpenPeer(*net.UnixConn) (*Process, error) { return nil, errors.New("release
 
 // WaitForExit returns false.
 func (*Process) WaitForExit() (hasExited bool) { return false }
+
+// HasExited is never called, because OpenPeer fails.
+func (*Process) HasExited() bool { return false }

@@ -63,6 +63,12 @@ func (p *Process) WaitForExit() (hasExited bool) {
 	return err == nil && raw.Read(isReadable) == nil
 }
 
+// HasExited is WaitForExit without the wait.
+func (p *Process) HasExited() (hasExited bool) {
+	raw, err := p.pidfd.SyscallConn()
+	return err == nil && raw.Control(func(pidfd uintptr) { hasExited = isReadable(pidfd) }) == nil && hasExited
+}
+
 func isReadable(descriptor uintptr) bool {
 	descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
 	for {

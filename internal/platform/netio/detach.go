@@ -4,12 +4,15 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// DetachedSocket is a TCP socket that Go's network poller does not watch, so its
+// DetachedSocket is a stream socket that Go's network poller does not watch, so its
 // input wakes only the event loop that serves it. One goroutine at a time owns it,
 // and calls Receive, Read and Close. Any goroutine may call the other methods.
 type DetachedSocket struct {
@@ -22,7 +25,10 @@ type DetachedSocket struct {
 }
 
 // Adopt closes conn and takes its socket.
-func (s *DetachedSocket) Adopt(conn *net.TCPConn) error {
+func (s *DetachedSocket) Adopt(conn interface {
+	syscall.Conn
+	io.Closer
+}) error {
 	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {
@@ -74,6 +80,26 @@ func (s *DetachedSocket) TryWrite(data []byte) (rest []byte, err error) {
 	}
 	count, err := sendBytes(uintptr(s.descriptor), data)
 	return getUnsentBytes(data, count, err)
+}
+
+// WriteWithin blocks until the socket has accepted data, timeout has passed, or ShutDown is called.
+func (s *DetachedSocket) WriteWithin(data []byte, timeout time.Duration) error {
+	s.mutex.Lock()
+	duplicate, err := -1, net.ErrClosed
+	if s.isOpen {
+		duplicate, err = unix.FcntlInt(uintptr(s.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(duplicate), "socket") // Go's network poller watches it meanwhile.
+	defer file.Close()
+	if err := file.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return err
 }
 
 // ShutDown ends reads and writes, and keeps the descriptor reserved.
