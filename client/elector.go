@@ -11,25 +11,42 @@ import (
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
-// successorTimeout bounds how long an elector that shuts down waits to be told its successors.
-const successorTimeout = 3 * time.Second
+const (
+	// DefaultShutdownTimeout is below the 30 s after which Kubernetes kills a pod.
+	DefaultShutdownTimeout = 20 * time.Second
+	// coldSuccessorTimeout bounds a shutdown's wait for successors that have nothing to prepare.
+	coldSuccessorTimeout = 3 * time.Second
+)
 
-// ErrHandover is the context.Cause with which ElectorConfig.Lead is asked to stop while
+// ErrShutdownTimeout means that an elector has ended after ElectorConfig.ShutdownTimeout
+// without waiting any longer. The elections that it still held are free within a TTL.
+var ErrShutdownTimeout = clientcore.ErrShutdownTimeout
+
+// ErrHandover is the context.Cause with which a LeadFunc is asked to stop while
 // it still leads.
 var ErrHandover = errors.New("the election is being handed over")
+
+// LeadFunc does the work of one term, on its own goroutine. It must return once ctx ends, and
+// only after its work has stopped. If the cause is ErrHandover, leadership stays valid until
+// then. Returning earlier resigns, and counts as a failure. Calls for one election never overlap.
+type LeadFunc = func(ctx context.Context, election string, leadership *Leadership)
 
 // ElectorConfig describes one instance's part in an election set.
 type ElectorConfig struct {
 	// Set is the path of the set, "namespace/name". Election e is the lock Set + "/" + e.
 	Set string
-	// Elections are those that this instance can lead: from 1 to 16,384, in any order.
+	// Elections are those that this instance can lead: at most 16,384, in any order.
 	Elections []string
-	// Label names this instance. It is required, and should be unique in the set.
+	// Label names this instance. It is required. It should be unique in the set, and the
+	// same after a restart, because the backoff of a failing instance is kept by label.
 	Label string
-	// Lead does the work of one term, on its own goroutine. It must return once ctx ends,
-	// and only after its work has stopped. If the cause is ErrHandover, leadership stays
-	// valid until then. Returning earlier resigns. Calls for one election never overlap.
-	Lead func(ctx context.Context, election string, leadership *Leadership)
+	// Lead does the work of each term. Exactly one of Lead and Prepare must be set.
+	Lead LeadFunc
+	// Prepare loads the state of an election that this instance is to lead or stand by for, on
+	// its own goroutine, and returns the function for that one term. It has no token, so it must
+	// not write. The previous leader works until it has returned. An error passes the election to
+	// another instance. ctx ends when the state is no longer needed: after the term, or without one.
+	Prepare func(ctx context.Context, election string) (LeadFunc, error)
 
 	// Weight is this instance's share of the elections, relative to the others. 0 means 1.
 	Weight uint32
@@ -42,46 +59,101 @@ type ElectorConfig struct {
 	Value []byte
 	// TTL is that of the elector's session. 0 means DefaultTTL.
 	TTL time.Duration
+	// ShutdownTimeout bounds the elector's shutdown. Successors have half of it to prepare.
+	// 0 means DefaultShutdownTimeout.
+	ShutdownTimeout time.Duration
 }
 
-// RunElector joins an election set, and calls config.Lead for each election that the service
-// gives this instance. It campaigns again after a loss, and waits through outages.
-//
-// When ctx ends, it hands each election to its successor and returns nil, or an error if
-// the releases were not acknowledged. It fails earlier if config is rejected or the client
-// is closed. In every case it returns only after all calls of Lead have.
+// Elector is a running member of an election set.
+type Elector struct {
+	client *Client
+	state  *clientcore.Elector
+	// err is set before ended is closed.
+	ended chan struct{}
+	err   error
+}
+
+// RunElector is StartElector and Wait, for a fixed list of at least one election.
 func (c *Client) RunElector(ctx context.Context, config ElectorConfig) error {
-	namespace, setName, err := splitPath(config.Set)
+	if len(config.Elections) == 0 {
+		return fmt.Errorf("%w: RunElector needs at least one election", ErrInvalidArgument)
+	}
+	elector, err := c.StartElector(ctx, config)
 	if err != nil {
 		return err
 	}
-	if config.Lead == nil {
-		return fmt.Errorf("%w: ElectorConfig.Lead must be set", ErrInvalidArgument)
+	return elector.Wait()
+}
+
+// StartElector joins an election set, and leads the elections that the service gives this
+// instance. It campaigns again after a loss, and waits through outages. When ctx ends, it
+// hands each election to its successor.
+func (c *Client) StartElector(ctx context.Context, config ElectorConfig) (*Elector, error) {
+	namespace, setName, err := splitPath(config.Set)
+	switch {
+	case err != nil:
+		return nil, err
+	case (config.Lead == nil) == (config.Prepare == nil):
+		return nil, fmt.Errorf("%w: exactly one of ElectorConfig.Prepare and ElectorConfig.Lead must be set", ErrInvalidArgument)
+	case config.ShutdownTimeout < 0:
+		return nil, fmt.Errorf("%w: ElectorConfig.ShutdownTimeout (%s) must not be negative", ErrInvalidArgument, config.ShutdownTimeout)
 	}
 	session, err := c.NewSession(WithTTL(cmp.Or(config.TTL, DefaultTTL)), WithLabel(config.Label))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	workCtx := context.WithoutCancel(ctx)
-	elector := &clientcore.Elector{
+	ctx, startShutdown := context.WithCancelCause(ctx)
+	result := make(resultChannel, 1)
+	e := &Elector{client: c, ended: make(chan struct{}), state: &clientcore.Elector{
 		Namespace: namespace, SetName: setName, Elections: config.Elections, Value: bytes.Clone(config.Value),
 		Weight: cmp.Or(config.Weight, 1), Priority: config.Priority,
 		IsInPreferredRegion: config.PreferredRegion != "" && config.PreferredRegion == c.waitForRegion(ctx),
-		Synchronize:         c.runUpdate,
-		NewTerm: func(election string) clientcore.Term {
-			return &term{grant: Grant{client: c}, ctx: workCtx, election: election, lead: config.Lead}
-		},
+		Synchronize:         c.runUpdate, OnStop: clientcore.HandlerFunc(startShutdown),
+		NewTerm: func(election string) clientcore.Term { return c.newTerm(ctx, &config, election) },
+	}}
+	if c.runUpdate(func() { err = session.state.StartElector(e.state, result) }); err != nil {
+		startShutdown(err)
+		return nil, err
 	}
-	result := make(resultChannel, 1)
-	c.runUpdate(func() { session.state.StartElector(elector, result) })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
+	go func() {
+		defer close(e.ended)
+		<-ctx.Done()
+		e.err = e.shutDown(&config, result)
+	}()
+	return e, nil
+}
+
+func (e *Elector) shutDown(config *ElectorConfig, result resultChannel) error {
+	timeout := cmp.Or(config.ShutdownTimeout, DefaultShutdownTimeout)
+	successorTimeout := timeout / 2
+	if config.Prepare == nil {
+		successorTimeout = min(successorTimeout, coldSuccessorTimeout)
 	}
-	c.runUpdate(elector.Leave)
-	defer time.AfterFunc(successorTimeout, func() { c.cancelCall(elector.Stop, nil) }).Stop()
+	e.client.runUpdate(e.state.Leave)
+	defer time.AfterFunc(successorTimeout, func() { e.client.cancelCall(e.state.Stop, nil) }).Stop()
+	defer time.AfterFunc(timeout, func() { e.client.runUpdate(e.state.Abandon) }).Stop()
 	return <-result
+}
+
+// SetElections replaces the elections that this instance can lead. The terms of removed ones
+// end with ErrHandover, and the others continue. It returns once the service has the list.
+//
+// After ErrInvalidArgument the previous list stays. After any other error, the end of ctx
+// included, the new one applies, and the elector keeps offering it to the service.
+func (e *Elector) SetElections(ctx context.Context, elections []string) error {
+	return e.client.awaitCall(ctx, func(done clientcore.Handler) {
+		if err := e.state.SetElections(elections, done); err != nil {
+			e.client.core.QueueCompletion(done, err)
+		}
+	}, nil)
+}
+
+// Wait returns once the elector has ended and all of its callbacks have returned, or with
+// ErrShutdownTimeout. The result is nil after a complete handover. An elector also ends, with
+// that error, if its client is closed, its namespace is deleted or its right is removed.
+func (e *Elector) Wait() error {
+	<-e.ended
+	return e.err
 }
 
 func (c *Client) runUpdate(update func()) {
@@ -98,34 +170,5 @@ func (c *Client) waitForRegion(ctx context.Context) string {
 			return region
 		}
 		time.Sleep(pollInterval)
-	}
-}
-
-// term implements clientcore.Term.
-type term struct {
-	grant    Grant
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	election string
-	lead     func(context.Context, string, *Leadership)
-}
-
-func (t *term) Acquisition() *clientcore.Acquisition { return &t.grant.acquisition }
-
-func (t *term) StartWork(finish func()) {
-	t.grant.createContext(t.ctx)
-	t.ctx, t.cancel = context.WithCancelCause(t.grant.ctx)
-	go func() {
-		t.lead(t.ctx, t.election, &Leadership{&t.grant})
-		t.cancel(nil)
-		t.grant.client.runUpdate(finish)
-	}()
-}
-
-func (t *term) StopWork() {
-	if t.grant.client.core.IsClosed() {
-		t.cancel(ErrClosed)
-	} else {
-		t.cancel(ErrHandover)
 	}
 }

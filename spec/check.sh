@@ -8,7 +8,14 @@ export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS'
 export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
+export revocation_parameters='TTL'
 quick_cases='
+revocation 0                            3
+revocation REVOCATION_ENDS_GRANT        3
+revocation REVOCATION_WAITS             3
+revocation REVOCATION_ENDS_VALIDITY     3
+revocation REVOCATION_OUTLASTS_VALIDITY 3
+revocation REVOCATION_INHERITS_VALIDITY 3
 restore 0                4
 restore ALL_REPORTED     4
 restore REPORT_ROUND     4

@@ -74,6 +74,7 @@ func newRootCommand() *cobra.Command {
 		newValidateCommand(),
 		newListCommand(),
 		newForceReleaseCommand(),
+		newElectionSetCommand(),
 		newStatusCommand(),
 		newNamespaceCommand(),
 		newRegionCommand(),

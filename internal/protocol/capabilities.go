@@ -38,6 +38,9 @@ var capabilities = []capability{
 	{name: "final-try", minClusterVersion: 2},
 	{name: "prefix-watches", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.PrefixPoll != nil }},
 	{name: "election-sets", minClusterVersion: 2, isUsedBy: func(request *meridianv1.Request) bool { return request.ElectionSet != nil }},
+	{name: "election-operations", minClusterVersion: 3, isUsedBy: func(request *meridianv1.Request) bool {
+		return request.ElectionMove != nil || request.Operation == meridianv1.Operation_OPERATION_GET_ELECTION_SET
+	}},
 }
 
 // ListCapabilities returns the names of the capabilities of a cluster at version.

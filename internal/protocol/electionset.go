@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -43,6 +45,8 @@ func validateElectionSetPoll(setName string, poll *meridianv1.ElectionSetPoll) e
 		return errors.New("election_set.elections_digest must be the SHA-256 of the elections")
 	case len(poll.Elections) > MaxElectionsPerMember:
 		return fmt.Errorf("the number of elections (%d) must not exceed %d", len(poll.Elections), MaxElectionsPerMember)
+	case len(poll.DeclinedIndexes) > MaxElectionsPerMember || !slices.IsSorted(poll.DeclinedIndexes):
+		return fmt.Errorf("election_set.declined_indexes must be in ascending order, and have at most %d elements", MaxElectionsPerMember)
 	}
 	size, previous := 0, ""
 	for _, election := range poll.Elections {
@@ -58,4 +62,11 @@ func validateElectionSetPoll(setName string, poll *meridianv1.ElectionSetPoll) e
 		return newLengthError("the list of elections", size, MaxElectionListSize)
 	}
 	return ValidateLabel(poll.Label)
+}
+
+func validateElectionMove(setName string, move *meridianv1.ElectionMove) error {
+	if move.GetElection() == "" {
+		return errors.New("election_move.election must not be empty")
+	}
+	return cmp.Or(validateText("election", move.Election, MaxNameLength-len(setName)-1), validateText("successor", move.Successor, MaxLabelLength))
 }

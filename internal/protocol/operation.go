@@ -77,6 +77,8 @@ var operations = [...]OperationInfo{
 	meridianv1.Operation_OPERATION_ADMIN: {Right: RightAdmin, fields: fieldAdmin},
 
 	meridianv1.Operation_OPERATION_POLL_ELECTION_SET: {Path: PathRead, Right: RightLock, fields: lockFields | fieldElectionSet},
+	meridianv1.Operation_OPERATION_GET_ELECTION_SET:  {Path: PathRead, Right: RightRead, fields: lockFields},
+	meridianv1.Operation_OPERATION_MOVE_ELECTION:     {Path: PathRead, Right: RightAdmin, fields: lockFields | fieldElectionMove},
 }
 
 // DescribeOperation returns the zero value for an unknown operation.

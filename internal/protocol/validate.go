@@ -32,6 +32,7 @@ const (
 	fieldList
 	fieldAdmin
 	fieldElectionSet
+	fieldElectionMove
 	fieldPrefixPoll
 
 	lockFields = fieldNamespace | fieldName
@@ -39,7 +40,7 @@ const (
 
 var fieldNames = [...]string{
 	"namespace", "name", "value", "attach", "process", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
-	"prefix_poll",
+	"election_move", "prefix_poll",
 }
 
 // ValidateRequest checks everything about a client's request that does not
@@ -89,6 +90,7 @@ func getPresentFields(request *meridianv1.Request) fieldSet {
 		selectField(fieldList, request.List != nil) |
 		selectField(fieldAdmin, request.Admin != nil) |
 		selectField(fieldPrefixPoll, request.PrefixPoll != nil) |
+		selectField(fieldElectionMove, request.ElectionMove != nil) |
 		selectField(fieldElectionSet, request.ElectionSet != nil)
 }
 
@@ -170,6 +172,8 @@ func validateOperands(request *meridianv1.Request) error {
 		return validatePrefixPoll(request.PrefixPoll)
 	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		return validateElectionSetPoll(request.Name, request.ElectionSet)
+	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
+		return cmp.Or(validateElectionMove(request.Name, request.ElectionMove), validateToken(request.Token, 1))
 	case meridianv1.Operation_OPERATION_ADMIN:
 		return validateAdminRequest(request.Admin)
 	default:

@@ -62,9 +62,11 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 			RemainingMs: clock.ToMilliseconds(r.getLeaseRemainder(lease.Policy, context.Now)),
 		})
 	}
+	electionSets := r.state.SummarizeElectionSets()
 	for _, table := range r.state.Tables() {
 		described := table.GetStatus(context)
 		described.SurrenderedMs = clock.ToMilliseconds(r.getSurrenderAge(table, context.Now))
+		described.ElectionSets = electionSets[described.Name]
 		status.Namespaces = append(status.Namespaces, described)
 	}
 	return status

@@ -3,8 +3,14 @@ package main
 // Without these, an elector would give up an election whose work still runs.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"elector-close-after-work", "client/clientcore/elector.go", "e.state == electorStopping && e.workCount == 0", "e.state == electorStopping"},
-		{"elector-withdraws-no-work", "client/clientcore/elector.go", "!isAssigned[index] && !c.isWorking", "!isAssigned[index]"},
+		{"elector-close-after-work", "client/clientcore/elector.go", "e.state == electorStopping && len(e.campaigns) == 0", "e.state == electorStopping"},
+		{"elector-withdraws-no-work", "client/clientcore/elector_campaign.go", "case campaignWorking:", "case campaignWorking + 1:"},
+		{"elector-abandons-session", "client/clientcore/elector.go", "e.session.isAbandoned, e.done = true, nil", "e.done = nil; e.session.Close(nil)"},
+		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if true {"},
+		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
+		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},
+		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.notBefore)", "true"},
+		{"REVOCATION_INHERITS_VALIDITY", "regional/lockstate/marks.go", "known.validatedAt = now", ""},
 		{"core-close-spares-electors", "client/clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)
 }

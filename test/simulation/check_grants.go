@@ -22,6 +22,8 @@ type grant struct {
 	ttl         time.Duration
 	// outlivesProcess keeps the grant protected after its client has exited.
 	outlivesProcess bool
+	// isRevoked says that an operator has asked for the end of this grant alone.
+	isRevoked bool
 	// deadline is the last that the core reported. It stays in force after a loss
 	// or the client's death, since an application may rely on it while it stops.
 	deadline clock.Instant
@@ -123,7 +125,7 @@ func (g *grant) recordEnd(cause error) {
 		return
 	}
 	s.countEvent("lost grants")
-	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !s.getHistory(g.Namespace).hasForcedRelease && !s.hasDiscardedHistory {
+	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !g.isRevoked && !s.getHistory(g.Namespace).hasForcedRelease && !s.hasDiscardedHistory {
 		s.failCheck(checkDurability, "%s was lost %s before its deadline: %v", g, remainder, cause)
 	}
 }

@@ -59,6 +59,7 @@ var Directed = []Scenario{
 	{"dead-holder", (*simulation).runDeadHolder},
 	{"dead-holder-under-elections", (*simulation).runDeadHolderUnderElections},
 	{"frozen-waiters", (*simulation).runFrozenWaiters},
+	{"bad-electors", (*simulation).runBadElectors},
 	{"oversubscribed-lock", (*simulation).runOversubscribedLock},
 	{"repeated-elections", (*simulation).runRepeatedElections},
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},

@@ -1,15 +1,19 @@
 package simulation
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
+
+// maxFleetBackoff covers the backoff that the failures of one run can cause.
+const maxFleetBackoff = time.Minute
 
 // electionFleet is the members of one election set. Each can lead every election.
 type electionFleet struct {
@@ -17,27 +21,25 @@ type electionFleet struct {
 	elections []string
 	// members has those that have been neither killed nor told to leave.
 	members []*fleetMember
-}
+	// region is that of every member, or empty.
+	region string
+	// warmUp is the duration of each preparation.
+	warmUp time.Duration
 
-type fleetMember struct {
-	*client
-	ttl       time.Duration
-	elector   *clientcore.Elector
-	isLeaving bool
-	// working has the elections whose work has started and not finished.
-	working map[string]bool
+	termCount int
+	// stoppedAt has the end of each election's last work.
+	stoppedAt      map[string]time.Duration
+	longestVacancy time.Duration
 }
 
 // runRandomElections requires, beyond the checks of every grant, that no election is released
 // while its work runs, and that the leaders become even and stay put once the faults end.
 func (s *simulation) runRandomElections() {
 	s.startRandomRun()
-	f := &electionFleet{simulation: s}
-	for index := range 1 + s.random.IntN(24) {
-		f.elections = append(f.elections, fmt.Sprint(index))
-	}
+	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, warmUp: drawItem(s.random, 0, 100*time.Millisecond, 2*time.Second)}
+	f.changeElections()
 	for range 2 + s.random.IntN(4) {
-		f.addMember()
+		f.addMember("")
 	}
 	s.pollUntil(s.random.drawLogDuration(200*time.Millisecond, 3*time.Second), func() bool {
 		if s.now < s.faultsEndAt {
@@ -47,61 +49,153 @@ func (s *simulation) runRandomElections() {
 	})
 	s.injectRandomFaults()
 	s.waitUntil(s.checkMembersVote)
+	// A shorter list may leave an imbalance until the next join. The wait includes backoffs and probations.
+	s.runFor(2 * time.Second)
+	f.addMember("")
+	s.livenessTimeout += maxFleetBackoff
 	s.waitUntil(f.newStabilityCheck())
-	for _, m := range f.members {
-		m.leaveSet()
-	}
+	s.livenessTimeout -= maxFleetBackoff
+	f.stopMembers()
 	s.checkRecovery()
 }
 
-func (f *electionFleet) addMember() {
-	m := &fleetMember{client: f.addClient(f.listGateways(f.drawRegion())), working: map[string]bool{}}
-	f.members = append(f.members, m)
-	m.runStep(func() { f.startElector(m) })
+// addMember uses the client's name if label is empty.
+func (f *electionFleet) addMember(label string) *fleetMember {
+	m := &fleetMember{client: f.addClient(f.listGateways(cmp.Or(f.region, f.drawRegion()))), fleet: f, terms: map[string]*fleetTerm{}}
+	m.label, f.members = cmp.Or(label, m.name), append(f.members, m)
+	m.runStep(m.startElector)
+	return m
 }
 
-// startElector starts again after an error, such as that of a deleted namespace.
-func (f *electionFleet) startElector(m *fleetMember) {
-	if m.isLeaving {
-		return
-	}
-	m.ttl = f.drawTTL()
-	m.elector = &clientcore.Elector{
-		Namespace: scriptNamespace, SetName: "set", Elections: f.elections, Weight: 1,
-		NewTerm:     func(string) clientcore.Term { return &fleetTerm{member: m} },
-		Synchronize: func(step func()) { step() },
-	}
-	m.openSession(m.ttl).StartElector(m.elector, m.trackCall(func(error) {
-		if len(m.working) > 0 {
-			f.failCheck(checkHandover, "the elector of %s ended while %d of its elections had work", m.name, len(m.working))
-		}
-		m.runStepAt(f.now+protocol.MinSessionTTL, func() { f.startElector(m) })
-	}))
+// replaceMember starts a new process under the label of m.
+func (f *electionFleet) replaceMember(m *fleetMember) *fleetMember {
+	f.members = slices.DeleteFunc(f.members, func(other *fleetMember) bool { return other == m })
+	return f.addMember(m.label)
 }
 
-// disturbMember pauses, kills or redeploys a member.
 func (f *electionFleet) disturbMember() {
-	index := f.random.IntN(len(f.members))
-	switch m := f.members[index]; f.random.IntN(4) {
+	switch m := drawItem(f.random, f.members...); f.random.IntN(8) {
 	case 0:
 		m.pauseUntil(f.drawFaultEnd())
 		m.runStep(func() {}) // A client with an empty mailbox counts as running.
-		return
 	case 1:
 		m.isStopped = true
+		f.replaceMember(m)
+	case 2:
+		m.failsUntil = f.drawFaultEnd()
+	case 3:
+		f.changeElections()
+	case 4, 5:
+		f.moveElection(m)
 	default:
 		m.leaveSet()
+		f.replaceMember(m)
 	}
-	f.members = slices.Delete(f.members, index, index+1)
-	f.addMember()
 }
 
-func (m *fleetMember) leaveSet() {
-	m.runStep(func() {
-		m.isLeaving = true
-		m.elector.Leave()
-		m.runStepAt(m.simulation.now+3*time.Second, func() { m.elector.Stop(nil) })
+func (f *electionFleet) numberElections(first, count int) {
+	f.elections = nil
+	for index := range count {
+		f.elections = append(f.elections, fmt.Sprint(first+index))
+	}
+}
+
+// changeElections draws a list, which each member adopts after its own delay.
+func (f *electionFleet) changeElections() {
+	f.numberElections(f.random.IntN(4), 1+f.random.IntN(24))
+	for _, m := range f.members {
+		m.runStepAt(f.now+f.random.drawLogDuration(time.Millisecond, 2*time.Second), func() {
+			if m.elector.SetElections(f.elections, nil) == nil {
+				f.countEvent("changed lists of elections")
+			}
+		})
+	}
+}
+
+// moveElection sends an operator's move or revocation of a term of m. A revoked term's work hangs.
+func (f *electionFleet) moveElection(m *fleetMember) {
+	if len(m.grants) == 0 {
+		return
+	}
+	g, operator := drawItem(f.random, m.grants...), drawItem(f.random, f.members...)
+	move := &meridianv1.ElectionMove{Election: strings.TrimPrefix(g.Name, fleetSetName+"/"), Successor: drawItem(f.random, "", operator.label)}
+	if move.Revoke = f.random.drawBool(0.5); move.Revoke {
+		term := m.terms[move.Election]
+		g.isRevoked, term.hangsUntil = true, f.now+2*m.ttl
+	}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: scriptNamespace, Name: fleetSetName, Token: g.token, ElectionMove: move}
+	operator.runStep(func() {
+		operator.validateToken(g)
+		operator.sendQuery(request, func(_ *clientcore.Query, err error) {
+			if err == nil {
+				f.countEvent("operator's moves of elections")
+				f.validateRepeatedly(g, m.ttl)
+			}
+		})
 	})
+}
+
+// validateRepeatedly makes other clients rely on deadlines that the holder of g does not know.
+func (f *electionFleet) validateRepeatedly(g *grant, ttl time.Duration) {
+	for index := range time.Duration(8) {
+		f.operator.runStepAt(f.now+index*ttl/4, func() { f.operator.validateToken(g) })
+	}
+}
+
+// runBadElectors checks, on a healthy cluster, what bad instances and a redeploy may cost.
+func (s *simulation) runBadElectors() {
+	s.configureScript(3, 1)
+	s.startScript()
+	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a", warmUp: 2 * time.Second}
+	f.numberElections(0, 40)
+	for range 5 {
+		f.addMember("")
+	}
+	s.waitUntil(f.newStabilityCheck())
+
+	for range len(f.members) {
+		old := f.members[0]
+		old.leaveSet()
+		s.waitForCondition("the leaving member has ended", func() bool { return old.unfinishedCallCount == 0 })
+		f.replaceMember(old)
+	}
+	s.waitUntil(f.newStabilityCheck())
+	f.requireWarmHandovers()
+
+	looping := f.addMember("")
+	f.requireTermLimit("a member is in a crash loop", 0, func() {
+		for range 15 {
+			s.runFor(time.Second)
+			looping.isStopped = true
+			looping = f.replaceMember(looping)
+		}
+	})
+	looping.failsUntil = time.Hour
+	s.runFor(15 * time.Second) // This covers its first failure.
+	// Each of at most three trials is a failed term, that of its standby, and a handover that relieves the standby.
+	f.requireTermLimit("a member fails every term", 9, func() { s.runFor(45 * time.Second) })
+	f.requireWarmHandovers()
+	f.stopMembers()
+	s.finishScript()
+}
+
+func (f *electionFleet) requireTermLimit(condition string, limit int, run func()) {
+	f.termCount = 0
+	if run(); f.termCount > limit {
+		f.failCheck(checkLiveness, "expected at most %d new terms while %s, but %d started", limit, condition, f.termCount)
+	}
+}
+
+func (f *electionFleet) requireWarmHandovers() {
+	if f.longestVacancy > f.warmUp/4 {
+		f.failCheck(checkLiveness, "an election had no leader for %s, with a warm-up of %s", f.longestVacancy, f.warmUp)
+	}
+}
+
+func (f *electionFleet) stopMembers() {
+	for _, m := range f.members {
+		m.leaveSet()
+	}
 }
 
 // newStabilityCheck returns a check that passes once the leaders have been even for a
@@ -131,46 +225,5 @@ func (f *electionFleet) newStabilityCheck() func() error {
 		}
 		f.countEvent("balanced election sets")
 		return nil
-	}
-}
-
-// fleetTerm implements clientcore.Term. Its work takes a random time to stop.
-type fleetTerm struct {
-	member      *fleetMember
-	acquisition clientcore.Acquisition
-	finish      func()
-	isStopping  bool
-}
-
-func (t *fleetTerm) Acquisition() *clientcore.Acquisition { return &t.acquisition }
-
-func (t *fleetTerm) StartWork(finish func()) {
-	m, s, name := t.member, t.member.simulation, t.acquisition.Name
-	if m.working[name] {
-		s.failCheck(checkHandover, "%s started the work of %s before its previous work had finished", m.name, name)
-	}
-	m.working[name], t.finish = true, finish
-	granted := m.trackGrant(&t.acquisition, []string{name}, m.ttl)
-	granted.SetEndHook(func(cause error) {
-		granted.recordEnd(cause)
-		switch {
-		case errors.Is(cause, clientcore.ErrLockLost):
-			s.countEvent("lost terms")
-			t.StopWork()
-		case m.working[name]:
-			s.failCheck(checkHandover, "%s was given up before its work had stopped", granted)
-		default:
-			s.countEvent("cooperative handovers")
-		}
-	})
-}
-
-func (t *fleetTerm) StopWork() {
-	if m, s := t.member, t.member.simulation; !t.isStopping {
-		t.isStopping = true
-		m.runStepAt(s.now+s.random.drawLogDuration(time.Millisecond, 2*time.Second), func() {
-			delete(m.working, t.acquisition.Name)
-			t.finish()
-		})
 	}
 }

@@ -15,6 +15,7 @@ const (
 	phaseAcquiring              // ACQUIRE is in flight, delayed or queued.
 	phaseCanceling              // The caller gave up; CANCEL is unanswered.
 	phaseHeld                   // The grant is valid.
+	phaseRevoked                // The grant has ended, but the application may still rely on its last deadline.
 	phaseReleasing              // The grant has ended; RELEASE is unanswered.
 )
 

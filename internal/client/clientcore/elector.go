@@ -10,26 +10,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
-
-// resignationDelay is how long an elector stays out of an election whose work has ended unasked.
-const resignationDelay = time.Second
-
-// Term is the driver's side of one campaign. Its methods must not call the elector.
-type Term interface {
-	// Acquisition returns the same acquisition on each call. The elector fills and starts it.
-	Acquisition() *Acquisition
-	// StartWork follows the grant. The driver must call finish once the work has stopped,
-	// and must stop it if the grant ends.
-	StartWork(finish func())
-	// StopWork asks for the end of the work. The grant stays valid meanwhile.
-	StopWork()
-}
 
 // Elector is a member of an election set. The caller sets the exported fields, and passes
 // it to Session.StartElector once.
@@ -43,13 +26,14 @@ type Elector struct {
 	NewTerm             func(election string) Term
 	// Synchronize calls step with exclusive access to the core. It is called from handlers.
 	Synchronize func(step func())
+	// OnStop, which may be nil, receives the cause once the elector waits only for its terms.
+	OnStop Handler
 
-	session *Session
-	poll    electorPoll
-	// campaigns is keyed by the index in Elections.
-	campaigns map[uint32]*campaign
-	// resignedUntil has the elections that must not be campaigned for yet.
-	resignedUntil map[uint32]clock.Instant
+	session   *Session
+	poll      electorPoll
+	campaigns map[string]*campaign
+	// declinedUntil has the elections that have failed, and must not be campaigned for yet.
+	declinedUntil map[string]clock.Instant
 	// workCount counts the campaigns whose work has started and not finished.
 	workCount uint32
 	state     electorState
@@ -68,23 +52,48 @@ const (
 	electorClosed
 )
 
-type campaign struct {
-	Term
-	isWorking, isStopping bool
-	successor             string
+// StartElector starts e, which takes over the session and closes it in the end. Unless it
+// returns an error, done receives the cause that was passed to Stop, or nil after Leave.
+func (s *Session) StartElector(e *Elector, done Handler) error {
+	if s.core.isClosed {
+		return ErrClosed
+	}
+	e.session, e.done, e.campaigns, e.declinedUntil = s, done, map[string]*campaign{}, map[string]clock.Instant{}
+	e.poll.initialize(e)
+	if err := e.SetElections(e.Elections, nil); err != nil {
+		return err
+	}
+	s.core.electors = append(s.core.electors, e)
+	return nil
 }
 
-// StartElector starts e, which takes over the session and closes it in the end. done
-// receives the cause that was passed to Stop, or nil after Leave, once all work has stopped.
-func (s *Session) StartElector(e *Elector, done Handler) {
-	e.Elections = slices.Compact(slices.Sorted(slices.Values(e.Elections)))
-	e.session, e.done, e.campaigns, e.resignedUntil = s, done, map[uint32]*campaign{}, map[uint32]clock.Instant{}
-	e.poll.initialize(e)
-	if len(e.Elections) == 0 {
-		e.Stop(fmt.Errorf("%w: an elector needs at least one election", ErrInvalidArgument))
-		return
+// SetElections replaces the list. Unless it returns an error, done receives the planner's answer.
+func (e *Elector) SetElections(elections []string, done Handler) error {
+	if e.state != electorActive {
+		return fmt.Errorf("%w: the elector has stopped", ErrClosed)
 	}
-	e.poll.start()
+	if err := e.poll.declareElections(slices.Compact(slices.Sorted(slices.Values(elections))), done); err != nil {
+		return err
+	}
+	for _, c := range e.listCampaigns(func(c *campaign) bool { return e.findIndex(c.election) < 0 }) {
+		e.stopCampaign(c)
+	}
+	return nil
+}
+
+// findIndex returns -1 if election is not in the list.
+func (e *Elector) findIndex(election string) int {
+	if index, found := slices.BinarySearch(e.Elections, election); found {
+		return index
+	}
+	return -1
+}
+
+// listCampaigns returns the matching campaigns in a deterministic order.
+func (e *Elector) listCampaigns(matches func(*campaign) bool) []*campaign {
+	matching := slices.DeleteFunc(slices.Collect(maps.Values(e.campaigns)), func(c *campaign) bool { return !matches(c) })
+	slices.SortFunc(matching, func(a, b *campaign) int { return cmp.Compare(a.election, b.election) })
+	return matching
 }
 
 // Leave hands each election to the successor that the planner names. It does not end
@@ -105,18 +114,28 @@ func (e *Elector) Stop(cause error) {
 	}
 	e.state, e.err = electorStopping, cause
 	e.poll.stop()
-	for _, index := range slices.Sorted(maps.Keys(e.campaigns)) {
-		if c := e.campaigns[index]; c.isWorking {
-			c.requestStop()
-		} else {
-			e.withdrawCampaign(index)
-		}
+	e.session.core.QueueCompletion(e.OnStop, cause)
+	for _, c := range e.listCampaigns(func(*campaign) bool { return true }) {
+		e.stopCampaign(c)
 	}
 	e.closeIfIdle()
 }
 
+// Abandon stops the elector, and reports the result without waiting any longer. Work that still
+// runs may rely on its deadline, so the session is left to expire.
+func (e *Elector) Abandon() {
+	const maxNamedElections = 10
+	e.Stop(nil)
+	err := fmt.Errorf("%w: the close of the session is unacknowledged", ErrShutdownTimeout)
+	if names := slices.Sorted(maps.Keys(e.campaigns)); len(names) > 0 {
+		err = fmt.Errorf("%w: the callbacks of %d elections have not returned: %q", ErrShutdownTimeout, len(names), names[:min(len(names), maxNamedElections)])
+	}
+	e.session.core.QueueCompletion(e.done, errors.Join(e.err, err))
+	e.session.isAbandoned, e.done = true, nil
+}
+
 func (e *Elector) closeIfIdle() {
-	if e.state == electorStopping && e.workCount == 0 {
+	if e.state == electorStopping && len(e.campaigns) == 0 {
 		e.state = electorClosed
 		e.session.Close(e.newHandler(e.handleSessionClosed))
 	}
@@ -133,87 +152,4 @@ func (e *Elector) handleSessionClosed(err error) {
 
 func (e *Elector) newHandler(handle func(err error)) Handler {
 	return HandlerFunc(func(err error) { e.Synchronize(func() { handle(err) }) })
-}
-
-// applyAssignment is idempotent, and follows every poll. So whatever failed or was lost is tried again.
-func (e *Elector) applyAssignment(assignment *meridianv1.ElectionAssignment) {
-	maps.DeleteFunc(e.resignedUntil, func(_ uint32, until clock.Instant) bool { return until <= e.session.core.now })
-	isAssigned := make([]bool, len(e.Elections))
-	for _, index := range assignment.GetCampaignIndexes() {
-		if _, hasResigned := e.resignedUntil[index]; e.state == electorActive && int(index) < len(isAssigned) && !hasResigned {
-			if isAssigned[index] = true; e.campaigns[index] == nil {
-				e.startCampaign(index)
-			}
-		}
-	}
-	var unassigned []uint32
-	for index, c := range e.campaigns {
-		if c.successor = ""; !isAssigned[index] && !c.isWorking {
-			unassigned = append(unassigned, index)
-		}
-	}
-	slices.Sort(unassigned)
-	for _, index := range unassigned {
-		e.withdrawCampaign(index)
-	}
-	for _, handover := range assignment.GetHandovers() {
-		if c := e.campaigns[handover.Index]; c != nil && c.isWorking {
-			c.successor = handover.Successor
-			c.requestStop()
-		}
-	}
-}
-
-func (c *campaign) requestStop() {
-	if !c.isStopping {
-		c.isStopping = true
-		c.StopWork()
-	}
-}
-
-func (e *Elector) startCampaign(index uint32) {
-	c := &campaign{Term: e.NewTerm(e.Elections[index])}
-	a := c.Acquisition()
-	a.Namespace, a.Name = e.Namespace, protocol.JoinElectionName(e.SetName, e.Elections[index])
-	a.Value, a.Wait, a.WaitForAvailability = e.Value, true, true
-	e.campaigns[index] = c
-	e.session.Acquire(a, e.newHandler(func(err error) {
-		switch {
-		case e.campaigns[index] != c: // It was withdrawn.
-		case err == nil && a.Deadline() != 0:
-			c.isWorking = true
-			e.workCount++
-			e.poll.sendWithin(reportDelay)
-			c.StartWork(func() { e.finishWork(index) })
-		case errors.Is(err, ErrInvalidArgument), errors.Is(err, ErrClosed):
-			e.Stop(err)
-		default:
-			delete(e.campaigns, index)
-		}
-	}))
-}
-
-// withdrawCampaign ends a campaign whose work has not started. It may have just been granted.
-func (e *Elector) withdrawCampaign(index uint32) {
-	a := e.campaigns[index].Acquisition()
-	delete(e.campaigns, index)
-	if a.Deadline() != 0 {
-		a.Release("", nil)
-	} else {
-		a.Cancel(ErrNotHeld)
-	}
-}
-
-func (e *Elector) finishWork(index uint32) {
-	c := e.campaigns[index]
-	delete(e.campaigns, index)
-	e.workCount--
-	if a := c.Acquisition(); a.Deadline() != 0 {
-		a.Release(c.successor, nil)
-		if !c.isStopping {
-			e.resignedUntil[index] = e.session.core.now.Add(resignationDelay)
-		}
-	}
-	e.poll.sendWithin(reportDelay)
-	e.closeIfIdle()
 }

@@ -1,7 +1,10 @@
 package clientcore
 
 import (
+	"bytes"
+	"cmp"
 	"container/heap"
+	"errors"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -29,8 +32,12 @@ type electorPoll struct {
 	// unknownDigestCount counts the latest consecutive replies with needs_elections.
 	unknownDigestCount int
 	hasJoined          bool
-	// hasSentLeaving describes the latest transmission.
-	hasSentLeaving bool
+	// declared waits for the planner's answer to the current list.
+	declared Handler
+	// hasSentLeaving and hasSentDeclined describe the latest transmission.
+	hasSentLeaving, hasSentDeclined bool
+	// omitsDeclined is set for one poll after a gateway of an earlier release has rejected declined_indexes.
+	omitsDeclined bool
 	// nextPollAt bounds the time of the poll that follows the one in flight.
 	nextPollAt clock.Instant
 }
@@ -38,23 +45,34 @@ type electorPoll struct {
 func (p *electorPoll) initialize(e *Elector) {
 	c := e.session.core
 	p.call = call{core: c, operation: p, done: e.newHandler(e.Stop)}
-	p.elector, p.memberID, p.digest = e, c.random.Uint64()|1, protocol.HashElections(e.Elections)
+	p.elector, p.memberID = e, c.random.Uint64()>>1
 }
 
-func (p *electorPoll) start() {
-	request := p.buildRequest()
-	request.Id, request.ElectionSet.Elections = 1, p.elector.Elections
+// declareElections takes a sorted list, and polls at once.
+func (p *electorPoll) declareElections(elections []string, done Handler) error {
+	request, digest := p.buildDeclaration(), protocol.HashElections(elections)
+	request.Id, request.ElectionSet.MemberId, request.ElectionSet.Elections, request.ElectionSet.ElectionsDigest = 1, 1, elections, digest
 	if err := protocol.ValidateRequest(request); err != nil {
-		p.finish(wrapInvalidArgument(err))
-	} else if p.core.admitCall(&p.call) {
-		p.core.electors = append(p.core.electors, p.elector)
-		p.core.transmit(&p.call)
+		return wrapInvalidArgument(err)
 	}
+	if !bytes.Equal(digest, p.digest) {
+		p.elector.Elections, p.digest, p.assignment, p.unknownDigestCount = elections, digest, nil, 0
+		p.memberID++
+	}
+	p.declared = joinHandlers(p.declared, done)
+	p.core.transmit(&p.call) // This supersedes a poll whose reply would have indexes of the previous list.
+	return nil
+}
+
+func (p *electorPoll) reportDeclaration(err error) {
+	p.core.QueueCompletion(p.declared, err)
+	p.declared = nil
 }
 
 func (p *electorPoll) stop() {
 	p.done = nil
 	p.unschedule()
+	p.reportDeclaration(cmp.Or(p.elector.err, ErrClosed))
 }
 
 // Cancel stops the elector with cause. Core.CancelCalls calls it.
@@ -74,30 +92,43 @@ func (p *electorPoll) scheduleNext(delay time.Duration) {
 	heap.Push(&p.core.delayed, &p.call)
 }
 
-func (p *electorPoll) buildRequest() *meridianv1.Request {
+func (p *electorPoll) buildDeclaration() *meridianv1.Request {
 	e := p.elector
-	p.nextPollAt, p.hasSentLeaving = clock.Never, e.state != electorActive
 	poll := &meridianv1.ElectionSetPoll{
 		MemberId: p.memberID, Label: e.session.label, Weight: e.Weight, Priority: e.Priority, InPreferredRegion: e.IsInPreferredRegion,
-		ElectionsDigest: p.digest, LeaderCount: e.workCount, Leaving: p.hasSentLeaving, AssignmentVersion: p.assignment.GetVersion(),
+		ElectionsDigest: p.digest, LeaderCount: e.workCount, Leaving: e.state != electorActive, AssignmentVersion: p.assignment.GetVersion(),
 	}
+	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Namespace: e.Namespace, Name: e.SetName, ElectionSet: poll}
+}
+
+func (p *electorPoll) buildRequest() *meridianv1.Request {
+	e, request := p.elector, p.buildDeclaration()
+	poll := request.ElectionSet
 	if p.unknownDigestCount >= 2 {
 		poll.Elections = e.Elections
 	}
 	if index, found := e.session.findAttachment(e.Namespace); found {
 		poll.SessionId = e.session.attachments[index].id
 	}
-	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Namespace: e.Namespace, Name: e.SetName, ElectionSet: poll}
+	if !p.omitsDeclined {
+		poll.DeclinedIndexes = e.listDeclinedIndexes()
+	}
+	p.nextPollAt, p.hasSentLeaving, p.hasSentDeclined = clock.Never, poll.Leaving, len(poll.DeclinedIndexes) > 0
+	return request
 }
 
 func (p *electorPoll) handleResponse(response *meridianv1.Response) {
-	e, reply := p.elector, response.ElectionSet
-	switch err := GetResponseError(response); {
-	case err != nil && !p.hasJoined:
+	e, reply, err := p.elector, response.ElectionSet, GetResponseError(response)
+	p.omitsDeclined = p.hasSentDeclined && errors.Is(err, ErrInvalidArgument)
+	switch {
+	case p.omitsDeclined:
+		p.scheduleNext(0)
+	case err != nil && (!p.hasJoined || !errors.Is(err, ErrFailedPrecondition)):
 		p.finish(err)
 	case p.hasSentLeaving && e.workCount == 0:
 		e.Stop(nil)
-	case err != nil: // The elector's grants do not depend on the planner, so they continue.
+	case err != nil: // The planner is at a limit. The elector's grants do not depend on it, so they continue.
+		p.reportDeclaration(err)
 		p.scheduleNext(rejectedPollDelay)
 	case reply.GetNeedsElections():
 		delay := time.Duration(0)
@@ -107,6 +138,7 @@ func (p *electorPoll) handleResponse(response *meridianv1.Response) {
 		p.scheduleNext(delay)
 	default:
 		p.hasJoined, p.unknownDigestCount = true, 0
+		p.reportDeclaration(nil)
 		if reply.GetAssignment() != nil {
 			p.assignment = reply.Assignment
 		}

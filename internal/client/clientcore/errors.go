@@ -22,6 +22,7 @@ var (
 	ErrPermissionDenied   = errors.New("permission denied")
 	ErrFailedPrecondition = errors.New("failed precondition")
 	ErrClosed             = errors.New("session or client is closed")
+	ErrShutdownTimeout    = errors.New("shutdown timed out")
 )
 
 var (
@@ -31,6 +32,7 @@ var (
 	errSessionExpired     = fmt.Errorf("%w: the session has expired or was revoked", ErrLockLost)
 	errIncarnationChanged = fmt.Errorf("%w: the server has a different incarnation of the session", ErrLockLost)
 	errTokenRejected      = fmt.Errorf("%w: the server rejected the grant's token", ErrLockLost)
+	errGrantRevoked       = fmt.Errorf("%w: an operator has revoked the grant", ErrLockLost)
 	errCloseUnanswered    = fmt.Errorf("%w: the session expired before its close was acknowledged", ErrUnavailable)
 	errRepeatedExpiry     = fmt.Errorf("%w: the namespace's owner repeatedly did not answer within the session's TTL", ErrUnavailable)
 	errTooManyCalls       = fmt.Errorf("%w: the client has reached its limit of %d unfinished calls", ErrResourceExhausted, maxUnfinishedCalls)

@@ -45,18 +45,33 @@ func (a *Acquisition) Release(successor string, done Handler) {
 				a.core.QueueCompletion(done, wrapInvalidArgument(err))
 				return
 			}
-			a.getElectionState().successor = successor
 		}
 		a.endGrant(errReleased)
-		a.setPhase(phaseReleasing)
-		a.done = done
-		a.attachment.commands.moveToBack(&a.call)
-		a.core.transmit(&a.call)
+		a.sendRelease(successor, done)
 	case phaseReleasing:
 		a.done = joinHandlers(a.done, done)
 	default:
 		a.core.QueueCompletion(done, a.releaseErr)
 	}
+}
+
+func (a *Acquisition) sendRelease(successor string, done Handler) {
+	if successor != "" {
+		a.getElectionState().successor = successor
+	}
+	a.setPhase(phaseReleasing)
+	a.done = done
+	a.attachment.commands.moveToBack(&a.call)
+	a.core.transmit(&a.call)
+}
+
+// revokeGrant ends the grant, so that no renewal extends it, and returns its last deadline.
+// The session holds the lock until sendRelease.
+func (a *Acquisition) revokeGrant() (lastDeadline clock.Instant) {
+	lastDeadline, a.releaseErr = a.Deadline(), errGrantRevoked
+	a.endGrant(errGrantRevoked)
+	a.setPhase(phaseRevoked)
+	return lastDeadline
 }
 
 func (a *Acquisition) handleReleaseResponse(response *meridianv1.Response) {

@@ -7,7 +7,7 @@ import (
 )
 
 // Query is a request that needs no session and has one response: GET,
-// VALIDATE_TOKEN, LIST, FORCE_RELEASE, PING or ADMIN.
+// VALIDATE_TOKEN, LIST, FORCE_RELEASE, GET_ELECTION_SET, MOVE_ELECTION, PING or ADMIN.
 type Query struct {
 	// Request belongs to the core until the query completes.
 	Request *meridianv1.Request
@@ -20,6 +20,7 @@ type Query struct {
 	Page         *meridianv1.ListPage
 	Admin        *meridianv1.AdminResponse
 	Capabilities []string
+	ElectionSet  *meridianv1.ElectionSetStatus
 	// ValidUntil is the instant before which a validated token cannot expire.
 	ValidUntil clock.Instant
 
@@ -45,6 +46,7 @@ func (q *Query) buildRequest() *meridianv1.Request { return q.Request }
 func (q *Query) handleResponse(response *meridianv1.Response) {
 	if response.Status == meridianv1.Status_STATUS_OK {
 		q.State, q.Page, q.Admin, q.Capabilities = response.State, response.Page, response.Admin, response.Capabilities
+		q.ElectionSet = response.ElectionSetStatus
 		q.ValidUntil = q.sentAt.Add(clock.FromMilliseconds(response.ValidityMs))
 	}
 	q.finish(GetResponseError(response))

@@ -84,7 +84,7 @@ func (c *Core) sendDueRenewals() {
 	for _, a := range c.attachments {
 		if a.renewAt <= c.now.Add(renewalWindow) {
 			a.renewAt = c.getNextRenewalTime(a)
-			if !a.isIdle() {
+			if !a.isIdle() && !a.session.isAbandoned {
 				due = append(due, a)
 			}
 		}

@@ -22,6 +22,8 @@ type Session struct {
 	// attachments is sorted by namespace. None has ended.
 	attachments []*attachment
 	isClosed    bool
+	// isAbandoned stops the renewals.
+	isAbandoned bool
 }
 
 // NewSession returns a session without attachments. ttl is rounded down to

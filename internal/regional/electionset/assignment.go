@@ -39,29 +39,14 @@ func (s *set) getInterval(now clock.Instant, isInHandover bool) time.Duration {
 }
 
 func (s *set) isPassDue(now clock.Instant) bool {
-	return now.Sub(s.createdAt) >= startDelay && now.Sub(s.plannedAt) >= s.getInterval(now, s.hasHandovers)
+	return now.Sub(s.startedAt) >= startDelay && (s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= s.getInterval(now, s.hasHandovers))
 }
 
-// runPass returns the delay before the next pass that the same identity may cause.
-func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := pass{set: s, now: now, table: table}
-	s.plannedAt = now
-	p.updateAvailability()
-	hasUnknownHolder := p.observeHolders()
-	isRecovering := hasUnknownHolder && !s.hasPlan && now.Sub(s.createdAt) < recoveryDelay
-	if !isRecovering && (s.needsPass || s.needsBalancing || s.hasHandovers) {
-		p.assignTargets()
-		p.balanceLoads()
-		p.assignStandbys()
-		s.needsPass = !p.hasBudget() || s.needsBalancing
-		// Part of a first plan would withdraw the standbys that an earlier planner has queued.
-		if s.hasPlan = s.hasPlan || p.hasBudget(); s.hasPlan {
-			p.publishAssignments()
-		}
-	}
+// getCooldown returns the delay between a pass and the next that the same identity may cause.
+func (s *set) getCooldown() time.Duration {
 	itemCount := len(s.members)
-	for _, e := range s.elections {
-		itemCount += len(e.listings)
+	for _, c := range s.catalogs {
+		itemCount += len(c.elections)
 	}
 	return time.Duration(itemCount) * cooldownPerItem
 }
@@ -73,14 +58,12 @@ func (p *pass) publishAssignments() {
 	p.hasHandovers = false
 	for _, e := range p.elections {
 		e.addCampaign(e.target)
-		// A standby that campaigned for a free election at once might win it before the target.
-		if e.isHeld || p.now.Sub(e.targetedAt) > responseTimeout {
-			e.addCampaign(e.standby)
-		}
+		p.addStandbyCampaigns(e)
 		if e.holder != e.target && !e.hasUnknownHolder() {
 			p.addHandover(e)
 		}
 	}
+	p.addRevocations()
 	var encoded []byte
 	for _, m := range p.members {
 		encoded = protocol.MarshalInto(encoded, m.nextAssignment)
@@ -96,7 +79,7 @@ func (p *pass) publishAssignments() {
 func (p *pass) requestPoll(m *member) {
 	if m.pollDueAt > p.now {
 		m.pollDueAt = p.now
-		p.table.RequestPoll(m.sender, m.key.id)
+		p.table.RequestPoll(m.sender, m.id)
 	}
 }
 
@@ -121,9 +104,9 @@ func (p *pass) addHandover(e *election) {
 	}
 	e.holder.isInHandover = true
 	successor := ""
-	if e.target != nil && e.target.polledAt > e.targetedAt && p.table.IsQueued(e.lockName, e.target.sessionID) {
+	if e.target != nil && e.target.polledAt > e.targetedAt && e.isQueued(e.target) {
 		successor = e.target.label
-	} else if e.target != nil || p.findBestCandidate(e) != nil {
+	} else if e.target != nil || p.findRecipient(e, forcedMove) != nil {
 		return
 	}
 	index, _ := e.findIndex(e.holder)

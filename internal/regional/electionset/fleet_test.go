@@ -2,6 +2,7 @@ package electionset
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,11 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const settleTime = 5 * time.Second
+const (
+	// settleTime covers a probation.
+	settleTime = 12 * time.Second
+	fleetTick  = 10 * time.Millisecond
+)
 
 // fleet is a Table, and members that follow their assignments at once.
 type fleet struct {
@@ -21,26 +26,35 @@ type fleet struct {
 	registry  Registry
 	now       clock.Instant
 	instances []*instance
-	// queues has each lock's holder, and then its waiters.
-	queues        map[string][]*instance
+	// queues has each election's holder, and then its waiters.
+	queues map[string][]*instance
+	// termCounts is also each election's token.
+	termCounts    map[string]int
 	lastID        uint64
 	handoverCount int
 	campaignCount int
 	dropsEvents   bool
+	warmUp        time.Duration
 }
 
 type instance struct {
 	poll       *meridianv1.ElectionSetPoll
+	sessionID  uint64
 	elections  []string
 	assignment *meridianv1.ElectionAssignment
-	// campaigns maps an index in elections to the name of its lock.
-	campaigns map[uint32]string
-	pollAt    clock.Instant
+	// campaigns has the end of each preparation, or clock.Never once the instance has queued.
+	campaigns     map[string]clock.Instant
+	declinedUntil map[string]clock.Instant
+	pollAt        clock.Instant
 	// A frozen instance does nothing. A stuck one polls, but its work never stops.
-	isFrozen, isStuck bool
+	isFrozen, isStuck, isNeverReady bool
+	// failsTerm may be nil.
+	failsTerm func(election string) bool
 }
 
-func newFleet(t testing.TB) *fleet { return &fleet{t: t, queues: map[string][]*instance{}} }
+func newFleet(t testing.TB) *fleet {
+	return &fleet{t: t, queues: map[string][]*instance{}, termCounts: map[string]int{}}
+}
 
 func listElections(count int) (names []string) {
 	for index := range count {
@@ -49,15 +63,16 @@ func listElections(count int) (names []string) {
 	return names
 }
 
-func (f *fleet) GetHolder(name string) uint64 {
-	if queue := f.queues[name]; len(queue) > 0 {
-		return queue[0].poll.SessionId
+func (f *fleet) ReadLock(name string, lock *Lock) {
+	election := name[len("set/"):]
+	*lock = Lock{WaiterSessionIDs: lock.WaiterSessionIDs[:0]}
+	for position, i := range f.queues[election] {
+		if position == 0 {
+			lock.SessionID, lock.Token = i.sessionID, int64(f.termCounts[election])
+		} else {
+			lock.WaiterSessionIDs = append(lock.WaiterSessionIDs, i.sessionID)
+		}
 	}
-	return 0
-}
-
-func (f *fleet) IsQueued(name string, sessionID uint64) bool {
-	return slices.IndexFunc(f.queues[name], func(i *instance) bool { return i.poll.SessionId == sessionID }) > 0
 }
 
 func (f *fleet) RequestPoll(_ Sender, memberID uint64) {
@@ -72,8 +87,8 @@ func (f *fleet) addInstances(count int, elections []string) (last *instance) {
 	digest := protocol.HashElections(elections)
 	for range count {
 		f.lastID++
-		poll := &meridianv1.ElectionSetPoll{MemberId: f.lastID, SessionId: f.lastID, Label: fmt.Sprint(f.lastID), Weight: 1, ElectionsDigest: digest}
-		last = &instance{poll: poll, elections: elections, campaigns: map[uint32]string{}}
+		poll := &meridianv1.ElectionSetPoll{MemberId: f.lastID << 40, Label: fmt.Sprint(f.lastID), Weight: 1, ElectionsDigest: digest}
+		last = &instance{poll: poll, sessionID: f.lastID, elections: elections, campaigns: map[string]clock.Instant{}, declinedUntil: map[string]clock.Instant{}}
 		f.instances = append(f.instances, last)
 	}
 	return last
@@ -81,21 +96,48 @@ func (f *fleet) addInstances(count int, elections []string) (last *instance) {
 
 // removeInstance ends the instance's session.
 func (f *fleet) removeInstance(i *instance) {
-	for index := range i.campaigns {
-		f.endCampaign(i, index)
+	for election := range i.campaigns {
+		f.endCampaign(i, election)
 	}
+	f.registry.RecordSessionEnd(f.now, "orders", i.sessionID)
 	f.instances = slices.DeleteFunc(f.instances, func(other *instance) bool { return other == i })
 }
 
-func (f *fleet) endCampaign(i *instance, index uint32) {
-	name := i.campaigns[index]
-	f.queues[name] = slices.DeleteFunc(f.queues[name], func(other *instance) bool { return other == i })
-	delete(i.campaigns, index)
+func (f *fleet) setElections(i *instance, elections []string) {
+	for election := range i.campaigns {
+		if !slices.Contains(elections, election) {
+			f.endCampaign(i, election)
+		}
+	}
+	i.poll.MemberId++
+	i.elections, i.poll.ElectionsDigest, i.assignment, i.poll.AssignmentVersion, i.pollAt = elections, protocol.HashElections(elections), nil, 0, f.now
+}
+
+func (f *fleet) isLeader(i *instance, election string) bool {
+	return len(f.queues[election]) > 0 && f.queues[election][0] == i
+}
+
+func (f *fleet) endCampaign(i *instance, election string) {
+	wasLeader := f.isLeader(i, election)
+	f.queues[election] = slices.DeleteFunc(f.queues[election], func(other *instance) bool { return other == i })
+	delete(i.campaigns, election)
+	if wasLeader && len(f.queues[election]) > 0 {
+		f.startTerm(election)
+	}
+}
+
+func (f *fleet) startTerm(election string) {
+	leader := f.queues[election][0]
+	f.termCounts[election]++
+	if leader.pollAt = min(leader.pollAt, f.now.Add(busyInterval)); leader.failsTerm != nil && leader.failsTerm(election) {
+		leader.declinedUntil[election] = f.now.Add(time.Second)
+		f.endCampaign(leader, election)
+	}
 }
 
 func (f *fleet) runFor(duration time.Duration) {
-	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(10 * time.Millisecond) {
-		f.registry.RemoveSilentMembers(f.now)
+	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(fleetTick) {
+		f.registry.Tick(f.now, func(string) Table { return f })
 		for _, i := range f.instances {
 			if !i.isFrozen && i.pollAt <= f.now {
 				reply, err := f.sendPoll("set", i)
@@ -108,6 +150,14 @@ func (f *fleet) runFor(duration time.Duration) {
 
 func (f *fleet) sendPoll(setName string, i *instance) (*meridianv1.ElectionSetReply, error) {
 	request := &meridianv1.Request{Namespace: "orders", Name: setName, ElectionSet: i.poll.CloneVT()}
+	if request.ElectionSet.LeaderCount = uint32(f.countLeaderships(i)); len(i.campaigns) > 0 {
+		request.ElectionSet.SessionId = i.sessionID
+	}
+	for _, election := range slices.Sorted(maps.Keys(i.declinedUntil)) {
+		if index, found := slices.BinarySearch(i.elections, election); found {
+			request.ElectionSet.DeclinedIndexes = append(request.ElectionSet.DeclinedIndexes, uint32(index))
+		}
+	}
 	reply, err := f.registry.AnswerPoll(f.now, f, Sender{}, request)
 	if !reply.GetNeedsElections() {
 		return reply, err
@@ -120,36 +170,46 @@ func (f *fleet) followReply(i *instance, reply *meridianv1.ElectionSetReply) {
 	if i.pollAt = f.now.Add(clock.FromMilliseconds(reply.PollAfterMs)); reply.Assignment != nil {
 		i.assignment, i.poll.AssignmentVersion = reply.Assignment, reply.Assignment.Version
 	}
-	isAssigned := map[uint32]bool{}
+	maps.DeleteFunc(i.declinedUntil, func(_ string, until clock.Instant) bool { return until <= f.now })
+	isAssigned := map[string]bool{}
 	for _, index := range i.assignment.GetCampaignIndexes() {
-		if isAssigned[index] = true; i.campaigns[index] == "" {
-			name := protocol.JoinElectionName("set", i.elections[index])
-			i.campaigns[index], f.queues[name] = name, append(f.queues[name], i)
-			f.campaignCount++
+		if election := i.elections[index]; i.declinedUntil[election] == 0 && !i.poll.Leaving {
+			isAssigned[election] = true
+			f.advanceCampaign(i, election)
 		}
 	}
-	for index, name := range i.campaigns {
-		if !isAssigned[index] && f.queues[name][0] != i {
-			f.endCampaign(i, index)
+	for election := range i.campaigns {
+		if !isAssigned[election] && !f.isLeader(i, election) {
+			f.endCampaign(i, election)
 		}
 	}
 	for _, handover := range i.assignment.GetHandovers() {
-		if queue := f.queues[i.campaigns[handover.Index]]; len(queue) > 0 && queue[0] == i && !i.isStuck {
+		if election := i.elections[handover.Index]; f.isLeader(i, election) && !i.isStuck {
+			queue := f.queues[election]
 			if position := slices.IndexFunc(queue, func(waiter *instance) bool { return waiter.poll.Label == handover.Successor }); position > 0 {
-				queue[0], queue[position] = queue[position], queue[0]
+				queue[1], queue[position] = queue[position], queue[1]
 			}
-			f.endCampaign(i, handover.Index)
+			f.endCampaign(i, election)
 			f.handoverCount++
 		}
 	}
-	i.poll.LeaderCount = uint32(f.countLeaderships(i))
+}
+
+func (f *fleet) advanceCampaign(i *instance, election string) {
+	if i.campaigns[election] == 0 {
+		i.campaigns[election] = f.now.Add(f.warmUp)
+		f.campaignCount++
+	}
+	if i.campaigns[election] <= f.now && !i.isNeverReady {
+		if i.campaigns[election], f.queues[election] = clock.Never, append(f.queues[election], i); f.isLeader(i, election) {
+			f.startTerm(election)
+		}
+	}
 }
 
 func (f *fleet) countLeaderships(i *instance) (count int) {
-	for _, name := range i.campaigns {
-		if f.queues[name][0] == i {
-			count++
-		}
+	for election := range i.campaigns {
+		count += countIf(f.isLeader(i, election))
 	}
 	return count
 }
@@ -166,6 +226,29 @@ func (f *fleet) countHandovers() int {
 	f.handoverCount = 0
 	f.runFor(settleTime)
 	return f.handoverCount
+}
+
+// countNewTerms returns the terms that start during run, for each election that has any.
+func (f *fleet) countNewTerms(run func()) (counts map[string]int, total int) {
+	before, counts := maps.Clone(f.termCounts), map[string]int{}
+	run()
+	for election, count := range f.termCounts {
+		if count -= before[election]; count > 0 {
+			counts[election], total = count, total+count
+		}
+	}
+	return counts, total
+}
+
+func (f *fleet) countQueuesShorterThan(length int) (count int) {
+	for _, queue := range f.queues {
+		count += countIf(len(queue) < length)
+	}
+	return count
+}
+
+func (f *fleet) getStatus() *meridianv1.ElectionSetStatus {
+	return f.registry.DescribeSet(f.now, "orders", "set")
 }
 
 func startFleet(t testing.TB, instanceCount, electionCount int) (*fleet, []string) {

@@ -8,7 +8,9 @@
 package electionset
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,22 +22,31 @@ import (
 const (
 	maxMembersPerSet   = 1024
 	maxElectionsPerSet = 1 << 16
-	// The memory of one identity's declarations, and of all, is bounded. A member counts
-	// as memberSize bytes, and an election of a catalog as electionSize plus its name.
-	maxIdentitySize = 128 << 20
-	maxRegistrySize = 512 << 20
+	// The memory of one identity's declarations, and of all, is bounded. A member or a catalog
+	// counts as memberSize bytes, and an election of a catalog as electionSize plus its name.
+	maxIdentitySize = 256 << 20
+	maxRegistrySize = 1 << 30
 	memberSize      = 2048
-	electionSize    = 160
+	electionSize    = 320
 	// sweepInterval is the time between searches for members that have stopped polling.
 	sweepInterval = 250 * time.Millisecond
+	// maxCooldownDebt is how far ahead of its cooldowns an identity's passes may run.
+	maxCooldownDebt = 5 * time.Millisecond
 )
+
+// Lock is the state of an election's lock.
+type Lock struct {
+	// SessionID and Token are 0 if the lock is free.
+	SessionID uint64
+	Token     int64
+	// WaiterSessionIDs has the first waiters that a release could name as its successor.
+	WaiterSessionIDs []uint64
+}
 
 // Table is the planner's access to one namespace. It cannot change a lock.
 type Table interface {
-	// GetHolder returns 0 if the lock is free.
-	GetHolder(name string) (sessionID uint64)
-	// IsQueued reports whether a release of the lock could name the session as its successor.
-	IsQueued(name string, sessionID uint64) bool
+	// ReadLock overwrites lock, and reuses its slice.
+	ReadLock(name string, lock *Lock)
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
 }
@@ -49,75 +60,97 @@ type Sender struct {
 
 type setKey struct{ namespace, name string }
 
+type sessionKey struct {
+	namespace string
+	id        uint64
+}
+
 // account is one identity's use of the leader's memory and time.
 type account struct {
 	size int
-	// nextPassAt is when the identity's polls may next cause a planning pass.
+	// nextPassAt is when the cooldowns of the identity's planning passes end.
 	nextPassAt clock.Instant
 }
 
 // Registry holds the election sets of one leader. The zero value is empty.
 type Registry struct {
-	sets        map[setKey]*set
-	accounts    map[protocol.IdentityID]account
-	size        int
-	nextSweepAt clock.Instant
+	// sets is in the order of creation, so that no output depends on the order of a map.
+	sets             []*set
+	setsByKey        map[setKey]*set
+	membersBySession map[sessionKey]*member
+	accounts         map[protocol.IdentityID]account
+	size             int
+	// startedAt is the time of the first tick.
+	startedAt, nextSweepAt clock.Instant
+	// hasUrgentSet is true if set.isUrgent is for any set.
+	hasUrgentSet bool
 }
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
-// fails only if a new member would exceed a limit.
+// fails only if a new member or a new list of elections would exceed a limit.
 func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, request *meridianv1.Request) (*meridianv1.ElectionSetReply, error) {
-	poll, s := request.ElectionSet, r.sets[setKey{request.Namespace, request.Name}]
+	poll, s := request.ElectionSet, r.setsByKey[setKey{request.Namespace, request.Name}]
 	if s == nil {
-		s = newSet(setKey{strings.Clone(request.Namespace), strings.Clone(request.Name)}, now)
+		s = newSet(setKey{strings.Clone(request.Namespace), strings.Clone(request.Name)}, r.addSize)
 	}
-	key := memberKey{sender.Identity, poll.GetMemberId()}
-	if s.membersByKey[key] == nil {
-		if s.findCatalog(poll.GetElectionsDigest()) == nil && len(poll.GetElections()) == 0 {
-			return &meridianv1.ElectionSetReply{NeedsElections: true}, nil
-		}
-		if err := r.addMember(s, key, poll); err != nil {
+	m := s.findMember(instanceKey{sender.Identity, poll.Label}, poll.MemberId)
+	switch {
+	case m != nil && poll.MemberId < m.id: // A delayed poll must not restore an earlier list.
+		return &meridianv1.ElectionSetReply{PollAfterMs: clock.ToMilliseconds(idleInterval)}, nil
+	case m != nil && poll.MemberId == m.id:
+	case s.findCatalog(poll.ElectionsDigest) == nil && len(poll.Elections) == 0 && string(poll.ElectionsDigest) != emptyListDigest:
+		return &meridianv1.ElectionSetReply{NeedsElections: true}, nil
+	default:
+		var err error
+		if m, err = r.registerMember(s, m, now, sender.Identity, poll); err != nil {
 			return nil, err
 		}
 	}
-	m := s.membersByKey[key]
-	s.recordPoll(m, now, sender, poll)
-	if usage := r.accounts[key.identity]; now >= usage.nextPassAt && s.isPassDue(now) {
-		usage.nextPassAt = now.Add(s.runPass(now, table))
-		r.accounts[key.identity] = usage
+	if poll.SessionId != m.sessionID {
+		r.unindexSession(m)
+		r.indexSession(m, poll.SessionId)
 	}
+	m.recordPoll(now, sender, poll)
+	r.runPassIfDue(s, now, table, sender.Identity)
 	return s.buildReply(m, now, poll.AssignmentVersion), nil
 }
 
-func (r *Registry) addMember(s *set, key memberKey, poll *meridianv1.ElectionSetPoll) error {
-	shared, catalogSize, electionCount := s.findCatalog(poll.ElectionsDigest), 0, len(s.elections)
+// registerMember gives m the list of poll. If m is nil, it adds a member.
+func (r *Registry) registerMember(s *set, m *member, now clock.Instant, identity protocol.IdentityID, poll *meridianv1.ElectionSetPoll) (*member, error) {
+	shared, size, electionCount, memberCount := s.findCatalog(poll.ElectionsDigest), 0, len(s.elections), len(s.members)
 	if shared == nil {
+		size = s.getCatalogSize(poll.Elections)
 		for _, name := range poll.Elections {
-			catalogSize += electionSize + len(s.key.name) + len(name)
 			if s.electionsByName[name] == nil {
 				electionCount++
 			}
 		}
 	}
-	switch size := memberSize + catalogSize; {
-	case len(s.members) == maxMembersPerSet || electionCount > maxElectionsPerSet:
-		return fmt.Errorf("election set %q would have %d members (limit %d) and %d elections (limit %d)",
-			s.key.name, len(s.members)+1, maxMembersPerSet, electionCount, maxElectionsPerSet)
-	case r.accounts[key.identity].size+size > maxIdentitySize || r.size+size > maxRegistrySize:
-		return fmt.Errorf("election sets would use %d bytes for this identity (limit %d) and %d in this group (limit %d)",
-			r.accounts[key.identity].size+size, maxIdentitySize, r.size+size, maxRegistrySize)
+	if m == nil {
+		size, memberCount = size+memberSize, memberCount+1
 	}
-	if r.sets == nil {
-		r.sets, r.accounts = map[setKey]*set{}, map[protocol.IdentityID]account{}
+	switch {
+	case memberCount > maxMembersPerSet || electionCount > maxElectionsPerSet:
+		return nil, fmt.Errorf("election set %q would have %d members (limit %d) and %d elections (limit %d)",
+			s.key.name, memberCount, maxMembersPerSet, electionCount, maxElectionsPerSet)
+	case r.accounts[identity].size+size > maxIdentitySize || r.size+size > maxRegistrySize:
+		return nil, fmt.Errorf("election sets would use %d bytes for this identity (limit %d) and %d in this group (limit %d)",
+			r.accounts[identity].size+size, maxIdentitySize, r.size+size, maxRegistrySize)
+	}
+	if r.setsByKey == nil {
+		r.setsByKey, r.membersBySession, r.accounts = map[setKey]*set{}, map[sessionKey]*member{}, map[protocol.IdentityID]account{}
+	}
+	if r.setsByKey[s.key] == nil {
+		r.sets, r.setsByKey[s.key] = append(r.sets, s), s
 	}
 	if shared == nil {
-		shared = &catalog{digest: string(poll.ElectionsDigest), owner: key.identity, size: catalogSize}
-		s.addCatalog(shared, poll.Elections)
+		shared = s.addCatalog(identity, poll)
 	}
-	r.sets[s.key] = s
-	r.addSize(key.identity, memberSize+catalogSize)
-	s.addMember(key, shared, poll)
-	return nil
+	if m == nil {
+		return s.addMember(now, identity, shared, poll), nil
+	}
+	m.changeCatalog(shared, poll.MemberId)
+	return m, nil
 }
 
 func (r *Registry) addSize(identity protocol.IdentityID, size int) {
@@ -129,17 +162,66 @@ func (r *Registry) addSize(identity protocol.IdentityID, size int) {
 	}
 }
 
-// RemoveSilentMembers forgets the members that have stopped polling. The leader calls
-// it on every tick. Its effect does not depend on the order of the map.
-func (r *Registry) RemoveSilentMembers(now clock.Instant) {
-	if now < r.nextSweepAt {
+func (r *Registry) indexSession(m *member, sessionID uint64) {
+	if sessionID != 0 {
+		r.membersBySession[sessionKey{m.set.key.namespace, sessionID}] = m
+	}
+}
+
+func (r *Registry) unindexSession(m *member) {
+	if key := (sessionKey{m.set.key.namespace, m.sessionID}); r.membersBySession[key] == m {
+		delete(r.membersBySession, key)
+	}
+}
+
+// RecordSessionEnd follows the close or expiry of any session. If it is a member's, the
+// next tick replaces that member, with no timeout.
+func (r *Registry) RecordSessionEnd(now clock.Instant, namespace string, sessionID uint64) {
+	if m := r.membersBySession[sessionKey{namespace, sessionID}]; m != nil {
+		m.recordEnd(now)
+		r.hasUrgentSet = true
+	}
+}
+
+func (r *Registry) runPassIfDue(s *set, now clock.Instant, table Table, identity protocol.IdentityID) {
+	if nextPassAt := max(r.accounts[identity].nextPassAt, now); nextPassAt.Sub(now) <= maxCooldownDebt && s.isPassDue(now) {
+		r.accounts[identity] = account{r.accounts[identity].size, nextPassAt.Add(s.getCooldown())}
+		s.runPass(now, table)
+	}
+}
+
+// Tick forgets the members that have stopped polling, and runs the passes that no poll has
+// run. findTable returns nil for a namespace that the group no longer has.
+func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Table) {
+	r.startedAt = cmp.Or(r.startedAt, now)
+	isSweepDue := now >= r.nextSweepAt
+	if isSweepDue {
+		r.nextSweepAt = now.Add(sweepInterval)
+	} else if !r.hasUrgentSet {
 		return
 	}
-	r.nextSweepAt = now.Add(sweepInterval)
-	for key, s := range r.sets {
-		s.removeSilentMembers(now, func(identity protocol.IdentityID, size int) { r.addSize(identity, -size) })
-		if len(s.members) == 0 {
-			delete(r.sets, key)
+	r.hasUrgentSet = false
+	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
+		if !isSweepDue && !s.isUrgent {
+			return false
 		}
+		r.removeMembers(s, s.listSilentMembers(now), now)
+		table := findTable(s.key.namespace)
+		if table == nil || len(s.members) == 0 && now >= s.retainedUntil {
+			r.removeMembers(s, slices.Clone(s.members), now)
+			s.removeUnusedCatalogs()
+			delete(r.setsByKey, s.key)
+			return true
+		}
+		r.runPassIfDue(s, now, table, s.catalogs[0].owner)
+		r.hasUrgentSet = r.hasUrgentSet || s.isUrgent
+		return false
+	})
+}
+
+func (r *Registry) removeMembers(s *set, members []*member, now clock.Instant) {
+	for _, m := range members {
+		r.unindexSession(m)
+		s.removeMember(m, now)
 	}
 }

@@ -17,204 +17,125 @@ const (
 	removalTimeout  = 2 * time.Second
 	// maxGracePeriod bounds the extension of both while most members are late.
 	maxGracePeriod = 4 * time.Second
+	// failedSetRetention is how long operators still see a set whose last member did not leave.
+	failedSetRetention = 15 * time.Minute
+	// maxListChanges is the largest difference between two IDs of one member.
+	maxListChanges = 1 << 32
 )
-
-type memberKey struct {
-	identity protocol.IdentityID
-	id       uint64
-}
-
-// member is one elector.
-type member struct {
-	key     memberKey
-	label   string
-	weight  int64
-	rank    int64
-	catalog *catalog
-	// joinNumber counts the set's joins up to this member's.
-	joinNumber uint64
-
-	// From the latest poll.
-	sender              Sender
-	sessionID           uint64
-	leaderCount         uint32
-	isLeaving           bool
-	polledAt, pollDueAt clock.Instant
-	// pollDelay is how late that poll was.
-	pollDelay time.Duration
-
-	// isAvailable says that the current pass may give the member more elections.
-	isAvailable bool
-	// load counts the elections whose target is this member.
-	load int64
-
-	assignment, nextAssignment *meridianv1.ElectionAssignment
-	// isInHandover says that an election is on its way to or from this member.
-	isInHandover bool
-	// resendAt is when a reply may next carry the assignment.
-	resendAt clock.Instant
-}
-
-// catalog is a list of elections, shared by all members that declare it. So the
-// candidacies of M like members for E elections take O(M+E) memory.
-type catalog struct {
-	digest string
-	// size is charged to owner.
-	owner protocol.IdentityID
-	size  int
-	// members is in the order of joinNumber.
-	members []*member
-	// topRank is the highest rank of an available member.
-	topRank int64
-	// best caches findBestMember if isBestKnown.
-	best        *member
-	isBestKnown bool
-}
-
-// listing is the occurrence of an election in a catalog.
-type listing struct {
-	catalog *catalog
-	index   uint32
-}
-
-// election has at most two campaigns besides its holder's, however many candidates it has.
-type election struct {
-	name, lockName string
-	nameHash       uint64
-	listings       []listing
-	// holder is nil if the lock is free, or held by a session of no known member.
-	isHeld bool
-	holder *member
-	// target is the member that should lead.
-	target     *member
-	targetedAt clock.Instant
-	// standby stays queued, so that a crash needs no planner. It is the best of the
-	// members whose joinNumber is at most standbyJoinNumber.
-	standby           *member
-	standbyJoinNumber uint64
-}
-
-// findIndex returns the index of e in the catalog of m.
-func (e *election) findIndex(m *member) (index uint32, isCandidate bool) {
-	for _, l := range e.listings {
-		if l.catalog == m.catalog {
-			return l.index, true
-		}
-	}
-	return 0, false
-}
 
 // set keeps slices beside its maps, so that a plan does not depend on the order of a map.
 type set struct {
-	key             setKey
-	members         []*member
-	membersByKey    map[memberKey]*member
-	joinCount       uint64
+	key setKey
+	// addSize charges memory to an identity, or refunds it.
+	addSize           func(identity protocol.IdentityID, size int)
+	members           []*member
+	membersByInstance map[instanceKey][]*member
+	histories         map[instanceKey]failureHistory
+	// catalogs is never empty in a registered set.
 	catalogs        []*catalog
 	elections       []*election
 	electionsByName map[string]*election
+	revocations     []revocation
+	// joinCount and standbyVersion are the sources of the members' joinNumber and standbyVersion.
+	joinCount, standbyVersion       uint64
+	leaderChangeTotal, failureTotal uint64
+	electionCounts
 
-	createdAt, plannedAt clock.Instant
+	// startedAt is when the set last got a member while it had none.
+	startedAt, plannedAt, retainedUntil clock.Instant
 	// changedAt is when a target or an assignment last changed.
 	changedAt clock.Instant
-	// needsPass is set by a change of a member or a holder, and needsBalancing by a change
-	// of a load or of the available members.
-	needsPass, needsBalancing bool
-	hasPlan, hasHandovers     bool
+	// nextTimeoutAt is when the plan may change without any input.
+	nextTimeoutAt clock.Instant
+	// needsPass is set by a change of a member or a lock, and isUrgent by a member's end.
+	needsPass, isUrgent bool
+	// needsBalancing is set by a change of a load. Unless mayMoveAll is set too, only the
+	// elections whose candidates have just changed may move, so a new list disturbs no other.
+	needsBalancing, mayMoveAll bool
+	hasPlan, hasHandovers      bool
 }
 
-func newSet(key setKey, now clock.Instant) *set {
-	return &set{key: key, createdAt: now, membersByKey: map[memberKey]*member{}, electionsByName: map[string]*election{}}
+func newSet(key setKey, addSize func(protocol.IdentityID, int)) *set {
+	return &set{
+		key: key, addSize: addSize,
+		membersByInstance: map[instanceKey][]*member{}, histories: map[instanceKey]failureHistory{}, electionsByName: map[string]*election{},
+	}
 }
 
-func (s *set) findCatalog(digest []byte) *catalog {
-	for _, c := range s.catalogs {
-		if c.digest == string(digest) {
-			return c
+func (s *set) requestFullBalancing() { s.needsBalancing, s.mayMoveAll = true, true }
+
+// findMember returns the member that has or had memberID, or will have it after changes of its list.
+func (s *set) findMember(instance instanceKey, memberID uint64) *member {
+	for _, m := range s.membersByInstance[instance] {
+		if max(m.id, memberID)-min(m.id, memberID) < maxListChanges {
+			return m
 		}
 	}
 	return nil
 }
 
-func (s *set) addCatalog(c *catalog, names []string) {
-	s.catalogs = append(s.catalogs, c)
-	for index, name := range names {
-		e := s.electionsByName[name]
-		if e == nil {
-			lockName := protocol.JoinElectionName(s.key.name, name)
-			e = &election{lockName: lockName, name: lockName[len(lockName)-len(name):], nameHash: hashBytes([]byte(name))}
-			s.elections, s.electionsByName[e.name] = append(s.elections, e), e
-		}
-		e.listings = append(e.listings, listing{c, uint32(index)})
+func (s *set) addMember(now clock.Instant, identity protocol.IdentityID, c *catalog, poll *meridianv1.ElectionSetPoll) *member {
+	if len(s.members) == 0 {
+		s.startedAt, s.hasPlan = now, false
 	}
-}
-
-func (s *set) addMember(key memberKey, c *catalog, poll *meridianv1.ElectionSetPoll) {
 	s.joinCount++
-	m := &member{key: key, label: strings.Clone(poll.Label), weight: int64(poll.Weight), rank: 2 * int64(poll.Priority), catalog: c, joinNumber: s.joinCount}
+	m := &member{
+		instanceKey: instanceKey{identity, strings.Clone(poll.Label)}, set: s, catalog: c, id: poll.MemberId, joinNumber: s.joinCount,
+		weight: int64(poll.Weight), rank: 2 * int64(poll.Priority), hash: hashBytes([]byte(poll.Label)) + poll.MemberId/maxListChanges,
+	}
 	if poll.InPreferredRegion {
 		m.rank++
 	}
+	// A member that already campaigns was given its share by an earlier planner.
+	if m.history = s.histories[m.instanceKey]; poll.SessionId == 0 || m.history.failureCount > 0 {
+		m.startProbation(now)
+	}
 	s.members, c.members = append(s.members, m), append(c.members, m)
-	s.membersByKey[key], s.needsPass = m, true
+	s.membersByInstance[m.instanceKey], s.needsPass = append(s.membersByInstance[m.instanceKey], m), true
+	s.addSize(identity, memberSize)
+	m.renewStandbyVersion()
+	return m
 }
 
-func (s *set) recordPoll(m *member, now clock.Instant, sender Sender, poll *meridianv1.ElectionSetPoll) {
-	hasReturned := !m.isAvailable && !m.isLeaving
-	if hasReturned || m.sessionID != poll.SessionId || m.leaderCount != poll.LeaderCount || poll.Leaving && !m.isLeaving {
-		s.needsPass = true
+func (s *set) removeMember(m *member, now clock.Instant) {
+	m.recordEnd(now)
+	m.replaceDeclined(nil, now)
+	s.members, m.catalog.members = deleteMember(s.members, m), deleteMember(m.catalog.members, m)
+	if s.membersByInstance[m.instanceKey] = deleteMember(s.membersByInstance[m.instanceKey], m); len(s.membersByInstance[m.instanceKey]) == 0 {
+		delete(s.membersByInstance, m.instanceKey)
 	}
-	// A delayed poll must not undo a departure.
-	m.sender, m.sessionID, m.leaderCount, m.isLeaving = sender, poll.SessionId, poll.LeaderCount, m.isLeaving || poll.Leaving
-	if m.pollDueAt != 0 {
-		m.pollDelay = max(now.Sub(m.pollDueAt), 0)
+	s.addSize(m.identity, -memberSize)
+	if s.needsPass, s.retainedUntil = true, now; !m.isLeaving {
+		s.retainedUntil = now.Add(failedSetRetention)
 	}
-	m.polledAt, m.pollDueAt = now, now
 }
 
-// getGracePeriod returns twice the delay that three quarters of the members have. Such a
-// delay is the leader's or the network's, and replacing members for it would add to the load.
+func deleteMember(members []*member, m *member) []*member {
+	return slices.DeleteFunc(members, func(other *member) bool { return other == m })
+}
+
+// getGracePeriod returns twice the delay that three quarters of the running members have. Such
+// a delay is the leader's or the network's, and replacing members for it would add to the load.
 func (s *set) getGracePeriod(now clock.Instant) time.Duration {
-	delays := make([]time.Duration, len(s.members))
-	for index, m := range s.members {
-		delays[index] = max(m.pollDelay, now.Sub(m.pollDueAt))
+	delays := make([]time.Duration, 0, len(s.members))
+	for _, m := range s.members {
+		if !m.hasEnded {
+			delays = append(delays, max(m.pollDelay, now.Sub(m.pollDueAt)))
+		}
+	}
+	if len(delays) == 0 {
+		return 0
 	}
 	slices.Sort(delays)
 	return min(2*delays[(len(delays)-1)/4], maxGracePeriod)
 }
 
-func (s *set) removeSilentMembers(now clock.Instant, refundSize func(protocol.IdentityID, int)) {
+func (s *set) listSilentMembers(now clock.Instant) (silent []*member) {
 	timeout := removalTimeout + s.getGracePeriod(now)
-	isSilent := func(m *member) bool { return now.Sub(m.pollDueAt) > timeout }
-	if !slices.ContainsFunc(s.members, isSilent) {
-		return
-	}
 	for _, m := range s.members {
-		if isSilent(m) {
-			// The next pass replaces a leaving target or standby.
-			m.isLeaving, m.isAvailable, s.needsPass = true, false, true
-			delete(s.membersByKey, m.key)
-			refundSize(m.key.identity, memberSize)
+		if now.Sub(m.pollDueAt) > timeout {
+			silent = append(silent, m)
 		}
 	}
-	s.members = slices.DeleteFunc(s.members, isSilent)
-	catalogCount := len(s.catalogs)
-	s.catalogs = slices.DeleteFunc(s.catalogs, func(c *catalog) bool {
-		if c.members = slices.DeleteFunc(c.members, isSilent); len(c.members) == 0 {
-			refundSize(c.owner, c.size)
-		}
-		return len(c.members) == 0
-	})
-	if len(s.catalogs) < catalogCount {
-		s.removeUnlistedElections()
-	}
-}
-
-func (s *set) removeUnlistedElections() {
-	s.elections = slices.DeleteFunc(s.elections, func(e *election) bool {
-		if e.listings = slices.DeleteFunc(e.listings, func(l listing) bool { return len(l.catalog.members) == 0 }); len(e.listings) == 0 {
-			delete(s.electionsByName, e.name)
-		}
-		return len(e.listings) == 0
-	})
+	return silent
 }

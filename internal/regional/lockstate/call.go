@@ -40,6 +40,8 @@ func (t *Table) applyRequest(c *call) {
 		if t.revokeHolder(&c.command) {
 			c.response.State = t.describeLock(c.request.Name, c.Region)
 		}
+	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
+		t.moveElection(c)
 	case meridianv1.Operation_OPERATION_DISCONNECT:
 		if index := t.findSession(c.request.SessionId); index != 0 && t.sessions.get(index).connection == c.route.Connection {
 			t.markDisconnected(index)
@@ -62,6 +64,9 @@ func (t *Table) applySessionCommand(c *call) {
 	isRenewed := t.renewPresence(index, c)
 	// isRenewed is local knowledge, so it replaces only the response.
 	t.executeCommand(&c.command, index)
+	if c.request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
+		c.electionSets.RecordSessionEnd(c.Now, t.namespace.Name, c.request.SessionId)
+	}
 	if t.sessions.get(index).waiterCount > 0 {
 		t.scheduleCheck(index, t.roundDownToScan(c.Now.Add(staleTimeout+scanInterval)))
 	}

@@ -107,6 +107,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < missedTurnVersion && record.Session != nil {
 			record.Session.MissedLockChecksum, record.Session.PromotedAcquireId = 0, 0
 		}
+		if version < grantRevocationVersion && record.Lock != nil {
+			record.Lock.Revoked = false
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -159,7 +162,8 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 	index := t.createLock(name)
 	if holder != 0 {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
-		t.editLock(index).valueSequence = encoded.ValueSequence
+		record := t.editLock(index)
+		record.valueSequence, record.isRevoked = encoded.ValueSequence, encoded.Revoked
 	}
 	if encoded.Urgent {
 		t.markUrgent(index)

@@ -5,6 +5,9 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 )
 
+// maxPlannerQueueDepth bounds the planner's scan of one queue. Its own members have at most three waiters there.
+const maxPlannerQueueDepth = 64
+
 // DropElectionSets is for a replica that no longer leads. Members declare themselves to the next leader.
 func (s *State) DropElectionSets() { s.electionSets = electionset.Registry{} }
 
@@ -17,30 +20,46 @@ func (t *Table) pollElectionSet(c *call) {
 	c.response.ElectionSet = reply
 }
 
+// SummarizeElectionSets returns the sets of each namespace. It is empty unless the replica leads.
+func (s *State) SummarizeElectionSets() map[string][]*meridianv1.ElectionSetStatus {
+	return s.electionSets.SummarizeSets()
+}
+
+func (s *State) tickElectionSets(context *Context) {
+	s.electionSets.Tick(context.Now, func(namespace string) electionset.Table {
+		if table := s.tablesByName[namespace]; table != nil {
+			return plannerView{table, context}
+		}
+		return nil
+	})
+}
+
 // plannerView implements electionset.Table.
 type plannerView struct {
 	table   *Table
 	context *Context
 }
 
-func (v plannerView) GetHolder(name string) (sessionID uint64) {
-	t := v.table
-	if index := t.findHeldLock(name, 0); index != 0 {
-		return t.sessions.get(t.locks.get(index).holder).id
+// ReadLock reports a tentative grant as held, so that the plan does not change while its waiter answers.
+func (v plannerView) ReadLock(name string, lock *electionset.Lock) {
+	t, lockIndex := v.table, v.table.findLock(name)
+	*lock = electionset.Lock{WaiterSessionIDs: lock.WaiterSessionIDs[:0]}
+	if lockIndex == 0 {
+		return
 	}
-	return 0
-}
-
-func (v plannerView) IsQueued(name string, sessionID uint64) bool {
-	t := v.table
-	if lockIndex := t.findLock(name); lockIndex != 0 {
-		for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
-			if t.sessions.get(t.waiters.get(index).session).id == sessionID {
-				return t.isEligible(index)
-			}
+	record := t.locks.get(lockIndex)
+	if record.holder != 0 && !t.sessions.get(record.holder).hasEnded {
+		lock.SessionID, lock.Token = t.sessions.get(record.holder).id, int64(record.token)
+	}
+	depth := 0
+	for index := range iterateQueue(t.waiters.pages, record.waiters) {
+		if depth++; depth > maxPlannerQueueDepth {
+			return
+		}
+		if t.isEligible(index) {
+			lock.WaiterSessionIDs = append(lock.WaiterSessionIDs, t.sessions.get(t.waiters.get(index).session).id)
 		}
 	}
-	return false
 }
 
 func (v plannerView) RequestPoll(sender electionset.Sender, memberID uint64) {

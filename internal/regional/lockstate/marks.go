@@ -55,6 +55,7 @@ func (s *State) StartLeading(now clock.Instant) *statepb.Command {
 			table.cancelExpiry(sessionSlot(index))
 			known := &table.presences[index]
 			known.isInherited, known.hasProbedWaiters, known.probeDeadline = true, false, 0
+			known.validatedAt = now
 		}
 	}
 	event := statepb.TermEvent_TERM_EVENT_STARTED

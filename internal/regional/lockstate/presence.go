@@ -23,6 +23,8 @@ type presence struct {
 	// the client's deadline. On a follower, that holds only if isMarked is set.
 	renewedAt clock.Instant
 	route     Route
+	// validatedAt is, on a leader, no earlier than the send time of any VALIDATE_TOKEN that got a validity.
+	validatedAt clock.Instant
 	// renewalIndex is the last entry that renewed the session, or 0 if a snapshot or a move covers it.
 	renewalIndex uint64
 	// isMarked is set while the session is renewed only through the log (marks.go).
@@ -73,6 +75,7 @@ func (t *Table) renewAllPresences(now clock.Instant) {
 	for i := range t.presences {
 		known := &t.presences[i]
 		known.recordRenewal(now)
+		known.validatedAt = now
 		known.isInherited = known.isInherited || known.isMarked
 	}
 }

@@ -28,6 +28,10 @@ func (t *Table) answerRead(c *call) {
 		t.listRecords(c)
 	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		t.pollElectionSet(c)
+	case meridianv1.Operation_OPERATION_GET_ELECTION_SET:
+		c.response.ElectionSetStatus = c.electionSets.DescribeSet(c.Now, request.Namespace, request.Name)
+	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
+		t.moveElection(c)
 	default:
 		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "operation %s is not a read", request.Operation)
 	}
@@ -39,7 +43,10 @@ func (t *Table) validateToken(c *call) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(t.locks.get(index).holder, c.Now)), c.leaseMilliseconds)
+	if record := t.locks.get(index); !record.isRevoked {
+		t.presences[record.holder].validatedAt = c.Now
+		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.holder, c.Now)), c.leaseMilliseconds)
+	}
 }
 
 func (t *Table) describeLock(name, region string) *meridianv1.LockState {

@@ -119,6 +119,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 			s.counters.ExpiredSessions++
 			s.mayNeedReclaim = true
 			table.endSession(index)
+			s.electionSets.RecordSessionEnd(context.Now, table.namespace.Name, table.sessions.get(index).id)
 		}, (*Table).cancelExpiry)
 	case *statepb.Command_Disconnect:
 		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectSilentSession(index, context) }, func(*Table, sessionSlot) {})

@@ -56,6 +56,8 @@ type lock struct {
 	version uint32
 	// isUrgent is set once the current grant has had a value or a waiter.
 	isUrgent bool
+	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
+	isRevoked bool
 }
 
 // waiter is the position of one acquisition in the queue of one lock.
@@ -214,6 +216,7 @@ func (t *store) clearHolder(index lockSlot) {
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
 	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false
+	record.isRevoked = false
 	t.onLockChange(index)
 }
 

@@ -63,7 +63,7 @@ func (t *Table) setScanTime(scanTime clock.Instant) {
 
 // ListTimeoutCommands returns the commands of Table.appendTimeoutCommands for all tables.
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
-	s.electionSets.RemoveSilentMembers(context.Now)
+	s.tickElectionSets(context)
 	for _, table := range s.getWorklist().scans.appendDueTables(nil, 0, context.Now) {
 		commands = table.appendTimeoutCommands(commands, context, s.version)
 	}

@@ -1053,6 +1053,8 @@ type Lock struct {
 	Urgent    bool   `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The grant's highest Request.value_sequence. From version 3.
 	ValueSequence uint64 `protobuf:"varint,20,opt,name=value_sequence,json=valueSequence,proto3" json:"value_sequence,omitempty"`
+	// An operator has revoked the grant, so it gets no further validity. From version 4.
+	Revoked       bool `protobuf:"varint,90,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1136,13 @@ func (x *Lock) GetValueSequence() uint64 {
 		return x.ValueSequence
 	}
 	return 0
+}
+
+func (x *Lock) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type Waiter struct {
@@ -1370,7 +1379,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05stale\x18< \x01(\bR\x05stale\x122\n" +
 	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\x120\n" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
-	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\xc3\x01\n" +
+	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\xdd\x01\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1380,7 +1389,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12%\n" +
-	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\"\xa9\x01\n" +
+	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\x12\x18\n" +
+	"\arevoked\x18Z \x01(\bR\arevoked\"\xa9\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

@@ -409,6 +409,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.Token = m.Token
 	r.Urgent = m.Urgent
 	r.ValueSequence = m.ValueSequence
+	r.Revoked = m.Revoked
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1185,6 +1186,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if this.ValueSequence != that.ValueSequence {
+		return false
+	}
+	if this.Revoked != that.Revoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2338,6 +2342,18 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revoked {
+		i--
+		if m.Revoked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ValueSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueSequence))
 		i--
@@ -3008,6 +3024,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.ValueSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueSequence))
+	}
+	if m.Revoked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5465,6 +5484,26 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8268,6 +8307,26 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+)
+
+// term implements clientcore.Term.
+type term struct {
+	grant    Grant
+	election string
+	prepare  func(context.Context, string) (LeadFunc, error)
+	lead     LeadFunc
+	// ctx lasts as long as the campaign.
+	ctx                   context.Context
+	endCampaign, stopWork context.CancelCauseFunc
+}
+
+func (c *Client) newTerm(ctx context.Context, config *ElectorConfig, election string) *term {
+	t := &term{grant: Grant{client: c}, election: election, prepare: config.Prepare, lead: config.Lead}
+	t.ctx, t.endCampaign = context.WithCancelCause(context.WithoutCancel(ctx))
+	return t
+}
+
+func (t *term) Acquisition() *clientcore.Acquisition { return &t.grant.acquisition }
+
+func (t *term) StartPreparation(finish func(isReady bool)) (isStarted bool) {
+	if t.prepare == nil {
+		return false
+	}
+	go func() {
+		var err error
+		t.lead, err = t.prepare(t.ctx, t.election)
+		t.grant.client.runUpdate(func() { finish(err == nil && t.lead != nil) })
+	}()
+	return true
+}
+
+func (t *term) DiscardPreparation() { t.endCampaign(nil) }
+
+func (t *term) StartWork(finish func()) {
+	t.grant.createContext(context.WithoutCancel(t.ctx))
+	var ctx context.Context
+	ctx, t.stopWork = context.WithCancelCause(t.grant.ctx)
+	go func() {
+		t.lead(ctx, t.election, &Leadership{&t.grant})
+		t.stopWork(nil)
+		t.endCampaign(nil)
+		t.grant.client.runUpdate(finish)
+	}()
+}
+
+func (t *term) StopWork() {
+	if t.grant.client.core.IsClosed() {
+		t.stopWork(ErrClosed)
+	} else {
+		t.stopWork(ErrHandover)
+	}
+}

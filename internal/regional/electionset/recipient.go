@@ -1,0 +1,118 @@
+package electionset
+
+import "cmp"
+
+// overloadShares is the load, in even shares, that other members take before a member on
+// probation gets more than its allowance. It matters when a redeploy is faster than probation.
+// untriedOverloadShares replaces it in step 0.
+const (
+	overloadShares        = 1.25
+	untriedOverloadShares = 1.5
+)
+
+type moveKind int
+
+const (
+	// forcedMove is that of an election whose leader is gone or leaving. Any candidate is better than none.
+	forcedMove moveKind = iota
+	// optionalMove takes an election from a leader that could keep it.
+	optionalMove
+	moveKindCount
+)
+
+func (p *pass) updateEvenShare() {
+	var totalWeight int64
+	for _, m := range p.members {
+		if m.isAvailable && !m.isFailing() {
+			totalWeight += m.weight
+		}
+	}
+	p.evenShare = float64(len(p.elections)) / float64(max(totalWeight, 1))
+}
+
+// chooseTarget sends an election that has moved recently to a member that has joined since.
+// A redeploy has already replaced that member, so the election does not move at its later steps.
+func (p *pass) chooseTarget(e *election) *member {
+	best := p.findRecipient(e, forcedMove)
+	if best == nil || e.moveCount == 0 || !e.isHeld || best.joinNumber > e.lastJoinNumber {
+		return best
+	}
+	newer := p.searchRecipient(e, func(m *member) bool {
+		return m.joinNumber > e.lastJoinNumber && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && (m.hasAllowance() || e.moveCount > 1)
+	})
+	return cmp.Or(newer, best)
+}
+
+// findRecipient returns nil if no candidate can take e.
+func (p *pass) findRecipient(e *election, kind moveKind) (best *member) {
+	for _, l := range e.listings {
+		best = p.chooseRecipient(best, p.findBestMember(l.catalog, kind))
+	}
+	if best == nil || e.getAvoidance(best) == 0 && e.isCandidate(best) {
+		return best
+	}
+	return p.searchRecipient(e, func(m *member) bool { return kind == forcedMove || m.hasAllowance() && e.getAvoidance(m) == 0 })
+}
+
+func (p *pass) findBestMember(c *catalog, kind moveKind) *member {
+	if !c.isBestKnown[kind] {
+		c.best[kind], c.isBestKnown[kind] = nil, true
+		p.comparisonCount += len(c.members)
+		for _, m := range c.members {
+			if m.isAvailable && (kind == forcedMove || m.hasAllowance()) {
+				c.best[kind] = p.chooseRecipient(c.best[kind], m)
+			}
+		}
+	}
+	return c.best[kind]
+}
+
+// searchRecipient compares all available candidates of e that isAcceptable accepts, without the cache.
+func (p *pass) searchRecipient(e *election, isAcceptable func(*member) bool) (best *member) {
+	for _, l := range e.listings {
+		p.comparisonCount += len(l.catalog.members)
+		for _, m := range l.catalog.members {
+			switch {
+			case !m.isAvailable || !isAcceptable(m) || !e.isCandidate(m):
+			case best == nil || e.getAvoidance(m) < e.getAvoidance(best):
+				best = m
+			case e.getAvoidance(m) == e.getAvoidance(best):
+				best = p.chooseRecipient(best, m)
+			}
+		}
+	}
+	return best
+}
+
+// chooseRecipient returns the better of two members, either of which may be nil.
+func (p *pass) chooseRecipient(best, other *member) *member {
+	if best == nil || other != nil && p.isBetterRecipient(other, best) {
+		return other
+	}
+	return best
+}
+
+func (p *pass) isBetterRecipient(m, other *member) bool {
+	switch {
+	case m.isLastResort() != other.isLastResort():
+		return other.isLastResort()
+	case m.rank != other.rank:
+		return m.rank > other.rank
+	}
+	return p.getNextShare(m) < p.getNextShare(other)
+}
+
+func (m *member) isLastResort() bool { return m.isFailing() && !m.hasAllowance() }
+
+// getNextShare returns the load for each unit of weight after one more election.
+func (p *pass) getNextShare(m *member) float64 {
+	share := float64(m.load+1) / float64(m.weight)
+	// The conversions prevent a fused multiply-add, whose result differs between CPUs.
+	switch {
+	case m.hasAllowance():
+		return share
+	case m.probation.step == 0:
+		return share + float64(untriedOverloadShares*p.evenShare)
+	}
+	return share + float64(overloadShares*p.evenShare)
+}

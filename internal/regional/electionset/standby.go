@@ -1,0 +1,118 @@
+package electionset
+
+// Standbys come from rendezvous hashing, so the elections of a member that crashes scatter,
+// and a new planner chooses the standbys that are already queued.
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// standbyTimeout is how long the standby of an election without a leader may prepare before
+// another is tried. The target continues, so a long preparation is not restarted.
+const standbyTimeout = 30 * time.Second
+
+// The tiers of standbys, best first.
+const (
+	provenTier = iota
+	newTier
+	failingTier
+)
+
+func (m *member) getStandbyTier() int {
+	switch {
+	case m.getProbationStep() > 1:
+		return provenTier
+	case m.isFailing():
+		return failingTier
+	}
+	return newTier
+}
+
+// renewStandbyVersion makes every election of m compare it with its standby again.
+func (m *member) renewStandbyVersion() {
+	m.set.standbyVersion++
+	m.standbyVersion, m.catalog.members = m.set.standbyVersion, append(deleteMember(m.catalog.members, m), m)
+}
+
+// assignStandbys is step 4. It compares only the members that have changed.
+func (p *pass) assignStandbys() {
+	for _, m := range p.members {
+		if tier := m.getStandbyTier(); tier != m.standbyTier {
+			m.standbyTier = tier
+			m.renewStandbyVersion()
+		}
+	}
+	for _, e := range p.elections {
+		previous := e.standby
+		if previous != nil && !e.isHeld && e.target != nil && p.now.Sub(max(e.standbyAt, e.targetedAt)) > standbyTimeout {
+			e.avoidMember(previous)
+			e.standbyAt = p.now
+		}
+		if previous != nil && (!e.isCandidate(previous) || previous == e.target) {
+			e.standby, e.standbyVersion = nil, 0
+		} else if previous != nil && previous.standbyVersion > e.standbyVersion {
+			e.standbyVersion = 0
+		}
+		if e.standbyVersion != p.standbyVersion && p.hasBudget() {
+			p.compareStandbys(e)
+		}
+		if e.standby != previous {
+			e.standbyAt = p.now
+		}
+	}
+}
+
+func (p *pass) compareStandbys(e *election) {
+	// A new standby is not replaced for its tier. Otherwise the first of many new members to
+	// become proven would prepare every election.
+	sufficientTier := provenTier
+	if e.standby != nil && e.standby.standbyTier == newTier {
+		sufficientTier = newTier
+	}
+	for _, l := range e.listings {
+		for _, m := range slices.Backward(l.catalog.members) {
+			if m.standbyVersion <= e.standbyVersion {
+				break
+			}
+			p.comparisonCount++
+			if m != e.target && e.isBetterStandby(m, sufficientTier) && e.isCandidate(m) {
+				e.standby = m
+			}
+		}
+	}
+	e.standbyVersion = p.standbyVersion
+}
+
+func (e *election) isBetterStandby(m *member, sufficientTier int) bool {
+	switch current := e.standby; {
+	case current == nil:
+		return true
+	case e.getAvoidance(m) != e.getAvoidance(current):
+		return e.getAvoidance(m) < e.getAvoidance(current)
+	case max(m.standbyTier, sufficientTier) != max(current.standbyTier, sufficientTier):
+		return m.standbyTier < current.standbyTier
+	case m.rank != current.rank:
+		return m.rank > current.rank
+	}
+	return e.hashMember(m) > e.hashMember(e.standby)
+}
+
+func (e *election) hashMember(m *member) uint64 { return rand.NewPCG(e.nameHash, m.hash).Uint64() }
+
+func (p *pass) addStandbyCampaigns(e *election) {
+	// A standby that campaigned for a free election at once might win it before the target.
+	// For an election in backoff it would start the next term with no delay.
+	if e.isFailingRepeatedly() || !e.isHeld && !p.checkTimeout(e.targetedAt.Add(responseTimeout)) {
+		return
+	}
+	e.addCampaign(e.standby)
+	if e.isQueued(e.standby) {
+		return
+	}
+	// The previous standby stays until its replacement is prepared.
+	if index := slices.IndexFunc(e.waiters, func(m *member) bool { return m != e.target && e.isCandidate(m) }); index >= 0 {
+		e.addCampaign(e.waiters[index])
+	}
+}

@@ -1,0 +1,103 @@
+package electionset
+
+import (
+	"cmp"
+	"slices"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// These keep a status within one frame, and bound the number of metric series.
+const (
+	maxListedSets       = 256
+	maxListedLeaderless = 100
+)
+
+// SummarizeSets returns the sets of each namespace in the order of their names.
+func (r *Registry) SummarizeSets() map[string][]*meridianv1.ElectionSetStatus {
+	sets := slices.SortedStableFunc(slices.Values(r.sets), func(a, b *set) int { return cmp.Compare(b.leaderlessCount, a.leaderlessCount) })
+	sets = sets[:min(len(sets), maxListedSets)]
+	slices.SortFunc(sets, func(a, b *set) int { return cmp.Compare(a.key.name, b.key.name) })
+	summaries := map[string][]*meridianv1.ElectionSetStatus{}
+	for _, s := range sets {
+		summaries[s.key.namespace] = append(summaries[s.key.namespace], s.buildSummary())
+	}
+	return summaries
+}
+
+// DescribeSet returns nil if the set is unknown.
+func (r *Registry) DescribeSet(now clock.Instant, namespace, name string) *meridianv1.ElectionSetStatus {
+	s := r.setsByKey[setKey{namespace, name}]
+	if s == nil {
+		return nil
+	}
+	status := s.buildSummary()
+	status.LeaderlessElections = slices.Sorted(slices.Values(s.leaderlessNames))
+	for _, m := range s.members {
+		status.Members = append(status.Members, m.describe(now))
+	}
+	slices.SortStableFunc(status.Members, func(a, b *meridianv1.ElectionSetMember) int { return cmp.Compare(a.Label, b.Label) })
+	return status
+}
+
+// electionCounts is the result of the last pass, so that a status takes no scan of the elections.
+type electionCounts struct {
+	leaderlessCount, pendingHandoverCount uint32
+	leaderlessNames                       []string
+}
+
+func (s *set) countElections() {
+	s.electionCounts = electionCounts{}
+	for _, m := range s.members {
+		m.heldCount, m.queuedCount = 0, 0
+	}
+	for _, e := range s.elections {
+		if e.holder != nil {
+			e.holder.heldCount++
+			s.pendingHandoverCount += uint32(countIf(e.holder != e.target))
+		} else if !e.isHeld {
+			if s.leaderlessCount++; s.leaderlessCount <= maxListedLeaderless {
+				s.leaderlessNames = append(s.leaderlessNames, e.name)
+			}
+		}
+		for _, m := range e.waiters {
+			m.queuedCount++
+		}
+	}
+}
+
+func (s *set) buildSummary() *meridianv1.ElectionSetStatus {
+	status := &meridianv1.ElectionSetStatus{
+		Name: s.key.name, ElectionCount: uint32(len(s.elections)), LeaderlessCount: s.leaderlessCount,
+		PendingHandoverCount: s.pendingHandoverCount, LeaderChangeTotal: s.leaderChangeTotal, FailureTotal: s.failureTotal,
+	}
+	for _, m := range s.members {
+		if !m.hasEnded {
+			status.MemberCount++
+			status.FailingMemberCount += uint32(countIf(m.isFailing()))
+		}
+	}
+	return status
+}
+
+func (m *member) describe(now clock.Instant) *meridianv1.ElectionSetMember {
+	described := &meridianv1.ElectionSetMember{
+		Label: m.label, Weight: uint32(m.weight), Priority: int32(m.rank >> 1), ElectionCount: uint32(len(m.catalog.elections)),
+		LeaderCount: m.heldCount, StandbyCount: m.queuedCount, FailureCount: uint32(m.history.failureCount),
+	}
+	switch {
+	case m.isLeaving:
+		described.State = meridianv1.ElectionSetMemberState_ELECTION_SET_MEMBER_STATE_LEAVING
+	case m.hasEnded || now.Sub(m.pollDueAt) > responseTimeout:
+		described.State = meridianv1.ElectionSetMemberState_ELECTION_SET_MEMBER_STATE_UNRESPONSIVE
+	case m.probation == nil:
+		described.State = meridianv1.ElectionSetMemberState_ELECTION_SET_MEMBER_STATE_ACTIVE
+	case m.isFailing() && m.probation.step == 0:
+		described.State = meridianv1.ElectionSetMemberState_ELECTION_SET_MEMBER_STATE_BACKOFF
+		described.BackoffRemainingMs = clock.ToMilliseconds(max(m.getStepEnd().Sub(now), 0))
+	default:
+		described.State = meridianv1.ElectionSetMemberState_ELECTION_SET_MEMBER_STATE_PROBATION
+	}
+	return described
+}

@@ -1,0 +1,61 @@
+package lockstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// pollFor polls as the member whose session is 1, and returns its revoked tokens.
+func (f *fixture) pollFor(duration time.Duration) (revokedTokens []int64) {
+	const interval = 250 * time.Millisecond
+	elections := []string{"a"}
+	poll := &meridianv1.ElectionSetPoll{MemberId: 1, SessionId: 1, Label: getSessionLabel(1), Weight: 1, Elections: elections, ElectionsDigest: protocol.HashElections(elections)}
+	for range duration / interval {
+		f.context.Now = f.context.Now.Add(interval)
+		reply := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Name: "set", ElectionSet: poll}).ElectionSet
+		revokedTokens = reply.Assignment.GetRevokedTokens()
+	}
+	return revokedTokens
+}
+
+func (f *fixture) revokeElection(token int64, successor string) meridianv1.Status {
+	move := &meridianv1.ElectionMove{Election: "a", Successor: successor, Revoke: true}
+	return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Name: "set", Token: token, ElectionMove: move}).Status
+}
+
+func (f *fixture) validateElection(token int64) (validityMs uint32) {
+	f.answerProbe(1)
+	return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_VALIDATE_TOKEN, Name: "set/a", Token: token}).ValidityMs
+}
+
+func TestRevocationOutlastsEveryValidation(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		f := newFixture(t)
+		token := f.acquire(1, "set/a").Token
+		f.pollFor(time.Second)
+		require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.revokeElection(token, "absent"))
+		require.NotZero(t, f.validateElection(token))
+		require.Equal(t, statusOK, f.revokeElection(token, ""))
+		if changesLeader {
+			follower := newFixture(t)
+			follower.catchUpWith(f)
+			f, follower.lastRequestID = follower, f.lastRequestID
+			f.apply(f.state.StartLeading(f.context.Now))
+		}
+		f.pollFor(time.Second)
+		require.Equal(t, statusOK, f.revokeElection(token, ""))
+		require.Zero(t, f.validateElection(token))
+		require.Zero(t, f.newFollower().validateElection(token), "after a snapshot")
+		require.Empty(t, f.pollFor(testTTL))
+		require.Equal(t, []int64{token}, f.pollFor(2*time.Second))
+
+		f.releaseHolder("set/a")
+		require.NotZero(t, f.validateElection(f.acquire(1, "set/a").Token))
+		require.Equal(t, meridianv1.Status_STATUS_NOT_HELD, f.revokeElection(token, ""))
+	}
+}

@@ -1,0 +1,53 @@
+/*
+ * The revocation of one grant whose session stays alive and whose work hangs. See README.md.
+ *
+ * Two parties rely on deadlines: the work, which reads the session's from its elector, and
+ * a resource, which validates the token at the group's leader. Timers count down.
+ */
+
+#define REVOCATION_ENDS_GRANT        1
+#define REVOCATION_WAITS             2
+#define REVOCATION_ENDS_VALIDITY     3
+#define REVOCATION_OUTLASTS_VALIDITY 4
+#define REVOCATION_INHERITS_VALIDITY 5
+
+#ifndef OMIT
+#define OMIT 0
+#endif
+#ifndef TTL
+#define TTL 3
+#endif
+#define GUARD(name, condition) (OMIT == name || (condition))
+#define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
+
+/* Replicated. */
+bool is_held = true, is_revoked;
+/* The leader. A session that it renews lasts for TTL, even if the reply is lost. */
+byte session_left = TTL, validation_wait;
+bool has_planned;
+/* The elector. */
+byte deadline_left = TTL, release_wait;
+bool is_told;
+/* Messages, which stay deliverable forever. */
+bool has_sent_revocation, has_sent_release;
+/* The deadlines that were given out. */
+byte work_left, resource_left;
+
+active proctype system() {
+  do
+  :: d_step {
+       COUNT_DOWN(session_left); COUNT_DOWN(validation_wait); COUNT_DOWN(deadline_left);
+       COUNT_DOWN(release_wait); COUNT_DOWN(work_left); COUNT_DOWN(resource_left)
+     }
+  :: d_step { session_left > 0 -> session_left = TTL }
+  :: d_step { deadline_left > 0 -> session_left = TTL; deadline_left = TTL }
+  :: d_step { is_held && GUARD(REVOCATION_ENDS_GRANT, !is_told) -> work_left = deadline_left }
+  :: d_step { is_held && GUARD(REVOCATION_ENDS_VALIDITY, !is_revoked) -> resource_left = session_left; validation_wait = TTL }
+  :: d_step { is_revoked = true; has_planned = true }
+  :: d_step { has_planned = false; validation_wait = (OMIT == REVOCATION_INHERITS_VALIDITY -> 0 : TTL) } /* A new leader. */
+  :: d_step { has_planned && GUARD(REVOCATION_OUTLASTS_VALIDITY, validation_wait == 0) -> has_sent_revocation = true }
+  :: d_step { has_sent_revocation && !is_told -> is_told = true; release_wait = deadline_left }
+  :: d_step { is_told && GUARD(REVOCATION_WAITS, release_wait == 0) -> has_sent_release = true }
+  :: d_step { has_sent_release || session_left == 0 -> is_held = false; assert(work_left == 0 && resource_left == 0) }
+  od
+}
