@@ -1,5 +1,5 @@
-// Command orderbook starts Meridian, a host agent, a ledger and four matchers. It kills one
-// matcher, redeploys the others, and prints how long the books had no leader.
+// Command orderbook starts Meridian, a host agent, a ledger and four matchers. It puts one
+// matcher in a crash loop, redeploys the others, and prints how long the books had no leader.
 package main
 
 import (
@@ -25,6 +25,8 @@ const (
 	region         = "us-east"
 	matcherPackage = "github.com/cinderholt/meridian/examples/orderbook/matcher"
 	bookCount      = 24
+	loadTime       = 500 * time.Millisecond
+	crashLoopCount = 3
 	demoTimeout    = 5 * time.Minute
 )
 
@@ -48,7 +50,7 @@ func runDemo(ctx context.Context, output io.Writer) error {
 	defer stopSignals()
 	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
 	defer cancel()
-	fmt.Fprintf(output, "starting a one-region Meridian cluster, and 4 matchers for %d order books\n", bookCount)
+	fmt.Fprintf(output, "starting a one-region Meridian cluster, and 4 matchers for %d order books that each load in %s\n", bookCount, loadTime)
 	outputDirectory, err := os.MkdirTemp("", "meridian-orderbook")
 	if err != nil {
 		return err
@@ -94,43 +96,57 @@ func runDemo(ctx context.Context, output io.Writer) error {
 }
 
 func (d *demo) crashAndRedeploy(ctx context.Context) error {
-	if _, err := d.startMatchers(ctx, "a", "b", "c", "d"); err != nil {
+	if err := d.startMatchers(ctx, "a", "b", "c", "d"); err != nil {
 		return err
 	}
-	time.Sleep(time.Second) // The crash should not coincide with the first handovers.
-	killProcess(d.matchers["d"])
-	delete(d.matchers, "d")
-	gaps, err := d.startMatchers(ctx)
-	if err != nil {
+	if _, err := d.waitUntilEven(ctx); err != nil {
 		return err
 	}
-	d.printGaps("kill -9 of matcher d", gaps)
-	for _, name := range []string{"a", "b", "c"} {
-		if err := d.stopMatcher(name); err != nil {
-			return fmt.Errorf("stop matcher %s: %w", name, err)
-		}
-		if gaps, err = d.startMatchers(ctx, name+"2"); err != nil {
+	time.Sleep(time.Second + loadTime) // The standbys load their books.
+	d.killMatcher("d")
+	if err := d.printGaps(ctx, "kill -9 of matcher d"); err != nil {
+		return err
+	}
+	for range crashLoopCount {
+		if err := d.startMatchers(ctx, "d"); err != nil {
 			return err
 		}
-		d.printGaps("redeploy of matcher "+name, gaps)
+		time.Sleep(time.Second)
+		d.killMatcher("d")
 	}
-	return nil
+	if err := d.printGaps(ctx, "crash loop of matcher d"); err != nil {
+		return err
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		if err := errors.Join(d.stopMatcher(name), d.startMatchers(ctx, name+"2")); err != nil {
+			return fmt.Errorf("redeploy matcher %s: %w", name, err)
+		}
+	}
+	return d.printGaps(ctx, "redeploy of matchers a, b and c")
 }
 
-// startMatchers returns the result of waitUntilEven for all running matchers.
-func (d *demo) startMatchers(ctx context.Context, names ...string) (gaps []time.Duration, err error) {
+func (d *demo) startMatchers(ctx context.Context, names ...string) error {
 	for _, name := range names {
-		command := exec.CommandContext(ctx, d.matcherBinary, "-name="+name, "-ledger="+d.ledgerURL)
+		command := exec.CommandContext(ctx, d.matcherBinary, "-name="+name, "-ledger="+d.ledgerURL, "-load-time="+loadTime.String())
 		for index := range bookCount {
 			command.Args = append(command.Args, fmt.Sprint("book-", index))
 		}
 		command.Env, command.Stderr = d.environment, os.Stderr
 		if err := command.Start(); err != nil {
-			return nil, err
+			return err
 		}
 		d.matchers[name] = command
 	}
+	return nil
+}
+
+func (d *demo) waitUntilEven(ctx context.Context) (gaps []time.Duration, err error) {
 	return d.ledger.waitUntilEven(ctx, slices.Collect(maps.Keys(d.matchers)))
+}
+
+func (d *demo) killMatcher(name string) {
+	killProcess(d.matchers[name])
+	delete(d.matchers, name)
 }
 
 func (d *demo) stopMatcher(name string) error {
@@ -142,8 +158,15 @@ func (d *demo) stopMatcher(name string) error {
 // killProcess ignores the errors, which only report that the process has ended.
 func killProcess(command *exec.Cmd) { _ = errors.Join(command.Process.Kill(), command.Wait()) }
 
-func (d *demo) printGaps(event string, gaps []time.Duration) {
-	slices.Sort(gaps)
-	fmt.Fprintf(d.output, "%s: %d leader changes; time without a leader: median %d ms, longest %d ms\n",
-		event, len(gaps), gaps[len(gaps)/2].Milliseconds(), gaps[len(gaps)-1].Milliseconds())
+func (d *demo) printGaps(ctx context.Context, event string) error {
+	gaps, err := d.waitUntilEven(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(d.output, "%s: %d leader changes", event, len(gaps))
+	if slices.Sort(gaps); len(gaps) > 0 {
+		fmt.Fprintf(d.output, "; time without a leader: median %d ms, longest %d ms", gaps[len(gaps)/2].Milliseconds(), gaps[len(gaps)-1].Milliseconds())
+	}
+	_, err = fmt.Fprintln(d.output)
+	return err
 }

@@ -15,7 +15,7 @@ func TestBooksGetNewLeadersAfterCrashAndRedeploy(t *testing.T) {
 	}
 	var output strings.Builder
 	require.NoError(t, runDemo(t.Context(), &output))
-	require.Regexp(t, `(?s)kill -9 of matcher d: \d+ leader changes.*redeploy of matcher c: \d+ leader changes`, output.String())
+	require.Regexp(t, `(?s)kill -9 of matcher d: \d+ leader changes.*crash loop of matcher d: 0 leader changes.*redeploy of matchers a, b and c: \d+ leader changes`, output.String())
 }
 
 func TestLedgerRejectsStaleToken(t *testing.T) {

@@ -26,7 +26,7 @@ func paceCollections() {
 func main() {
 	paceCollections()
 	root := &cobra.Command{Use: "meridian-bench", Short: "Load generator and benchmarks for Meridian", SilenceUsage: true}
-	root.AddCommand(newLoadCommand(), newReportCommand(), newFloorCommand(), newCompareCommand(), newScenarioCommand(), newPathsCommand(), newHoldCommand())
+	root.AddCommand(newLoadCommand(), newReportCommand(), newFloorCommand(), newCompareCommand(), newScenarioCommand(), newPathsCommand(), newHoldCommand(), newElectCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if root.ExecuteContext(ctx) != nil {

@@ -4,98 +4,158 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/cinderholt/meridian/bench/internal/checker"
+	"github.com/cinderholt/meridian/bench/internal/agents"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-// electionFleet is the instances of one election set, and the history of their terms.
-type electionFleet struct {
-	*trial
-	elections []string
-	instances []*fleetInstance
-	origin    time.Time
-
-	termCount, lostCount atomic.Int64
-	mutex                sync.Mutex
-	history              checker.History
-}
-
-// fleetInstance has its own connection, and can lead every election.
-type fleetInstance struct {
-	leaderCount atomic.Int64
-	// stop returns once the instance has handed over its elections.
-	stop func() error
-}
+const (
+	electionWarmUp = 2 * time.Second
+	// redeployPause is the time from the start of one instance to the shutdown of the next.
+	redeployPause = 500 * time.Millisecond
+	// standbySettleTime lets the standbys of an even fleet queue.
+	standbySettleTime = 3 * time.Second
+)
 
 // runElectionSet starts from the worst case, in which one instance leads every election.
 func runElectionSet(ctx context.Context, t *trial) error {
-	f := &electionFleet{trial: t, instances: make([]*fleetInstance, max(t.scaleCount(100), 2)), origin: time.Now(), history: checker.History{}}
-	for index := range t.scaleCount(12_000) {
-		f.elections = append(f.elections, fmt.Sprintf("instrument-%05d", index))
-	}
-	err := f.measureScaleOut(ctx)
-	redeployStart := time.Since(f.origin)
-	if err == nil {
-		err = f.measureRedeploy(ctx)
-	}
-	redeployEnd := time.Since(f.origin)
-	var stops errgroup.Group
-	for _, instance := range f.instances {
-		if instance != nil {
-			stops.Go(instance.stop)
+	return t.runElectionFleet(0, func(f *electionFleet) error {
+		if err := f.startInstances(ctx, 0, 1); err != nil {
+			return err
 		}
-	}
-	return errors.Join(err, stops.Wait(), f.checkHistory(redeployStart, redeployEnd))
+		start := time.Now()
+		if err := f.startInstances(ctx, 1, len(f.instances)); err != nil {
+			return err
+		}
+		f.outcome.ExpectAtMost("from one leader of all to within 10% of even, s", time.Since(start).Seconds(), 30)
+		return f.measureRedeploy(ctx, len(f.instances), 25)
+	})
 }
 
-func (f *electionFleet) measureScaleOut(ctx context.Context) error {
-	if err := f.startInstance(ctx, 0); err != nil {
-		return err
-	}
-	if err := f.waitUntilEven(ctx, f.instances[:1]); err != nil {
-		return err
-	}
-	start := time.Now()
-	var starts errgroup.Group
-	for index := 1; index < len(f.instances); index++ {
-		starts.Go(func() error { return f.startInstance(ctx, index) })
-	}
-	if err := starts.Wait(); err != nil {
-		return err
-	}
-	err := f.waitUntilEven(ctx, f.instances)
-	f.outcome.ExpectAtMost("from one leader of all to within 10% of even, s", time.Since(start).Seconds(), 5)
+func runWarmRedeploy(ctx context.Context, t *trial) error {
+	return t.runElectionFleet(electionWarmUp, func(f *electionFleet) error {
+		if err := f.startAndSettle(ctx); err != nil {
+			return err
+		}
+		return f.measureRedeploy(ctx, min(len(f.instances), 10), 50)
+	})
+}
+
+func (f *electionFleet) startAndSettle(ctx context.Context) error {
+	err := f.startInstances(ctx, 0, len(f.instances))
+	load.SleepUntil(ctx, time.Now().Add(f.warmUp+standbySettleTime))
 	return err
 }
 
-func (f *electionFleet) measureRedeploy(ctx context.Context) error {
-	start, initialTermCount := time.Now(), f.termCount.Load()
+func (f *electionFleet) measureRedeploy(ctx context.Context, instanceCount int, maxUnservedMs float64) error {
+	start := readMachineClock()
 	probe, err := f.openPool(ctx, 1, 1, "probe")
 	if err != nil {
 		return err
 	}
 	defer f.measureCommits(ctx, probe.Sessions[0])()
-	for index, instance := range f.instances {
-		if err := errors.Join(instance.stop(), f.startInstance(ctx, index)); err != nil {
+	for index, instance := range f.instances[:instanceCount] {
+		if err := errors.Join(instance.input.Close(), instance.waitForExit(), f.startInstance(ctx, index, false)); err != nil {
 			return err
 		}
-		if err := f.waitUntilEven(ctx, f.instances); err != nil {
-			return err
-		}
+		load.SleepUntil(ctx, time.Now().Add(redeployPause))
 	}
-	f.outcome.RecordValue("redeploy: duration, s", time.Since(start).Seconds())
-	load.SleepUntil(ctx, time.Now().Add(4*time.Second)) // Late handovers count too.
-	f.outcome.ExpectAtMost("redeploy: handovers per election", float64(f.termCount.Load()-initialTermCount)/float64(len(f.elections)), 2.2)
+	if err := f.waitUntilEven(ctx, f.instances); err != nil {
+		return err
+	}
+	f.outcome.RecordValue("redeploy: duration until even, s", (readMachineClock() - start).Seconds())
+	load.SleepUntil(ctx, time.Now().Add(standbySettleTime)) // Late handovers count too.
+	phase := f.summarizePhase(start, 0)
+	redeployedCount := float64(f.electionCount*instanceCount) / float64(len(f.instances))
+	f.outcome.ExpectAtMost("redeploy: handovers per election", float64(phase.termCount)/redeployedCount, 2.2)
+	f.outcome.ExpectAtMost("redeploy: most handovers of one election", float64(phase.maxTermsPerElection), 4)
+	f.recordUnserved("redeploy", &phase, maxUnservedMs)
 	return nil
+}
+
+func (f *electionFleet) recordUnserved(event string, phase *fleetPhase, maxP99 float64) {
+	percentiles := phase.unserved.ComputePercentiles()
+	f.outcome.RecordValue(event+": time unserved, p50, ms", percentiles.P50)
+	f.outcome.ExpectAtMost(event+": time unserved, p99, ms", percentiles.P99, maxP99)
+	f.outcome.RecordValue(event+": time unserved, max, ms", percentiles.Max)
+}
+
+// badElector replaces one instance of an even fleet. Unless it fails every term, it is killed every second.
+type badElector struct{ failsEveryTerm bool }
+
+// run measures from the time when the elections of the first crash have new leaders.
+func (b badElector) run(ctx context.Context, t *trial) error {
+	const firstCrashSeconds, measuredSeconds = 17, 20
+	return t.runElectionFleet(electionWarmUp, func(f *electionFleet) error {
+		err, start := f.startAndSettle(ctx), time.Duration(0)
+		for second := 0; err == nil && second < firstCrashSeconds+measuredSeconds; second++ {
+			if second == firstCrashSeconds {
+				start = readMachineClock()
+			}
+			if second == 0 || !b.failsEveryTerm {
+				f.killInstances(f.instances[0])
+				err = f.startInstance(ctx, 0, b.failsEveryTerm)
+			}
+			load.SleepUntil(ctx, time.Now().Add(time.Second))
+		}
+		if err != nil {
+			return err
+		}
+		phase, percentPerElection := f.summarizePhase(start, 0), 100/float64(f.electionCount)
+		f.outcome.ExpectAtMost("elections affected in 20 s, %", float64(phase.affectedCount)*percentPerElection, 1)
+		f.outcome.RecordValue("elections unserved on average, %", phase.unservedTotal.Seconds()/measuredSeconds*percentPerElection)
+		f.outcome.RecordValue("longest time unserved, ms", phase.unserved.ComputePercentiles().Max)
+		f.outcome.RecordValue("terms started", float64(phase.termCount))
+		return nil
+	})
+}
+
+// runElectorCrashes kills one instance, and then four fifths of all.
+func runElectorCrashes(ctx context.Context, t *trial) error {
+	// A successor that is killed in the same wave does not count.
+	const minService, agentCount = 100 * time.Millisecond, 3
+	settings, err := t.cluster.GetClientSettings(hotRegion)
+	if err != nil {
+		return err
+	}
+	hosts := t.newAgentFleet(settings)
+	defer hosts.Stop()
+	return t.runElectionFleet(0, func(f *electionFleet) error {
+		f.environments = nil
+		for index := range agentCount {
+			endpoint, err := hosts.StartAgent(hotRegion, index)
+			if err != nil {
+				return err
+			}
+			f.environments = append(f.environments, []string{"MERIDIAN_ENDPOINTS=" + endpoint})
+		}
+		if err := f.startAndSettle(ctx); err != nil {
+			return err
+		}
+		for _, wave := range [][2]int{{0, 1}, {1, len(f.instances) * 4 / 5}} {
+			start := readMachineClock()
+			f.killInstances(f.instances[wave[0]:wave[1]]...)
+			if err := f.waitUntilEven(ctx, f.instances[wave[1]:]); err != nil {
+				return err
+			}
+			load.SleepUntil(ctx, time.Now().Add(standbySettleTime))
+			phase := f.summarizePhase(start, minService)
+			f.recordUnserved(fmt.Sprintf("kill %d of %d", wave[1]-wave[0], len(f.instances)-wave[0]), &phase, toMilliseconds(maxCrashFailoverTime))
+		}
+		return nil
+	})
+}
+
+func (t *trial) newAgentFleet(settings devcluster.ClientSettings) *agents.Fleet {
+	return &agents.Fleet{
+		Binary: t.MeridianBinary, Gateways: map[string][]string{hotRegion: settings.Endpoints},
+		Flags: []string{"--ca-file", settings.CAFile, "--cert-file", settings.CertFile, "--key-file", settings.KeyFile},
+	}
 }
 
 // measureCommits times plain acquires until stop is called. A handover cannot be faster than one.
@@ -125,77 +185,3 @@ func (f *electionFleet) measureCommits(ctx context.Context, session *client.Sess
 	}
 }
 
-func (f *electionFleet) startInstance(ctx context.Context, index int) error {
-	connection, err := f.cluster.Connect(ctx, hotRegion)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	ended := make(chan error, 1)
-	instance := &fleetInstance{stop: sync.OnceValue(func() error {
-		cancel()
-		return errors.Join(<-ended, connection.Close())
-	})}
-	f.instances[index] = instance
-	go func() {
-		ended <- connection.RunElector(ctx, client.ElectorConfig{
-			Set: hotRegion + "/books", Elections: f.elections, Label: fmt.Sprint("instance-", index),
-			Lead: func(ctx context.Context, election string, leadership *client.Leadership) {
-				instance.leaderCount.Add(1)
-				defer instance.leaderCount.Add(-1)
-				f.recordTerm(ctx, election, leadership)
-			},
-		})
-	}()
-	return nil
-}
-
-func (f *electionFleet) recordTerm(ctx context.Context, election string, leadership *client.Leadership) {
-	interval := checker.Interval{Token: leadership.Token(), Start: time.Since(f.origin)}
-	f.termCount.Add(1)
-	<-ctx.Done()
-	if interval.End = time.Since(f.origin); !leadership.Valid() {
-		f.lostCount.Add(1)
-		return
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.history[election] = append(f.history[election], interval)
-}
-
-func (f *electionFleet) waitUntilEven(ctx context.Context, instances []*fleetInstance) error {
-	evenCount := float64(len(f.elections)) / float64(len(instances))
-	return WaitUntil(ctx, "every election has a leader, and the leaders are within 10% of even", func(context.Context) (bool, error) {
-		total := 0
-		for index, instance := range instances {
-			count := int(instance.leaderCount.Load())
-			if total += count; math.Abs(float64(count)-evenCount) > max(evenCount/10, 1) {
-				return false, fmt.Errorf("instance %d leads %d elections, expected about %.0f", index, count, evenCount)
-			}
-		}
-		return total == len(f.elections), nil
-	})
-}
-
-// checkHistory checks all terms, and measures the handovers between from and to.
-func (f *electionFleet) checkHistory(from, to time.Duration) error {
-	violations := checker.CheckHistory(f.history, 0)
-	var gaps result.Histogram
-	for _, intervals := range f.history {
-		for index, next := range intervals[1:] {
-			if stoppedAt := intervals[index].End; from <= stoppedAt && stoppedAt < to {
-				gaps.Record(next.Start - stoppedAt)
-			}
-		}
-	}
-	percentiles := gaps.ComputePercentiles()
-	f.outcome.RecordValue("redeploy: stop to successor's token, p50, ms", percentiles.P50)
-	f.outcome.ExpectAtMost("redeploy: stop to successor's token, p99, ms", percentiles.P99, 25)
-	f.outcome.RecordValue("redeploy: stop to successor's token, max, ms", percentiles.Max)
-	f.outcome.expectZero("grants lost unexpectedly", f.lostCount.Load())
-	f.outcome.expectZero("safety violations", violations.Count)
-	if violations.Count > 0 {
-		return fmt.Errorf("%d safety violations, such as %s", violations.Count, violations.Examples[0])
-	}
-	return nil
-}

@@ -77,10 +77,7 @@ func runHolderCrash(ctx context.Context, t *trial) error {
 	if err != nil {
 		return err
 	}
-	fleet := &agents.Fleet{
-		Binary: t.MeridianBinary, Gateways: map[string][]string{hotRegion: settings.Endpoints},
-		Flags: []string{"--ca-file", settings.CAFile, "--cert-file", settings.CertFile, "--key-file", settings.KeyFile},
-	}
+	fleet := t.newAgentFleet(settings)
 	defer fleet.Stop()
 	holderEndpoint, holderErr := fleet.StartAgent(hotRegion, 0)
 	successorEndpoint, successorErr := fleet.StartAgent(hotRegion, 1)

@@ -19,6 +19,7 @@ import (
 var (
 	instanceName = flag.String("name", "matcher", "this instance's label")
 	ledgerURL    = flag.String("ledger", "", "the URL of the ledger")
+	loadTime     = flag.Duration("load-time", time.Second, "the time to load one book")
 	ledgerClient = &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
 )
 
@@ -42,8 +43,19 @@ func runMatcher(books []string) error {
 	}
 	defer connection.Close()
 	return connection.RunElector(ctx, client.ElectorConfig{
-		Set: "us-east/books", Elections: books, Label: *instanceName, TTL: 3 * time.Second, Lead: matchOrders,
+		Set: "us-east/books", Elections: books, Label: *instanceName, TTL: 3 * time.Second, Prepare: loadBook,
 	})
+}
+
+// loadBook stands for loading a book's orders. It runs on a successor or standby while the
+// leader still works, so a handover does not wait for it.
+func loadBook(ctx context.Context, _ string) (client.LeadFunc, error) {
+	select {
+	case <-time.After(*loadTime):
+		return matchOrders, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // matchOrders finishes its current write before it returns, and only then is the book handed over.
