@@ -63,10 +63,24 @@ func moveNamespace(ctx context.Context, call *invocation, request *meridianv1.Mo
 	if request.Region != "" && request.Region != owner.GetRegion() ||
 		request.Group != "" && request.Group != owner.GetName() ||
 		request.Policy != meridianv1.Policy_POLICY_UNSPECIFIED && request.Policy != namespace.GetPolicy() {
-		return fmt.Errorf("%w: the move of namespace %s was aborted; it belongs to group %q with policy %q",
-			client.ErrFailedPrecondition, request.Name, owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
+		return fmt.Errorf("%w: the move of namespace %s was aborted%s; it belongs to group %q with policy %q",
+			client.ErrFailedPrecondition, request.Name, explainAbort(directory.FindNamespace(response.Directory, request.Name), namespace),
+			owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
 	}
 	return waitUntilServing(ctx, call, current, request.Name)
+}
+
+// explainAbort returns a clause with the cause that ended the move of started, or ""
+// if the directory has none.
+func explainAbort(started, current *meridianv1.Namespace) string {
+	switch abort := current.GetLastAbort(); {
+	case abort != nil && abort.MoveId >= started.GetMove().GetId():
+		cause, remedy := directory.DescribeAbort(current)
+		return fmt.Sprintf(", because %s (%s)", cause, remedy)
+	case current.GetGroup() == "" || current.GetTableId() != started.GetTableId():
+		return fmt.Sprintf(", because group %s lost the namespace", started.GetGroup())
+	}
+	return ""
 }
 
 // waitForMove returns a directory in which the move that the namespace has in

@@ -36,6 +36,8 @@ func newDirectoryResponse(owner string, move *meridianv1.Move) *meridianv1.Admin
 func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 	inEast, inWest := newDirectoryResponse("east", nil), newDirectoryResponse("west", nil)
 	moving := newDirectoryResponse("east", &meridianv1.Move{Id: 5, DestinationGroup: "west"})
+	aborted := newDirectoryResponse("east", nil)
+	aborted.Directory.Namespaces[0].LastAbort = &meridianv1.MoveAbort{MoveId: 5, DestinationGroup: "west", Cause: meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL}
 	newStatus := func(leader string, voters ...string) *meridianv1.AdminResponse {
 		return &meridianv1.AdminResponse{NodeStatus: &meridianv1.NodeStatus{Consensus: &meridianv1.ConsensusStatus{Leader: leader, Voters: voters}}}
 	}
@@ -47,6 +49,7 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 	}{
 		{"namespace move ns --to west", moving, inWest, 0, "serves in region west"},
 		{"namespace move ns --to west", moving, inEast, exitConflict, "was aborted"},
+		{"namespace move ns --to west", moving, aborted, exitConflict, "because the table exceeds the size limit of group west"},
 		{"namespace set-policy ns pinned", moving, inEast, exitConflict, "was aborted"},
 		{"namespace delete ns", newDirectoryResponse("east", &meridianv1.Move{Id: 5}), newDirectoryResponse("", nil), 0, "is deleted"},
 		{"region drain east", inEast, inWest, 0, "is drained"},

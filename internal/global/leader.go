@@ -7,6 +7,7 @@ import (
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -87,9 +88,12 @@ func (l *leader) handOverIfWitness(now clock.Instant) (started bool) {
 func (l *leader) hasProposalCapacity() bool { return len(l.proposedAt) < maxRecentProposals }
 
 func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
-	if report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING {
+	switch {
+	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING:
 		l.coordinator.ObserveCopyProgress(report.Group, l.environment.Now())
-	} else if l.hasProposalCapacity() && l.promises.State().CheckNamespaceReport(report) == nil {
+	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED:
+		l.coordinator.ObserveStall(report.Namespace, protocol.MoveID(report.MoveId), report.Obstacle)
+	case l.hasProposalCapacity() && l.promises.State().CheckNamespaceReport(report) == nil:
 		l.submitCommand(&delegation.Command{Action: &delegation.Command_NamespaceReport{NamespaceReport: report}})
 	}
 }

@@ -58,7 +58,7 @@ func (v *Voter) recordChange(command *delegation.Command) {
 		v.logChange("started a failback or drain move", "namespace", action.StartMove.Namespace, "destination_group", action.StartMove.DestinationGroup)
 	case *delegation.Command_AbortMove:
 		v.counters[counterAbortedMoves]++
-		v.logChange("aborted a move", "namespace", action.AbortMove.Namespace, "move_id", action.AbortMove.MoveId)
+		v.logChange("aborted a move", "namespace", action.AbortMove.Namespace, "move_id", action.AbortMove.MoveId, "cause", action.AbortMove.Cause)
 	case *delegation.Command_NamespaceReport:
 		if report := action.NamespaceReport; report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED {
 			v.counters[counterCompletedMoves]++

@@ -44,10 +44,10 @@ type exportStream struct {
 	// hasFrozenState is true once capture is the frozen table.
 	hasFrozenState bool
 
-	destination                  string
-	sentCount, acknowledgedCount int
-	progressAt                   clock.Instant
-	isComplete                   bool
+	destination                   string
+	sentCount, acknowledgedCount  int
+	progressAt                    clock.Instant
+	isComplete, isDestinationFull bool
 }
 
 func (s *exportStream) isDelivered() bool {
@@ -144,6 +144,7 @@ func (r *Replica) receiveImportReply(from string, reply *peerpb.ImportReply) {
 	stream := outgoing.stream
 	// An earlier leader's stream may be the one that completed.
 	stream.isComplete = stream.isComplete || reply.Complete
+	stream.isDestinationFull = stream.isDestinationFull || reply.Full
 	if count := int(reply.ChunkCount); reply.StreamId == r.member.Term() && count > stream.acknowledgedCount {
 		clear(stream.chunks[stream.acknowledgedCount:count])
 		stream.acknowledgedCount, stream.sentCount, stream.progressAt = count, max(stream.sentCount, count), r.environment.Now()

@@ -62,6 +62,7 @@ type outgoingMove struct {
 	// isOutcomeQueued is true once a surrender or an unfreeze is queued.
 	isFreezeQueued, isOutcomeQueued bool
 	firstReportedAt, reportedAt     clock.Instant
+	stallCheckedAt                  clock.Instant
 }
 
 func (m *outgoingMove) newStep() *statepb.MoveStep {
@@ -92,6 +93,7 @@ func (r *Replica) advanceMoves() {
 		streamingSize += outgoing.getStreamingSize()
 	}
 	for _, outgoing := range state.outgoing {
+		r.reportStall(outgoing, now)
 		if outgoing.table.HasAbandonedMove() {
 			continue // The global leader aborts the move after its timeout.
 		}
@@ -220,9 +222,14 @@ func (r *Replica) requestEpochs(now clock.Instant) {
 }
 
 func (r *Replica) sendNamespaceReport(kind peerpb.NamespaceReportKind, namespace *meridianv1.Namespace) {
-	report := &peerpb.NamespaceReport{
-		Kind: kind, Group: r.group, Namespace: namespace.Name, Epoch: namespace.Epoch, MoveId: namespace.Move.GetId(),
-	}
+	r.sendToGlobalLeader(r.newNamespaceReport(kind, namespace))
+}
+
+func (r *Replica) newNamespaceReport(kind peerpb.NamespaceReportKind, namespace *meridianv1.Namespace) *peerpb.NamespaceReport {
+	return &peerpb.NamespaceReport{Kind: kind, Group: r.group, Namespace: namespace.Name, Epoch: namespace.Epoch, MoveId: namespace.Move.GetId()}
+}
+
+func (r *Replica) sendToGlobalLeader(report *peerpb.NamespaceReport) {
 	envelope := &peerpb.Envelope{To: r.acceptor.globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report}}
 	if r.state.View().Version >= announcementVersion && envelope.To != "" {
 		r.environment.Send(envelope)

@@ -83,6 +83,7 @@ var Directed = []Scenario{
 
 	{"stale-source", (*simulation).runStaleSource},
 	{"split-during-move", (*simulation).runSplitDuringMove},
+	{"abort-causes", (*simulation).runAbortCauses},
 	{"abandoned-move", (*simulation).runAbandonedMove},
 	{"delayed-surrender", (*simulation).runDelayedSurrender},
 	{"deletion-under-elections", (*simulation).runDeletionUnderElections},

@@ -140,3 +140,33 @@ func (s *simulation) runAbandonedMove() {
 	s.runFor(time.Second)
 	s.finishScript()
 }
+
+// runAbortCauses blocks consecutive moves at different steps. The directory must name
+// each cause, and forget them once a move succeeds.
+func (s *simulation) runAbortCauses() {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	for index, obstacle := range []struct {
+		sender nodeSet
+		kinds  kindSet
+		cause  meridianv1.AbortCause
+	}{
+		{allNodes, kindImportReply, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_SILENT},
+		{newNodeSet(s.global.nodes...), kindLeaderInfo, meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT},
+		{allNodes, kindDirectory, meridianv1.AbortCause_ABORT_CAUSE_SOURCE_SILENT},
+		{s.selectRegion("b"), kindImportReply | kindLeaseRequest, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING},
+	} {
+		dropped := s.dropMessages(obstacle.sender, allNodes, obstacle.kinds)
+		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+		s.waitForCondition("the move is aborted", func() bool { return int(s.getScriptNamespace().LastAbort.GetCount()) == index+1 })
+		if cause := s.getScriptNamespace().LastAbort.Cause; cause != obstacle.cause {
+			s.failCheck(checkLiveness, "the move was aborted with %s, expected %s", cause, obstacle.cause)
+		}
+		s.removeRules(dropped)
+		s.runFor(scriptDuration)
+	}
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.waitForOwner("b")
+	s.waitForCondition("the transfer clears the abort", func() bool { return s.getScriptNamespace().LastAbort == nil })
+	s.finishScript()
+}

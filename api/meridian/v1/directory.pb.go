@@ -73,6 +73,72 @@ func (Policy) EnumDescriptor() ([]byte, []int) {
 	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{0}
 }
 
+type AbortCause int32
+
+const (
+	AbortCause_ABORT_CAUSE_UNSPECIFIED AbortCause = 0
+	// The global leader got no report from the owner.
+	AbortCause_ABORT_CAUSE_SOURCE_SILENT AbortCause = 1
+	// The owner could not surrender, because it did not hear from the global leader.
+	AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT AbortCause = 2
+	// The destination did not acknowledge the table.
+	AbortCause_ABORT_CAUSE_DESTINATION_SILENT AbortCause = 3
+	// The table exceeds the destination's size limit.
+	AbortCause_ABORT_CAUSE_DESTINATION_FULL         AbortCause = 4
+	AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING AbortCause = 5
+	// The owner or the destination started a new history.
+	AbortCause_ABORT_CAUSE_HISTORY_REPLACED AbortCause = 6
+)
+
+// Enum value maps for AbortCause.
+var (
+	AbortCause_name = map[int32]string{
+		0: "ABORT_CAUSE_UNSPECIFIED",
+		1: "ABORT_CAUSE_SOURCE_SILENT",
+		2: "ABORT_CAUSE_GLOBAL_LEADER_SILENT",
+		3: "ABORT_CAUSE_DESTINATION_SILENT",
+		4: "ABORT_CAUSE_DESTINATION_FULL",
+		5: "ABORT_CAUSE_DESTINATION_NOT_RENEWING",
+		6: "ABORT_CAUSE_HISTORY_REPLACED",
+	}
+	AbortCause_value = map[string]int32{
+		"ABORT_CAUSE_UNSPECIFIED":              0,
+		"ABORT_CAUSE_SOURCE_SILENT":            1,
+		"ABORT_CAUSE_GLOBAL_LEADER_SILENT":     2,
+		"ABORT_CAUSE_DESTINATION_SILENT":       3,
+		"ABORT_CAUSE_DESTINATION_FULL":         4,
+		"ABORT_CAUSE_DESTINATION_NOT_RENEWING": 5,
+		"ABORT_CAUSE_HISTORY_REPLACED":         6,
+	}
+)
+
+func (x AbortCause) Enum() *AbortCause {
+	p := new(AbortCause)
+	*p = x
+	return p
+}
+
+func (x AbortCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AbortCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_meridian_v1_directory_proto_enumTypes[1].Descriptor()
+}
+
+func (AbortCause) Type() protoreflect.EnumType {
+	return &file_api_meridian_v1_directory_proto_enumTypes[1]
+}
+
+func (x AbortCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AbortCause.Descriptor instead.
+func (AbortCause) EnumDescriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
 // Directory is the whole state of the global group. A published Directory is
 // committed and immutable; a stale one is safe to route from and to adopt.
 type Directory struct {
@@ -94,7 +160,7 @@ type Directory struct {
 	Version uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// Identifies the global log. Indexes, epochs, table IDs and move IDs are
 	// comparable only within one log. It is 0 for a log that started at version 1,
-	// and for the first log of a development cluster.
+	// or in a development cluster at version 2.
 	LogId uint64 `protobuf:"fixed64,9,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// A random value that identifies the term of the leader that made the last change.
 	// A log that is rolled back reuses indexes and terms, but no branch ID.
@@ -994,7 +1060,9 @@ type Namespace struct {
 	TokenFloor int64 `protobuf:"varint,11,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	TokenLimit int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	// CreateNamespace.creation_id. From version 2.
-	CreationId    uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	CreationId uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// Unset once the namespace changes owner, or an operator moves it to where it is. From version 3.
+	LastAbort     *MoveAbort `protobuf:"bytes,150,opt,name=last_abort,json=lastAbort,proto3" json:"last_abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1188,83 @@ func (x *Namespace) GetCreationId() uint64 {
 	return 0
 }
 
+func (x *Namespace) GetLastAbort() *MoveAbort {
+	if x != nil {
+		return x.LastAbort
+	}
+	return nil
+}
+
+// MoveAbort describes the latest aborted move of a namespace.
+type MoveAbort struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MoveId           uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	DestinationGroup string                 `protobuf:"bytes,2,opt,name=destination_group,json=destinationGroup,proto3" json:"destination_group,omitempty"`
+	Cause            AbortCause             `protobuf:"varint,3,opt,name=cause,proto3,enum=meridian.v1.AbortCause" json:"cause,omitempty"`
+	// The number of consecutive aborts, including this one.
+	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveAbort) Reset() {
+	*x = MoveAbort{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveAbort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveAbort) ProtoMessage() {}
+
+func (x *MoveAbort) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveAbort.ProtoReflect.Descriptor instead.
+func (*MoveAbort) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MoveAbort) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
+func (x *MoveAbort) GetDestinationGroup() string {
+	if x != nil {
+		return x.DestinationGroup
+	}
+	return ""
+}
+
+func (x *MoveAbort) GetCause() AbortCause {
+	if x != nil {
+		return x.Cause
+	}
+	return AbortCause_ABORT_CAUSE_UNSPECIFIED
+}
+
+func (x *MoveAbort) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Move asks the owner to freeze a namespace and surrender it.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1137,7 +1282,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1294,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1307,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1278,7 +1423,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\bAcceptor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
-	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\x9d\x03\n" +
+	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\xd5\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1297,7 +1442,14 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\vtoken_limit\x18\f \x01(\x03R\n" +
 	"tokenLimit\x12\x1f\n" +
 	"\vcreation_id\x18\x14 \x01(\x06R\n" +
-	"creationId\"\x98\x01\n" +
+	"creationId\x126\n" +
+	"\n" +
+	"last_abort\x18\x96\x01 \x01(\v2\x16.meridian.v1.MoveAbortR\tlastAbort\"\x96\x01\n" +
+	"\tMoveAbort\x12\x17\n" +
+	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
+	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12-\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x17.meridian.v1.AbortCauseR\x05cause\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\x98\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +
@@ -1307,7 +1459,16 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +
 	"\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n" +
-	"\rPOLICY_PINNED\x10\x03B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\rPOLICY_PINNED\x10\x03*\x80\x02\n" +
+	"\n" +
+	"AbortCause\x12\x1b\n" +
+	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19ABORT_CAUSE_SOURCE_SILENT\x10\x01\x12$\n" +
+	" ABORT_CAUSE_GLOBAL_LEADER_SILENT\x10\x02\x12\"\n" +
+	"\x1eABORT_CAUSE_DESTINATION_SILENT\x10\x03\x12 \n" +
+	"\x1cABORT_CAUSE_DESTINATION_FULL\x10\x04\x12(\n" +
+	"$ABORT_CAUSE_DESTINATION_NOT_RENEWING\x10\x05\x12 \n" +
+	"\x1cABORT_CAUSE_HISTORY_REPLACED\x10\x06B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_api_meridian_v1_directory_proto_rawDescOnce sync.Once
@@ -1321,47 +1482,51 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 	return file_api_meridian_v1_directory_proto_rawDescData
 }
 
-var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
 	(Policy)(0),           // 0: meridian.v1.Policy
-	(*Directory)(nil),     // 1: meridian.v1.Directory
-	(*Branch)(nil),        // 2: meridian.v1.Branch
-	(*Recovery)(nil),      // 3: meridian.v1.Recovery
-	(*RecoveryGroup)(nil), // 4: meridian.v1.RecoveryGroup
-	(*Voter)(nil),         // 5: meridian.v1.Voter
-	(*Group)(nil),         // 6: meridian.v1.Group
-	(*GroupMembers)(nil),  // 7: meridian.v1.GroupMembers
-	(*Lease)(nil),         // 8: meridian.v1.Lease
-	(*LeaseTerms)(nil),    // 9: meridian.v1.LeaseTerms
-	(*AcceptorSet)(nil),   // 10: meridian.v1.AcceptorSet
-	(*Acceptor)(nil),      // 11: meridian.v1.Acceptor
-	(*Namespace)(nil),     // 12: meridian.v1.Namespace
-	(*Move)(nil),          // 13: meridian.v1.Move
+	(AbortCause)(0),       // 1: meridian.v1.AbortCause
+	(*Directory)(nil),     // 2: meridian.v1.Directory
+	(*Branch)(nil),        // 3: meridian.v1.Branch
+	(*Recovery)(nil),      // 4: meridian.v1.Recovery
+	(*RecoveryGroup)(nil), // 5: meridian.v1.RecoveryGroup
+	(*Voter)(nil),         // 6: meridian.v1.Voter
+	(*Group)(nil),         // 7: meridian.v1.Group
+	(*GroupMembers)(nil),  // 8: meridian.v1.GroupMembers
+	(*Lease)(nil),         // 9: meridian.v1.Lease
+	(*LeaseTerms)(nil),    // 10: meridian.v1.LeaseTerms
+	(*AcceptorSet)(nil),   // 11: meridian.v1.AcceptorSet
+	(*Acceptor)(nil),      // 12: meridian.v1.Acceptor
+	(*Namespace)(nil),     // 13: meridian.v1.Namespace
+	(*MoveAbort)(nil),     // 14: meridian.v1.MoveAbort
+	(*Move)(nil),          // 15: meridian.v1.Move
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
-	5,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
-	6,  // 1: meridian.v1.Directory.groups:type_name -> meridian.v1.Group
-	12, // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
-	2,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
-	3,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
-	4,  // 5: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
+	6,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
+	7,  // 1: meridian.v1.Directory.groups:type_name -> meridian.v1.Group
+	13, // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
+	3,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
+	4,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
+	5,  // 5: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
 	0,  // 6: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
-	8,  // 7: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
-	7,  // 8: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
+	9,  // 7: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
+	8,  // 8: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
 	0,  // 9: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
-	9,  // 10: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
-	9,  // 11: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
-	10, // 12: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
-	11, // 13: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
+	10, // 10: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
+	10, // 11: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
+	11, // 12: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
+	12, // 13: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
 	0,  // 14: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	13, // 15: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	0,  // 16: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 15: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	14, // 16: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
+	1,  // 17: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
+	0,  // 18: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -1374,8 +1539,8 @@ func file_api_meridian_v1_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,7 +98,7 @@ func (t *transition) expireLease(command *ExpireCommand) *Rejection {
 		case getOwnerLease(namespace):
 			clearOwner(namespace)
 		case getDestinationLease(namespace):
-			namespace.Move = nil
+			t.recordAbort(namespace, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING)
 		}
 	}
 	t.pruneTombstones()

@@ -10,6 +10,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
+// abortCauseVersion is the first global format version with Namespace.last_abort.
+const abortCauseVersion = 3
+
 func checkNoMovePending(namespace *meridianv1.Namespace) *Rejection {
 	switch {
 	case namespace.Move == nil:
@@ -66,6 +69,7 @@ func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destina
 	case namespace.Move != nil:
 		return checkNoMovePending(namespace)
 	case destination == source:
+		namespace.LastAbort = nil
 		return nil
 	case needsOwner(namespace):
 		namespace.Policy = destination.Policy
@@ -123,8 +127,16 @@ func (t *transition) abortMove(command *AbortMoveCommand) *Rejection {
 	if isDeleting(namespace) {
 		return rejectPrecondition("the deletion of namespace %q cannot be aborted", namespace.Name)
 	}
-	namespace.Move = nil
+	t.recordAbort(namespace, command.Cause)
 	return nil
+}
+
+// recordAbort ends the pending move of namespace.
+func (t *transition) recordAbort(namespace *meridianv1.Namespace, cause meridianv1.AbortCause) {
+	if move := namespace.Move; move != nil && t.Version >= abortCauseVersion {
+		namespace.LastAbort = &meridianv1.MoveAbort{MoveId: move.Id, DestinationGroup: move.DestinationGroup, Cause: cause, Count: namespace.LastAbort.GetCount() + 1}
+	}
+	namespace.Move = nil
 }
 
 // CheckNamespaceReport rejects a report that is stale or cannot take effect.
@@ -180,7 +192,7 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 	if namespace.Move.SetsHomeGroup {
 		namespace.HomeGroup = destination.Group
 	}
-	namespace.Group, namespace.Policy, namespace.Move = destination.Group, destination.Policy, nil
+	namespace.Group, namespace.Policy, namespace.Move, namespace.LastAbort = destination.Group, destination.Policy, nil, nil
 	if !slices.Contains(t.transferredTo, destination) {
 		t.transferredTo = append(t.transferredTo, destination)
 	}

@@ -57,7 +57,7 @@ func clearOwner(namespace *meridianv1.Namespace) {
 	if isDeleting(namespace) {
 		namespace.Deleted, namespace.HomeGroup, namespace.FailoverRegions = true, "", nil
 	}
-	namespace.Group, namespace.Move = "", nil
+	namespace.Group, namespace.Move, namespace.LastAbort = "", nil, nil
 }
 
 func (s *State) listTombstones() []*meridianv1.Namespace {

@@ -42,6 +42,8 @@ type moveAttempt struct {
 	moveID        protocol.MoveID
 	count         uint32
 	lastPendingAt clock.Instant
+	// obstacle is the cause of the move's abort if it times out.
+	obstacle meridianv1.AbortCause
 }
 
 // computeBackoff doubles base for each failure after the first.
@@ -90,6 +92,14 @@ func (c *Coordinator) ObserveCopyProgress(sourceGroup string, now clock.Instant)
 	c.copyProgressAt[sourceGroup] = now
 }
 
+// ObserveStall records why the source of a move makes no progress.
+func (c *Coordinator) ObserveStall(namespace string, moveID protocol.MoveID, obstacle meridianv1.AbortCause) {
+	if attempt, found := c.moveAttempts[namespace]; found && attempt.moveID == moveID {
+		attempt.obstacle = obstacle
+		c.moveAttempts[namespace] = attempt
+	}
+}
+
 // superviseMove aborts a move that has timed out or lost its destination.
 func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placement) {
 	moveID := protocol.MoveID(namespace.Move.Id)
@@ -97,14 +107,19 @@ func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placeme
 	p.pendingMoves.observeKey(key, p.now)
 	attempt := p.moveAttempts[namespace.Name]
 	if attempt.moveID != moveID {
-		attempt.count++
+		attempt = moveAttempt{moveID: moveID, count: attempt.count + 1, obstacle: meridianv1.AbortCause_ABORT_CAUSE_SOURCE_SILENT}
 	}
-	p.moveAttempts[namespace.Name] = moveAttempt{epoch: protocol.NamespaceEpoch(namespace.Epoch), moveID: moveID, count: attempt.count, lastPendingAt: p.now}
+	attempt.epoch, attempt.lastPendingAt = protocol.NamespaceEpoch(namespace.Epoch), p.now
+	p.moveAttempts[namespace.Name] = attempt
 
 	hasLostDestination := p.HasCollectedReports(p.now) && !owners.isRenewing[getDestinationLease(namespace)]
 	hasTimedOut := p.pendingMoves.hasHeld(key, moveTimeout, p.now) && p.now.Sub(p.copyProgressAt[namespace.Group]) >= moveTimeout
+	cause := attempt.obstacle
+	if hasLostDestination {
+		cause = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING
+	}
 	if hasLostDestination || hasTimedOut {
-		p.addCommand(&Command_AbortMove{&AbortMoveCommand{Namespace: namespace.Name, MoveId: uint64(moveID)}})
+		p.addCommand(&Command_AbortMove{&AbortMoveCommand{Namespace: namespace.Name, MoveId: uint64(moveID), Cause: cause}})
 	}
 }
 

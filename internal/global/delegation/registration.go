@@ -85,7 +85,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 func (t *transition) replaceTables(group string) *Rejection {
 	for _, namespace := range t.Directory.Namespaces {
 		if namespace.Move.GetDestinationGroup() == group || namespace.Group == group && !isDeleting(namespace) {
-			namespace.Move = nil
+			t.recordAbort(namespace, meridianv1.AbortCause_ABORT_CAUSE_HISTORY_REPLACED)
 		}
 		if namespace.Group != group {
 			continue

@@ -206,6 +206,7 @@ type Command struct {
 	//	*Command_MoveBatch
 	//	*Command_GrowTokenRanges
 	//	*Command_SetRoundTrips
+	//	*Command_ReinstateLease
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -451,6 +452,15 @@ func (x *Command) GetSetRoundTrips() *GroupRoundTrips {
 	return nil
 }
 
+func (x *Command) GetReinstateLease() *LeaseEpoch {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ReinstateLease); ok {
+			return x.ReinstateLease
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -546,6 +556,11 @@ type Command_SetRoundTrips struct {
 	SetRoundTrips *GroupRoundTrips `protobuf:"bytes,60,opt,name=set_round_trips,json=setRoundTrips,proto3,oneof"`
 }
 
+type Command_ReinstateLease struct {
+	// Ends the revocation of a lease that has not lapsed, by opening its next epoch. From version 3.
+	ReinstateLease *LeaseEpoch `protobuf:"bytes,150,opt,name=reinstate_lease,json=reinstateLease,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -587,6 +602,8 @@ func (*Command_MoveBatch) isCommand_Action() {}
 func (*Command_GrowTokenRanges) isCommand_Action() {}
 
 func (*Command_SetRoundTrips) isCommand_Action() {}
+
+func (*Command_ReinstateLease) isCommand_Action() {}
 
 type GroupRoundTrips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -978,6 +995,7 @@ type AbortMoveCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	MoveId        uint64                 `protobuf:"varint,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	Cause         v1.AbortCause          `protobuf:"varint,150,opt,name=cause,proto3,enum=meridian.v1.AbortCause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1042,13 @@ func (x *AbortMoveCommand) GetMoveId() uint64 {
 		return x.MoveId
 	}
 	return 0
+}
+
+func (x *AbortMoveCommand) GetCause() v1.AbortCause {
+	if x != nil {
+		return x.Cause
+	}
+	return v1.AbortCause(0)
 }
 
 // SetVotersCommand replaces the list of voters. A voter that is already in the
@@ -1321,7 +1346,7 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x11configured_groups\x18\v \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12E\n" +
 	"\vround_trips\x18< \x03(\v2$.meridian.delegation.GroupRoundTripsR\n" +
 	"roundTrips\x12-\n" +
-	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\"\x92\v\n" +
+	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\"\xdf\v\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1353,7 +1378,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
 	"move_batch\x18\x17 \x01(\v2%.meridian.delegation.MoveBatchCommandH\x00R\tmoveBatch\x12,\n" +
 	"\x11grow_token_ranges\x18\x18 \x01(\bH\x00R\x0fgrowTokenRanges\x12N\n" +
-	"\x0fset_round_trips\x18< \x01(\v2$.meridian.delegation.GroupRoundTripsH\x00R\rsetRoundTripsB\b\n" +
+	"\x0fset_round_trips\x18< \x01(\v2$.meridian.delegation.GroupRoundTripsH\x00R\rsetRoundTrips\x12K\n" +
+	"\x0freinstate_lease\x18\x96\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x0ereinstateLeaseB\b\n" +
 	"\x06action\"b\n" +
 	"\x0fGroupRoundTrips\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x129\n" +
@@ -1380,10 +1406,11 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x10StartMoveCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
-	"\x11destination_group\x18\x03 \x01(\tR\x10destinationGroup\"I\n" +
+	"\x11destination_group\x18\x03 \x01(\tR\x10destinationGroup\"y\n" +
 	"\x10AbortMoveCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\">\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12.\n" +
+	"\x05cause\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\x05cause\">\n" +
 	"\x10SetVotersCommand\x12*\n" +
 	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"7\n" +
 	"\x14FinishRestoreCommand\x12\x1f\n" +
@@ -1439,7 +1466,8 @@ var file_internal_global_delegation_state_proto_goTypes = []any{
 	(*peerpb.RoundTrip)(nil),       // 21: meridian.peer.RoundTrip
 	(v1.Policy)(0),                 // 22: meridian.v1.Policy
 	(*peerpb.AdminCall)(nil),       // 23: meridian.peer.AdminCall
-	(*v1.Group)(nil),               // 24: meridian.v1.Group
+	(v1.AbortCause)(0),             // 24: meridian.v1.AbortCause
+	(*v1.Group)(nil),               // 25: meridian.v1.Group
 }
 var file_internal_global_delegation_state_proto_depIdxs = []int32{
 	15, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
@@ -1462,25 +1490,27 @@ var file_internal_global_delegation_state_proto_depIdxs = []int32{
 	13, // 17: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
 	14, // 18: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
 	2,  // 19: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	21, // 20: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
-	22, // 21: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	22, // 22: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	23, // 23: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	4,  // 24: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 25: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	4,  // 26: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	4,  // 27: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	16, // 28: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	17, // 29: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	24, // 30: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	18, // 31: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	9,  // 32: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	8,  // 33: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	3,  // 20: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
+	21, // 21: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	22, // 22: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	22, // 23: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	23, // 24: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	4,  // 25: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	3,  // 26: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	4,  // 27: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	4,  // 28: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	24, // 29: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
+	16, // 30: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	17, // 31: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	25, // 32: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	18, // 33: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	9,  // 34: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	8,  // 35: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }
@@ -1510,6 +1540,7 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_MoveBatch)(nil),
 		(*Command_GrowTokenRanges)(nil),
 		(*Command_SetRoundTrips)(nil),
+		(*Command_ReinstateLease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -320,6 +320,15 @@ func (m *Command_SetRoundTrips) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_ReinstateLease) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_ReinstateLease)(nil)
+	}
+	r := new(Command_ReinstateLease)
+	r.ReinstateLease = m.ReinstateLease.CloneVT()
+	return r
+}
+
 func (m *GroupRoundTrips) CloneVT() *GroupRoundTrips {
 	if m == nil {
 		return (*GroupRoundTrips)(nil)
@@ -489,6 +498,7 @@ func (m *AbortMoveCommand) CloneVT() *AbortMoveCommand {
 	r := new(AbortMoveCommand)
 	r.Namespace = m.Namespace
 	r.MoveId = m.MoveId
+	r.Cause = m.Cause
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1294,6 +1304,31 @@ func (this *Command_SetRoundTrips) EqualVT(thatIface isCommand_Action) bool {
 	return true
 }
 
+func (this *Command_ReinstateLease) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_ReinstateLease)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReinstateLease, that.ReinstateLease; p != q {
+		if p == nil {
+			p = &LeaseEpoch{}
+		}
+		if q == nil {
+			q = &LeaseEpoch{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *GroupRoundTrips) EqualVT(that *GroupRoundTrips) bool {
 	if this == that {
 		return true
@@ -1528,6 +1563,9 @@ func (this *AbortMoveCommand) EqualVT(that *AbortMoveCommand) bool {
 		return false
 	}
 	if this.MoveId != that.MoveId {
+		return false
+	}
+	if this.Cause != that.Cause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2482,6 +2520,33 @@ func (m *Command_SetRoundTrips) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_ReinstateLease) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ReinstateLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReinstateLease != nil {
+		size, err := m.ReinstateLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *GroupRoundTrips) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2894,6 +2959,13 @@ func (m *AbortMoveCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cause))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MoveId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveId))
@@ -3607,6 +3679,20 @@ func (m *Command_SetRoundTrips) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ReinstateLease) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReinstateLease != nil {
+		l = m.ReinstateLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *GroupRoundTrips) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3768,6 +3854,9 @@ func (m *AbortMoveCommand) SizeVT() (n int) {
 	}
 	if m.MoveId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveId))
+	}
+	if m.Cause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5201,6 +5290,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_SetRoundTrips{SetRoundTrips: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstateLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_ReinstateLease); ok {
+				if err := oneof.ReinstateLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LeaseEpoch{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_ReinstateLease{ReinstateLease: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6135,6 +6265,25 @@ func (m *AbortMoveCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MoveId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+			}
+			m.Cause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cause |= v1.AbortCause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8025,6 +8174,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &Command_SetRoundTrips{SetRoundTrips: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstateLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_ReinstateLease); ok {
+				if err := oneof.ReinstateLease.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LeaseEpoch{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &Command_ReinstateLease{ReinstateLease: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8983,6 +9173,25 @@ func (m *AbortMoveCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MoveId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+			}
+			m.Cause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cause |= v1.AbortCause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -194,21 +194,25 @@ const (
 	// The owner still serves, and its first copy for move_id has made progress.
 	// This restarts the move's timeout, and is not logged.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING NamespaceReportKind = 3
+	// move_id makes no progress, because of obstacle. This is not logged.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED NamespaceReportKind = 150
 )
 
 // Enum value maps for NamespaceReportKind.
 var (
 	NamespaceReportKind_name = map[int32]string{
-		0: "NAMESPACE_REPORT_KIND_UNSPECIFIED",
-		1: "NAMESPACE_REPORT_KIND_SURRENDERED",
-		2: "NAMESPACE_REPORT_KIND_EPOCH_NEEDED",
-		3: "NAMESPACE_REPORT_KIND_COPYING",
+		0:   "NAMESPACE_REPORT_KIND_UNSPECIFIED",
+		1:   "NAMESPACE_REPORT_KIND_SURRENDERED",
+		2:   "NAMESPACE_REPORT_KIND_EPOCH_NEEDED",
+		3:   "NAMESPACE_REPORT_KIND_COPYING",
+		150: "NAMESPACE_REPORT_KIND_STALLED",
 	}
 	NamespaceReportKind_value = map[string]int32{
 		"NAMESPACE_REPORT_KIND_UNSPECIFIED":  0,
 		"NAMESPACE_REPORT_KIND_SURRENDERED":  1,
 		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED": 2,
 		"NAMESPACE_REPORT_KIND_COPYING":      3,
+		"NAMESPACE_REPORT_KIND_STALLED":      150,
 	}
 )
 
@@ -1959,6 +1963,7 @@ type NamespaceReport struct {
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MoveId        uint64                 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	Obstacle      v1.AbortCause          `protobuf:"varint,150,opt,name=obstacle,proto3,enum=meridian.v1.AbortCause" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2026,6 +2031,13 @@ func (x *NamespaceReport) GetMoveId() uint64 {
 		return x.MoveId
 	}
 	return 0
+}
+
+func (x *NamespaceReport) GetObstacle() v1.AbortCause {
+	if x != nil {
+		return x.Obstacle
+	}
+	return v1.AbortCause(0)
 }
 
 // LogRegistration goes from a regional leader to every voter, until the directory
@@ -2227,8 +2239,10 @@ type ImportReply struct {
 	MoveId    uint64                 `protobuf:"varint,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	StreamId  uint64                 `protobuf:"varint,3,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// The number of committed chunks of stream_id.
-	ChunkCount    uint64 `protobuf:"varint,4,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	Complete      bool   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	ChunkCount uint64 `protobuf:"varint,4,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	Complete   bool   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The destination has discarded the table, which exceeds its size limit. Never stored.
+	Full          bool `protobuf:"varint,150,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2294,6 +2308,13 @@ func (x *ImportReply) GetChunkCount() uint64 {
 func (x *ImportReply) GetComplete() bool {
 	if x != nil {
 		return x.Complete
+	}
+	return false
+}
+
+func (x *ImportReply) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -2585,13 +2606,14 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"namespaces\"S\n" +
 	"\rNamespaceLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\xac\x01\n" +
+	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\xe2\x01\n" +
 	"\x0fNamespaceReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".meridian.peer.NamespaceReportKindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\x04R\x06moveId\"\xdb\x01\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x124\n" +
+	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\"\xdb\x01\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
@@ -2609,14 +2631,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05final\x18\x06 \x01(\bR\x05final\x12\x1f\n" +
 	"\vsource_node\x18\a \x01(\tR\n" +
 	"sourceNode\x12!\n" +
-	"\fsource_group\x18n \x01(\tR\vsourceGroup\"\x9e\x01\n" +
+	"\fsource_group\x18n \x01(\tR\vsourceGroup\"\xb3\x01\n" +
 	"\vImportReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
 	"\tstream_id\x18\x03 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vchunk_count\x18\x04 \x01(\x04R\n" +
 	"chunkCount\x12\x1a\n" +
-	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"\xa0\x01\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x13\n" +
+	"\x04full\x18\x96\x01 \x01(\bR\x04full\"\xa0\x01\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x123\n" +
@@ -2639,12 +2662,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xae\x01\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xd2\x01\n" +
 	"\x13NamespaceReportKind\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_SURRENDERED\x10\x01\x12&\n" +
 	"\"NAMESPACE_REPORT_KIND_EPOCH_NEEDED\x10\x02\x12!\n" +
-	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03\x12\"\n" +
+	"\x1dNAMESPACE_REPORT_KIND_STALLED\x10\x96\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once
@@ -2702,8 +2726,9 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*Challenge)(nil),             // 38: meridian.peer.Challenge
 	(v1.Policy)(0),                // 39: meridian.v1.Policy
 	(*v1.GroupMembers)(nil),       // 40: meridian.v1.GroupMembers
-	(*v1.AdminRequest)(nil),       // 41: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 42: meridian.v1.Response
+	(v1.AbortCause)(0),            // 41: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 42: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 43: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	27, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -2751,13 +2776,14 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	39, // 42: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
 	20, // 43: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
 	3,  // 44: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	41, // 45: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	42, // 46: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	41, // 45: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	42, // 46: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	43, // 47: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

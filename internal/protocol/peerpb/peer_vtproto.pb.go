@@ -703,6 +703,7 @@ func (m *NamespaceReport) CloneVT() *NamespaceReport {
 	r.Namespace = m.Namespace
 	r.Epoch = m.Epoch
 	r.MoveId = m.MoveId
+	r.Obstacle = m.Obstacle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -774,6 +775,7 @@ func (m *ImportReply) CloneVT() *ImportReply {
 	r.StreamId = m.StreamId
 	r.ChunkCount = m.ChunkCount
 	r.Complete = m.Complete
+	r.Full = m.Full
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2145,6 +2147,9 @@ func (this *NamespaceReport) EqualVT(that *NamespaceReport) bool {
 	if this.MoveId != that.MoveId {
 		return false
 	}
+	if this.Obstacle != that.Obstacle {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2248,6 +2253,9 @@ func (this *ImportReply) EqualVT(that *ImportReply) bool {
 		return false
 	}
 	if this.Complete != that.Complete {
+		return false
+	}
+	if this.Full != that.Full {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4231,6 +4239,13 @@ func (m *NamespaceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Obstacle != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Obstacle))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MoveId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveId))
 		i--
@@ -4449,6 +4464,18 @@ func (m *ImportReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Full {
+		i--
+		if m.Full {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Complete {
 		i--
@@ -5495,6 +5522,9 @@ func (m *NamespaceReport) SizeVT() (n int) {
 	if m.MoveId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveId))
 	}
+	if m.Obstacle != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Obstacle))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5587,6 +5617,9 @@ func (m *ImportReply) SizeVT() (n int) {
 	}
 	if m.Complete {
 		n += 2
+	}
+	if m.Full {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9547,6 +9580,25 @@ func (m *NamespaceReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Obstacle", wireType)
+			}
+			m.Obstacle = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Obstacle |= v1.AbortCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10107,6 +10159,26 @@ func (m *ImportReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Full = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14379,6 +14451,25 @@ func (m *NamespaceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Obstacle", wireType)
+			}
+			m.Obstacle = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Obstacle |= v1.AbortCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14956,6 +15047,26 @@ func (m *ImportReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Full = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

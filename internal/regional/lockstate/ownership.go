@@ -166,7 +166,7 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 			// The move makes no progress, so the global group aborts it.
 			delete(s.imports, chunk.Namespace)
 			s.recountCapacity()
-			return nil
+			return &peerpb.ImportReply{Namespace: progress.Namespace, MoveId: progress.MoveId, Full: err == nil}
 		}
 		progress.ChunkCount, progress.Complete = progress.ChunkCount+1, chunk.Final
 	}

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/directory.proto.
  */
 export const file_api_meridian_v1_directory: GenFile = /*@__PURE__*/
-  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSLuAgoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeSIoCgZCcmFuY2gSCgoCaWQYASABKAYSEgoKbGFzdF9pbmRleBgCIAEoBCJ7CghSZWNvdmVyeRIKCgJpZBgBIAEoBhIRCgl2ZXJpZnlpbmcYAiABKAgSKgoGZ3JvdXBzGAMgAygLMhoubWVyaWRpYW4udjEuUmVjb3ZlcnlHcm91cBIPCgd3YWl0X21zGAQgASgNEhMKC3Rva2VuX2Zsb29yGAUgASgDIn4KDVJlY292ZXJ5R3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSEAoIcmVwb3J0ZWQYAyABKAgSDgoGaW50YWN0GAQgASgIEi0KEHJ1bm5pbmdfcG9saWNpZXMYBSADKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiSQoFVm90ZXISDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHd2l0bmVzcxgDIAEoCBIRCglkZXN0cm95ZWQYBCABKAgi6AEKBUdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEiIKBmxlYXNlcxgDIAMoCzISLm1lcmlkaWFuLnYxLkxlYXNlEhAKCGRyYWluaW5nGAQgASgIEhEKCWRlc3Ryb3llZBgFIAEoCBITCgtsYXBzZV9jb3VudBgGIAEoDRIOCgZsb2dfaWQYByABKAYSEgoKaGlzdG9yeV9pZBgIIAEoBhIqCgdtZW1iZXJzGB4gASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzEhMKC3N0YXJ0X2luZGV4GB8gASgEIjwKDEdyb3VwTWVtYmVycxINCgVub2RlcxgBIAMoCRIOCgZsb2dfaWQYAiABKAYSDQoFaW5kZXgYAyABKAQipQEKBUxlYXNlEiMKBnBvbGljeRgBIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgCIAEoBBIPCgdyZXZva2VkGAMgASgIEiYKBXRlcm1zGAQgASgLMhcubWVyaWRpYW4udjEuTGVhc2VUZXJtcxIvCg5wcmV2aW91c190ZXJtcxgFIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMidAoKTGVhc2VUZXJtcxIOCgZ2b3RlcnMYASADKAkSFgoOcmVuZXdhbF9xdW9ydW0YAiABKA0SEwoLZHVyYXRpb25fbXMYAyABKA0SKQoHcmVnaW9ucxgUIAMoCzIYLm1lcmlkaWFuLnYxLkFjY2VwdG9yU2V0IkcKC0FjY2VwdG9yU2V0Eg4KBnJlZ2lvbhgBIAEoCRIoCglhY2NlcHRvcnMYAiADKAsyFS5tZXJpZGlhbi52MS5BY2NlcHRvciJCCghBY2NlcHRvchIMCgRub2RlGAEgASgJEg0KBWdyb3VwGAIgASgJEhkKEWdyb3VwX3N0YXJ0X2luZGV4GAMgASgEIp8CCglOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYBCABKAQSEAoIdGFibGVfaWQYBSABKAQSEAoIaW1wb3J0ZWQYBiABKAgSEgoKaG9tZV9ncm91cBgHIAEoCRIYChBmYWlsb3Zlcl9yZWdpb25zGAggAygJEh8KBG1vdmUYCSABKAsyES5tZXJpZGlhbi52MS5Nb3ZlEg8KB2RlbGV0ZWQYCiABKAgSEwoLdG9rZW5fZmxvb3IYCyABKAMSEwoLdG9rZW5fbGltaXQYDCABKAMSEwoLY3JlYXRpb25faWQYFCABKAYiawoETW92ZRIKCgJpZBgBIAEoBBIZChFkZXN0aW5hdGlvbl9ncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSFwoPc2V0c19ob21lX2dyb3VwGAQgASgIKl0KBlBvbGljeRIWChJQT0xJQ1lfVU5TUEVDSUZJRUQQABITCg9QT0xJQ1lfQU5ZX1BFRVIQARITCg9QT0xJQ1lfTUFKT1JJVFkQAhIRCg1QT0xJQ1lfUElOTkVEEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM");
+  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSLuAgoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeSIoCgZCcmFuY2gSCgoCaWQYASABKAYSEgoKbGFzdF9pbmRleBgCIAEoBCJ7CghSZWNvdmVyeRIKCgJpZBgBIAEoBhIRCgl2ZXJpZnlpbmcYAiABKAgSKgoGZ3JvdXBzGAMgAygLMhoubWVyaWRpYW4udjEuUmVjb3ZlcnlHcm91cBIPCgd3YWl0X21zGAQgASgNEhMKC3Rva2VuX2Zsb29yGAUgASgDIn4KDVJlY292ZXJ5R3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSEAoIcmVwb3J0ZWQYAyABKAgSDgoGaW50YWN0GAQgASgIEi0KEHJ1bm5pbmdfcG9saWNpZXMYBSADKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiSQoFVm90ZXISDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHd2l0bmVzcxgDIAEoCBIRCglkZXN0cm95ZWQYBCABKAgi6AEKBUdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEiIKBmxlYXNlcxgDIAMoCzISLm1lcmlkaWFuLnYxLkxlYXNlEhAKCGRyYWluaW5nGAQgASgIEhEKCWRlc3Ryb3llZBgFIAEoCBITCgtsYXBzZV9jb3VudBgGIAEoDRIOCgZsb2dfaWQYByABKAYSEgoKaGlzdG9yeV9pZBgIIAEoBhIqCgdtZW1iZXJzGB4gASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzEhMKC3N0YXJ0X2luZGV4GB8gASgEIjwKDEdyb3VwTWVtYmVycxINCgVub2RlcxgBIAMoCRIOCgZsb2dfaWQYAiABKAYSDQoFaW5kZXgYAyABKAQipQEKBUxlYXNlEiMKBnBvbGljeRgBIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgCIAEoBBIPCgdyZXZva2VkGAMgASgIEiYKBXRlcm1zGAQgASgLMhcubWVyaWRpYW4udjEuTGVhc2VUZXJtcxIvCg5wcmV2aW91c190ZXJtcxgFIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMidAoKTGVhc2VUZXJtcxIOCgZ2b3RlcnMYASADKAkSFgoOcmVuZXdhbF9xdW9ydW0YAiABKA0SEwoLZHVyYXRpb25fbXMYAyABKA0SKQoHcmVnaW9ucxgUIAMoCzIYLm1lcmlkaWFuLnYxLkFjY2VwdG9yU2V0IkcKC0FjY2VwdG9yU2V0Eg4KBnJlZ2lvbhgBIAEoCRIoCglhY2NlcHRvcnMYAiADKAsyFS5tZXJpZGlhbi52MS5BY2NlcHRvciJCCghBY2NlcHRvchIMCgRub2RlGAEgASgJEg0KBWdyb3VwGAIgASgJEhkKEWdyb3VwX3N0YXJ0X2luZGV4GAMgASgEIswCCglOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYBCABKAQSEAoIdGFibGVfaWQYBSABKAQSEAoIaW1wb3J0ZWQYBiABKAgSEgoKaG9tZV9ncm91cBgHIAEoCRIYChBmYWlsb3Zlcl9yZWdpb25zGAggAygJEh8KBG1vdmUYCSABKAsyES5tZXJpZGlhbi52MS5Nb3ZlEg8KB2RlbGV0ZWQYCiABKAgSEwoLdG9rZW5fZmxvb3IYCyABKAMSEwoLdG9rZW5fbGltaXQYDCABKAMSEwoLY3JlYXRpb25faWQYFCABKAYSKwoKbGFzdF9hYm9ydBiWASABKAsyFi5tZXJpZGlhbi52MS5Nb3ZlQWJvcnQibgoJTW92ZUFib3J0Eg8KB21vdmVfaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSJgoFY2F1c2UYAyABKA4yFy5tZXJpZGlhbi52MS5BYm9ydENhdXNlEg0KBWNvdW50GAQgASgNImsKBE1vdmUSCgoCaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSIwoGcG9saWN5GAMgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhcKD3NldHNfaG9tZV9ncm91cBgEIAEoCCpdCgZQb2xpY3kSFgoSUE9MSUNZX1VOU1BFQ0lGSUVEEAASEwoPUE9MSUNZX0FOWV9QRUVSEAESEwoPUE9MSUNZX01BSk9SSVRZEAISEQoNUE9MSUNZX1BJTk5FRBADKoACCgpBYm9ydENhdXNlEhsKF0FCT1JUX0NBVVNFX1VOU1BFQ0lGSUVEEAASHQoZQUJPUlRfQ0FVU0VfU09VUkNFX1NJTEVOVBABEiQKIEFCT1JUX0NBVVNFX0dMT0JBTF9MRUFERVJfU0lMRU5UEAISIgoeQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fU0lMRU5UEAMSIAocQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fRlVMTBAEEigKJEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX05PVF9SRU5FV0lORxAFEiAKHEFCT1JUX0NBVVNFX0hJU1RPUllfUkVQTEFDRUQQBkI7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw");
 
 /**
  * Directory is the whole state of the global group. A published Directory is
@@ -75,7 +75,7 @@ export type Directory = Message<"meridian.v1.Directory"> & {
   /**
    * Identifies the global log. Indexes, epochs, table IDs and move IDs are
    * comparable only within one log. It is 0 for a log that started at version 1,
-   * and for the first log of a development cluster.
+   * or in a development cluster at version 2.
    *
    * @generated from field: fixed64 log_id = 9;
    */
@@ -607,6 +607,13 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
    * @generated from field: fixed64 creation_id = 20;
    */
   creationId: bigint;
+
+  /**
+   * Unset once the namespace changes owner, or an operator moves it to where it is. From version 3.
+   *
+   * @generated from field: meridian.v1.MoveAbort last_abort = 150;
+   */
+  lastAbort?: MoveAbort | undefined;
 };
 
 /**
@@ -615,6 +622,42 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
  */
 export const NamespaceSchema: GenMessage<Namespace> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_directory, 11);
+
+/**
+ * MoveAbort describes the latest aborted move of a namespace.
+ *
+ * @generated from message meridian.v1.MoveAbort
+ */
+export type MoveAbort = Message<"meridian.v1.MoveAbort"> & {
+  /**
+   * @generated from field: uint64 move_id = 1;
+   */
+  moveId: bigint;
+
+  /**
+   * @generated from field: string destination_group = 2;
+   */
+  destinationGroup: string;
+
+  /**
+   * @generated from field: meridian.v1.AbortCause cause = 3;
+   */
+  cause: AbortCause;
+
+  /**
+   * The number of consecutive aborts, including this one.
+   *
+   * @generated from field: uint32 count = 4;
+   */
+  count: number;
+};
+
+/**
+ * Describes the message meridian.v1.MoveAbort.
+ * Use `create(MoveAbortSchema)` to create a new message.
+ */
+export const MoveAbortSchema: GenMessage<MoveAbort> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 12);
 
 /**
  * Move asks the owner to freeze a namespace and surrender it.
@@ -655,7 +698,7 @@ export type Move = Message<"meridian.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 12);
+  messageDesc(file_api_meridian_v1_directory, 13);
 
 /**
  * @generated from enum meridian.v1.Policy
@@ -687,4 +730,60 @@ export enum Policy {
  */
 export const PolicySchema: GenEnum<Policy> = /*@__PURE__*/
   enumDesc(file_api_meridian_v1_directory, 0);
+
+/**
+ * @generated from enum meridian.v1.AbortCause
+ */
+export enum AbortCause {
+  /**
+   * @generated from enum value: ABORT_CAUSE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The global leader got no report from the owner.
+   *
+   * @generated from enum value: ABORT_CAUSE_SOURCE_SILENT = 1;
+   */
+  SOURCE_SILENT = 1,
+
+  /**
+   * The owner could not surrender, because it did not hear from the global leader.
+   *
+   * @generated from enum value: ABORT_CAUSE_GLOBAL_LEADER_SILENT = 2;
+   */
+  GLOBAL_LEADER_SILENT = 2,
+
+  /**
+   * The destination did not acknowledge the table.
+   *
+   * @generated from enum value: ABORT_CAUSE_DESTINATION_SILENT = 3;
+   */
+  DESTINATION_SILENT = 3,
+
+  /**
+   * The table exceeds the destination's size limit.
+   *
+   * @generated from enum value: ABORT_CAUSE_DESTINATION_FULL = 4;
+   */
+  DESTINATION_FULL = 4,
+
+  /**
+   * @generated from enum value: ABORT_CAUSE_DESTINATION_NOT_RENEWING = 5;
+   */
+  DESTINATION_NOT_RENEWING = 5,
+
+  /**
+   * The owner or the destination started a new history.
+   *
+   * @generated from enum value: ABORT_CAUSE_HISTORY_REPLACED = 6;
+   */
+  HISTORY_REPLACED = 6,
+}
+
+/**
+ * Describes the enum meridian.v1.AbortCause.
+ */
+export const AbortCauseSchema: GenEnum<AbortCause> = /*@__PURE__*/
+  enumDesc(file_api_meridian_v1_directory, 1);
 

@@ -1,0 +1,29 @@
+package directory
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// DescribeAbort tells an operator the cause of namespace.LastAbort, and its remedy.
+func DescribeAbort(namespace *meridianv1.Namespace) (cause, remedy string) {
+	source, destination := namespace.GetGroup(), namespace.GetLastAbort().GetDestinationGroup()
+	switch namespace.GetLastAbort().GetCause() {
+	case meridianv1.AbortCause_ABORT_CAUSE_SOURCE_SILENT:
+		return fmt.Sprintf("the global leader got no report from group %s", source), "check that the group has a leader that reaches the voters"
+	case meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT:
+		return fmt.Sprintf("group %s did not hear from the global leader", source), "check the links from the voters to the group"
+	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_SILENT:
+		return fmt.Sprintf("group %s did not acknowledge the table that group %s sent", destination, source),
+			"check the links between the two groups, and that each one's configuration file lists the other"
+	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL:
+		return fmt.Sprintf("the table exceeds the size limit of group %s", destination), "move other namespaces out of that group, or add a group"
+	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING:
+		return fmt.Sprintf("group %s stopped renewing its lease", destination), "check that the group has a leader that reaches the other regions"
+	case meridianv1.AbortCause_ABORT_CAUSE_HISTORY_REPLACED:
+		return fmt.Sprintf("a majority of group %s or %s rebooted or was restored", source, destination), "move the namespace again"
+	default:
+		return "the cause is unknown", "read the log of the global leader"
+	}
+}

@@ -1,0 +1,32 @@
+package regional
+
+import (
+	"cmp"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// stallReportInterval is how long a move is without progress before each report of the cause.
+const stallReportInterval = time.Second
+
+// reportStall gives the global leader the cause that it records if the move times out.
+func (r *Replica) reportStall(outgoing *outgoingMove, now clock.Instant) {
+	outgoing.stallCheckedAt = cmp.Or(outgoing.stallCheckedAt, now)
+	if outgoing.move.DestinationGroup == "" || now.Sub(max(outgoing.stallCheckedAt, outgoing.progressAt)) < stallReportInterval {
+		return
+	}
+	outgoing.stallCheckedAt = now
+	report := r.newNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED, outgoing.table.Namespace())
+	switch stream := outgoing.stream; {
+	case outgoing.isDelivered() || stream.isDelivered():
+		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT
+	case stream.isDestinationFull:
+		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL
+	default:
+		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_SILENT
+	}
+	r.sendToGlobalLeader(report)
+}
