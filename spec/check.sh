@@ -4,7 +4,7 @@
 set -euo pipefail
 
 # A case is a model, the omitted guard (0 for none), and the values of the model's parameters.
-export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS'
+export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS REINSTATES'
 export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
@@ -27,38 +27,41 @@ restore ADOPT_DESCENDANT 4
 restore KEEP_INTACT      4
 restore KEEP_RUNNING     4
 restore FROZEN_SILENT    4
-delegation 0                    2 2 4 0 0
-delegation 0                    1 1 4 0 0
-delegation 0                    2 1 4 1 0
-delegation 0                    1 1 3 1 0
-delegation 0                    1 1 4 0 1
-delegation ACK_UNREVOKED        2 1 2 0 0
-delegation ACK_EPOCH            2 1 2 0 0
-delegation CONFIRM_APPLIED      2 1 2 0 0
-delegation CONFIRM_LAPSED       2 1 2 0 0
-delegation CONFIRM_QUORUM       2 1 2 0 0
-delegation CONFIRM_EPOCH        2 1 4 0 0
-delegation RESTART_CATCH_UP     2 1 2 0 0
-delegation RESTART_PROMISE      2 1 2 0 0
-delegation SNAPSHOT_PROMISE     2 1 3 1 0
-delegation PROMISE_SPANS_EPOCHS 1 1 3 0 1
-delegation BOTH_TERMS           1 1 3 0 1
-delegation RETIRE_LAPSED        1 1 4 0 1
-delegation TRANSFER_MOVE_ID     2 1 3 1 0
-delegation TRANSFER_UNREVOKED   2 1 3 1 0
-delegation TRANSFER_PROMISE     2 1 3 1 0
-delegation TABLE_ID             2 1 4 1 0
-delegation REPLY_DEADLINE       2 1 2 0 0
-delegation CLIENT_DEADLINE_CAP  2 2 2 0 0
-delegation ATOMIC_VIEW          2 1 2 0 0
-delegation SURRENDER_FROZEN     2 1 1 1 0
-delegation IMPORT_FULL_TTL      2 1 1 1 0
-delegation 0                    2 2 1 1 0
-delegation RENEWAL_SCOPE        2 2 1 1 0
-delegation CONFIRM_BY_VOTER     2 1 3 1 0
-delegation SURRENDER_APPLIED    2 1 1 1 0
-delegation SURRENDER_FINAL      2 1 1 1 0
-delegation FREEZE_ONCE          2 1 1 1 0
+delegation 0                    2 2 4 0 0 1
+delegation 0                    1 1 4 0 0 1
+delegation 0                    2 1 4 1 0 0
+delegation 0                    1 1 3 1 0 1
+delegation 0                    1 1 4 0 1 1
+delegation ACK_UNREVOKED        2 1 2 0 0 0
+delegation ACK_UNBROKEN         2 1 2 0 0 1
+delegation REINSTATE_EPOCH      2 1 4 0 0 1
+delegation REINSTATE_TERMS      1 1 5 0 1 1
+delegation ACK_EPOCH            2 1 2 0 0 0
+delegation CONFIRM_APPLIED      2 1 2 0 0 0
+delegation CONFIRM_LAPSED       2 1 2 0 0 0
+delegation CONFIRM_QUORUM       2 1 2 0 0 0
+delegation CONFIRM_EPOCH        2 1 4 0 0 0
+delegation RESTART_CATCH_UP     2 1 2 0 0 0
+delegation RESTART_PROMISE      2 1 2 0 0 0
+delegation SNAPSHOT_PROMISE     2 1 3 1 0 0
+delegation PROMISE_SPANS_EPOCHS 1 1 3 0 1 0
+delegation BOTH_TERMS           1 1 3 0 1 0
+delegation RETIRE_LAPSED        1 1 4 0 1 0
+delegation TRANSFER_MOVE_ID     2 1 3 1 0 0
+delegation TRANSFER_UNREVOKED   2 1 3 1 0 0
+delegation TRANSFER_PROMISE     2 1 3 1 0 0
+delegation TABLE_ID             2 1 4 1 0 0
+delegation REPLY_DEADLINE       2 1 2 0 0 0
+delegation CLIENT_DEADLINE_CAP  2 2 2 0 0 0
+delegation ATOMIC_VIEW          2 1 2 0 0 0
+delegation SURRENDER_FROZEN     2 1 1 1 0 0
+delegation IMPORT_FULL_TTL      2 1 1 1 0 0
+delegation 0                    2 2 1 1 0 0
+delegation RENEWAL_SCOPE        2 2 1 1 0 0
+delegation CONFIRM_BY_VOTER     2 1 3 1 0 0
+delegation SURRENDER_APPLIED    2 1 1 1 0 0
+delegation SURRENDER_FINAL      2 1 1 1 0 0
+delegation FREEZE_ONCE          2 1 1 1 0 0
 acceptors 0                       1 1 0
 acceptors 0                       3 0 0
 acceptors ACK_REGION_MAJORITY     1 0 0
@@ -90,14 +93,15 @@ recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
 restore 0 5
-delegation 0 1 2 6 0 0
-delegation 0 2 2 6 0 0
-delegation 0 2 2 4 1 0
-delegation 0 1 1 5 1 0
-delegation 0 2 1 5 1 0
-delegation 0 1 1 5 0 1
-delegation 0 2 1 5 0 1
-delegation 0 1 1 4 1 1
+delegation 0 1 2 6 0 0 0
+delegation 0 2 2 6 0 0 0
+delegation 0 2 2 4 1 0 0
+delegation 0 1 1 5 1 0 0
+delegation 0 2 1 5 1 0 0
+delegation 0 2 1 4 1 0 1
+delegation 0 1 1 5 0 1 1
+delegation 0 2 1 5 0 1 0
+delegation 0 1 1 4 1 1 0
 acceptors 0 1 1 1
 acceptors 0 3 1 0
 recovery 0 4 2 2 0

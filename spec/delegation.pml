@@ -20,6 +20,9 @@
 #ifndef TERMS
 #define TERMS 0                 /* 1: changes of the renewal quorum */
 #endif
+#ifndef REINSTATES
+#define REINSTATES 0            /* 1: revoked leases are extended and reinstated */
+#endif
 #define N 3                     /* regions; the macros below assume 3 */
 
 /* Guards. -DOMIT=<name> removes one. */
@@ -49,6 +52,9 @@
 #define SURRENDER_FINAL      24
 #define FREEZE_ONCE          25
 #define CONFIRM_BY_VOTER     26
+#define ACK_UNBROKEN         27
+#define REINSTATE_EPOCH      28
+#define REINSTATE_TERMS      29
 #ifndef OMIT
 #define OMIT 0
 #endif
@@ -78,6 +84,7 @@ typedef Region {
   byte applied_index;
   byte promise;                 /* ticks remaining, at the region */
   byte previous_promise;        /* the part made before the applied lease epoch */
+  byte is_renewed;              /* this process has acknowledged, and promise has run since */
   byte acked;                   /* ticks remaining, as counted by the group */
   byte confirmed                /* confirmation sent; survives a restart */
 }
@@ -122,8 +129,8 @@ hidden byte scratch;
 #define RENEWAL_EPOCH (HAS(ATOMIC_VIEW) -> VIEW(0).lease_epoch : HEAD.lease_epoch)
 
 /* Symmetry reduction: regions are interchangeable, so they are kept sorted. */
-#define SORT_KEY(r) ((((regions[r].applied_index * 4 + regions[r].promise) * 4 + \
-  regions[r].previous_promise) * 4 + regions[r].acked) * 2 + regions[r].confirmed)
+#define SORT_KEY(r) (((((regions[r].applied_index * 4 + regions[r].promise) * 4 + \
+  regions[r].previous_promise) * 4 + regions[r].acked) * 2 + regions[r].confirmed) * 2 + regions[r].is_renewed)
 #define SWAP(a, b, field) \
   scratch = regions[a].field; regions[a].field = regions[b].field; regions[b].field = scratch
 #define DECREMENT(timer) timer = (timer > 0 -> timer - 1 : 0)
@@ -132,7 +139,7 @@ inline order_pair(a, b) {
   if
   :: SORT_KEY(a) > SORT_KEY(b) ->
      SWAP(a, b, applied_index); SWAP(a, b, promise); SWAP(a, b, previous_promise);
-     SWAP(a, b, acked); SWAP(a, b, confirmed)
+     SWAP(a, b, acked); SWAP(a, b, confirmed); SWAP(a, b, is_renewed)
   :: else
   fi
 }
@@ -149,6 +156,7 @@ inline advance_time() {
     printf("tick\n");
     for (scratch : 0 .. N - 1) {
       DECREMENT(regions[scratch].promise);
+      regions[scratch].is_renewed = regions[scratch].is_renewed && regions[scratch].promise > 0;
       DECREMENT(regions[scratch].previous_promise);
       DECREMENT(regions[scratch].acked)
     }
@@ -163,10 +171,12 @@ inline advance_time() {
 inline renew_lease(r) {
   d_step {
     REQUIRE(ACK_EPOCH, APPLIED(r).lease_epoch == RENEWAL_EPOCH) &&
-    REQUIRE(ACK_UNREVOKED, !APPLIED(r).revoked);
+    REQUIRE(ACK_UNREVOKED, !APPLIED(r).revoked ||
+      regions[r].promise > 0 && REQUIRE(ACK_UNBROKEN, regions[r].is_renewed));
     printf("region %d acknowledges a renewal\n", r);
     regions[r].promise = DURATION;
     regions[r].acked = DURATION;
+    regions[r].is_renewed = REINSTATES;
     sort_regions()
   }
 }
@@ -208,6 +218,7 @@ inline restart_region(r) {
   d_step {
     printf("region %d restarts from an old disk\n", r);
     regions[r].applied_index = (HAS(RESTART_CATCH_UP) -> commit_index : 0);
+    regions[r].is_renewed = 0;
     promise_every_epoch(r, (HAS(RESTART_PROMISE) -> DURATION : 0));
     sort_regions()
   }
@@ -262,6 +273,23 @@ inline commit_expire(successor) {
     :: else
     fi;
 #if OMIT != CONFIRM_EPOCH
+    regions[0].confirmed = 0; regions[1].confirmed = 0; regions[2].confirmed = 0;
+#endif
+    sort_regions()
+  }
+}
+
+/* Enabled at any time: safety does not depend on the reports of a renewal. */
+inline commit_reinstatement() {
+  d_step {
+    REINSTATES && CAN_APPEND && HEAD.revoked;
+    append_entry();
+    printf("entry %d: reinstate\n", commit_index);
+    HEAD.revoked = 0;
+    HEAD.previous_quorum = (HAS(REINSTATE_TERMS) && HEAD.previous_quorum > 0 -> HEAD.previous_quorum : TERMS * HEAD.quorum);
+#if OMIT != REINSTATE_EPOCH
+    HEAD.lease_epoch++;
+    has_voter_confirmed = 0;
     regions[0].confirmed = 0; regions[1].confirmed = 0; regions[2].confirmed = 0;
 #endif
     sort_regions()
@@ -448,6 +476,7 @@ active proctype scheduler() {
   do
   :: advance_time()
   :: commit_revoke()
+  :: commit_reinstatement()
   :: commit_terms_change()
   :: commit_terms_retirement()
   :: commit_transfer(TRANSFER_PROMISE)

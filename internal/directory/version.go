@@ -8,3 +8,7 @@ const LatestVersion = 3
 // RecoveryVersion is the first format version with log IDs, recovery rounds, and
 // token ranges that follow the wall clock.
 const RecoveryVersion = 2
+
+// ReinstatementVersion is the first format version in which a revoked lease that has
+// not lapsed can be renewed and reinstated.
+const ReinstatementVersion = 3

@@ -51,6 +51,8 @@ func (v *Voter) recordChange(command *delegation.Command) {
 	case *delegation.Command_Revoke:
 		v.counters[counterRevocations]++
 		v.logLeaseChange("revoked a lapsed lease", action.Revoke)
+	case *delegation.Command_ReinstateLease:
+		v.logLeaseChange("reinstated a revoked lease that is being renewed", action.ReinstateLease)
 	case *delegation.Command_Expire:
 		v.counters[counterTakeovers]++
 		v.logLeaseChange("took over the namespaces of an expired lease", action.Expire.Lease)

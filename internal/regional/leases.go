@@ -74,11 +74,12 @@ func (r *Replica) getLeaseState(lease *meridianv1.Lease) *leaseState {
 	return state
 }
 
-// getLeaseRemainder returns how long the group may serve namespaces of policy.
+// getLeaseRemainder returns how long the group may serve namespaces of policy. A revocation
+// does not shorten a renewable lease, because its expiry needs the end of the promises.
 func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant) time.Duration {
 	lease := directory.FindLease(r.state.Group(), policy)
 	switch {
-	case lease == nil || !r.isRegistered() || !r.hasRecordedVoters || lease.Revoked || r.state.Group().Destroyed:
+	case lease == nil || !r.isRegistered() || !r.hasRecordedVoters || lease.Revoked && lease.Terms == nil || r.state.Group().Destroyed:
 		return 0
 	case policy == meridianv1.Policy_POLICY_PINNED:
 		// A pinned lease never expires, but no client deadline may exceed the duration,

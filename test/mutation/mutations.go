@@ -51,7 +51,7 @@ var safetyMutations = []mutation{
 	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
 	{"renewal-quorum", "lease/quorum/quorum.go", "int(terms.GetRenewalQuorum())", "max(int(terms.GetRenewalQuorum())-1, 1)"},
 	{"promise-drift-stretch", "lease/acceptor/promises.go", "p.getDrift().Stretch(duration)", "duration"},
-	{"ACK_UNREVOKED", "lease/acceptor/promises.go", "lease.Revoked { // Guard", "false { // Guard"},
+	{"ACK_UNREVOKED", "lease/acceptor/promises.go", "lease.Revoked && !p.mayExtendRevokedLease(id, now) { // Guard", "false { // Guard"},
 	{"ACK_EPOCH", "lease/acceptor/promises.go", "lease := directory.FindLease(group, requested.GetPolicy())",
 		"lease := directory.FindLease(group, requested.GetPolicy()).CloneVT(); lease.Epoch = requested.Epoch"},
 	{"CONFIRM_APPLIED", "global/delegation/reports.go", "reported.GetRevoked() &&", "true &&"},

@@ -28,7 +28,11 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	}
 	for _, g := range s.groups {
 		for _, before := range directory.FindGroup(previous, g.name).GetLeases() {
-			if after := directory.FindLease(directory.FindGroup(next, g.name), before.Policy); before.Revoked && after.GetEpoch() != before.Epoch {
+			switch after := directory.FindLease(directory.FindGroup(next, g.name), before.Policy); {
+			case !before.Revoked || after.GetEpoch() == before.Epoch:
+			case after.GetEpoch() == before.Epoch+1 && after.PreviousTerms != nil: // An expiry leaves no previous terms.
+				s.countEvent("reinstated leases")
+			default:
 				s.checkExpiredLease(g, before)
 			}
 		}

@@ -68,6 +68,7 @@ var Directed = []Scenario{
 	{"cut-off-owner", (*simulation).runCutOffOwner},
 	{"holder-of-lapsing-owner", (*simulation).runHolderOfLapsingOwner},
 	{"renewal-races-revocation", (*simulation).runRenewalRacesRevocation},
+	{"stale-revocation", (*simulation).runStaleRevocation},
 	{"renewal-after-takeover", (*simulation).runRenewalAfterTakeover},
 	{"shorter-duration", (*simulation).runShorterDuration},
 	{"added-acceptor", (*simulation).runAddedAcceptor},

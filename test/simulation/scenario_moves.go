@@ -157,6 +157,7 @@ func (s *simulation) runAbortCauses() {
 		{s.selectRegion("b"), kindImportReply | kindLeaseRequest, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING},
 	} {
 		dropped := s.dropMessages(obstacle.sender, allNodes, obstacle.kinds)
+		s.runFor(4 * exchangeTime) // The last announcement of the global leader becomes too old.
 		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
 		s.waitForCondition("the move is aborted", func() bool { return int(s.getScriptNamespace().LastAbort.GetCount()) == index+1 })
 		if cause := s.getScriptNamespace().LastAbort.Cause; cause != obstacle.cause {

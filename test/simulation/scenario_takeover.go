@@ -4,6 +4,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -98,6 +99,34 @@ func (s *simulation) runRenewalRacesRevocation() {
 		s.runFor(3 * exchangeTime)
 	}
 	s.runFor(time.Second)
+	s.finishScript()
+}
+
+// runStaleRevocation commits a revocation long after the owner has renewed its lease again.
+// In half of the runs, the global log can then commit nothing for two durations.
+func (s *simulation) runStaleRevocation() {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{drawItem(s.random, "any-peer", "majority")}
+	s.startScript()
+	isRevoked := func() bool {
+		return directory.LeaseID{Group: "a", Policy: s.getScriptNamespace().Policy}.FindIn(s.directory).Revoked
+	}
+	renewals := s.dropMessages(s.selectRegion("a"), allNodes, kindLeaseRequest)
+	appends := s.waitForRevocationProposal()
+	s.removeRules(renewals)
+	held := s.holdLock("a", scriptDuration)
+	s.runFor(scriptDuration)
+
+	s.removeRules(appends)
+	s.waitForInstant("the revocation commits", isRevoked)
+	if s.random.drawBool(0.5) {
+		appends = s.dropMessages(newNodeSet(s.global.nodes...), allNodes, kindAppend|kindSnapshot)
+		s.runFor(2 * scriptDuration)
+		s.removeRules(appends)
+	}
+	s.waitForCondition("the revocation ends", func() bool { return !isRevoked() })
+	s.waitForPromiseExpiry()
+	s.requireHeld(held)
 	s.finishScript()
 }
 

@@ -24,24 +24,27 @@ func (t *transition) assertInvariants(previous *State, command *Command) {
 		t.assertLeaseChange(id, previous.findLease(id), lease, command)
 	}
 	for _, before := range previous.Directory.Namespaces {
-		t.assertNamespaceChange(previous, before)
+		t.assertNamespaceChange(previous, before, command)
 	}
 }
 
+func namesRevokedLease(target *LeaseEpoch, id LeaseID, lease *meridianv1.Lease) bool {
+	return lease.GetRevoked() && id == LeaseID{target.GetGroup(), target.GetPolicy()} && lease.Epoch == target.Epoch
+}
+
 func (t *transition) assertLeaseChange(id LeaseID, before, after *meridianv1.Lease, command *Command) {
-	expired := command.GetExpire().GetLease()
-	hasExpired := before.GetRevoked() && id == LeaseID{expired.GetGroup(), expired.GetPolicy()} && before.Epoch == expired.Epoch
 	var violation string
 	switch terms := after.Terms; {
 	case terms != nil && (terms.RenewalQuorum == 0 || int(terms.RenewalQuorum) > len(quorum.ListSets(terms))):
 		violation = "has no renewal quorum"
 	case max(terms.GetDurationMs(), after.PreviousTerms.GetDurationMs()) > t.Directory.LongestDurationMs:
 		violation = "exceeds the longest duration"
-	case before == nil, hasExpired && after.Epoch > before.Epoch:
+	case before == nil, namesRevokedLease(command.GetExpire().GetLease(), id, before) && after.Epoch > before.Epoch:
+	case namesRevokedLease(command.GetReinstateLease(), id, before) && after.Epoch > before.Epoch && terms.EqualVT(before.Terms):
 	case after.Epoch < before.Epoch:
 		violation = "returned to an earlier epoch"
 	case before.Revoked && (!after.Revoked || after.Epoch != before.Epoch):
-		violation = "left its revocation without an expiry"
+		violation = "left its revocation without an expiry or a reinstatement"
 	case !terms.EqualVT(before.Terms) && (after.Epoch == before.Epoch || !after.PreviousTerms.EqualVT(before.Terms)):
 		violation = "changed its terms without a new epoch that keeps the previous ones"
 	}
@@ -50,7 +53,7 @@ func (t *transition) assertLeaseChange(id LeaseID, before, after *meridianv1.Lea
 	}
 }
 
-func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.Namespace) {
+func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.Namespace, command *Command) {
 	after := directory.FindNamespace(t.Directory, before.Name)
 	source, destination := getOwnerLease(before), LeaseID{after.GetGroup(), after.GetPolicy()}
 	var violation string
@@ -63,7 +66,7 @@ func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.N
 	case destination.Group != "" && after.Epoch == before.Epoch:
 		violation = "changed its owner within an epoch"
 	case source.Group == "":
-	case previous.findLease(source).GetRevoked() && !t.findLease(source).GetRevoked():
+	case namesRevokedLease(command.GetExpire().GetLease(), source, previous.findLease(source)):
 		// The owner's lease has expired.
 	case destination.Group == "" && (isDeleting(before) || t.Directory.Recovery != nil):
 		// The owner has waited out its holders, or the recovery will.

@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -75,6 +76,25 @@ func (t *transition) revokeLease(target *LeaseEpoch) *Rejection {
 	}
 	lease.Revoked = true
 	return nil
+}
+
+// reinstateLease undoes a revocation like a change of terms, so the owner keeps its
+// deadline and its tables, and no confirmation of the revoked epoch counts any more.
+func (t *transition) reinstateLease(target *LeaseEpoch) *Rejection {
+	group, lease, rejection := t.resolveLeaseEpoch(target)
+	if rejection != nil {
+		return rejection
+	}
+	if !t.mayReinstateLease(group, lease) {
+		return rejectPrecondition("epoch %d of the lease of group %q cannot be reinstated", lease.Epoch, group.Name)
+	}
+	lease.Revoked, lease.Epoch = false, lease.Epoch+1              // Guard REINSTATE_EPOCH.
+	lease.PreviousTerms = cmp.Or(lease.PreviousTerms, lease.Terms) // Guard REINSTATE_TERMS.
+	return nil
+}
+
+func (s *State) mayReinstateLease(group *meridianv1.Group, lease *meridianv1.Lease) bool {
+	return s.Version >= directory.ReinstatementVersion && lease.Revoked && lease.Terms != nil && !group.Destroyed
 }
 
 func (t *transition) expireLease(command *ExpireCommand) *Rejection {

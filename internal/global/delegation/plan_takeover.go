@@ -36,6 +36,8 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 	switch {
 	case lease.Revoked && p.hasProofOfExpiry(id, lease):
 		p.addCommand(&Command_Expire{&ExpireCommand{Lease: newTarget(), Renewing: p.renewing, LapseCount: p.countLapse(group)}})
+	case p.state.mayReinstateLease(group, lease) && p.isRenewedDespiteRevocation(id, lease):
+		p.addCommand(&Command_ReinstateLease{newTarget()})
 	case !lease.Revoked && p.hasLapsed(group, lease) && p.state.isLeaseUsed(id):
 		p.addCommand(&Command_Revoke{newTarget()})
 	case lease.PreviousTerms != nil && p.havePreviousTermsLapsed(id, lease):
@@ -51,6 +53,17 @@ func (p *planner) hasLapsed(group *meridianv1.Group, lease *meridianv1.Lease) bo
 	}
 	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
 		return p.reports.isLapsed(sender, LeaseID{group.Name, lease.Policy}, protocol.LeaseEpoch(lease.Epoch), p.now) || p.isAcceptorAttested(sender)
+	})
+}
+
+// isRenewedDespiteRevocation decides when to reinstate: a renewal quorum has applied the revocation,
+// and still acknowledges the lease. A revocation can commit long after its proposal.
+func (p *planner) isRenewedDespiteRevocation(id LeaseID, lease *meridianv1.Lease) bool {
+	return p.now <= quorum.GetQuorumInstant(lease.Terms, func(sender quorum.AcceptorID) clock.Instant {
+		if !p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetRevoked() {
+			return 0
+		}
+		return p.reports.getRenewingUntil(sender, id)
 	})
 }
 

@@ -144,6 +144,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.applyAdminCommand(action.Admin)
 	case *Command_Revoke:
 		return t.revokeLease(action.Revoke)
+	case *Command_ReinstateLease:
+		return t.reinstateLease(action.ReinstateLease)
 	case *Command_Expire:
 		return t.expireLease(action.Expire)
 	case *Command_RetireTerms:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -118,8 +119,9 @@ func TestOnlyAVoterCoversATransfer(t *testing.T) {
 	f := newStartingFixture(t, "a", "b")
 	f.requireAdminSuccess(`create_namespace {name: "n" region: "b" policy: POLICY_ANY_PEER}`)
 	f.runFor(2 * promiseDuration)
-	f.revokeLease("b")
+	f.stoppedGroups = []string{"b"}
 	f.runFor(promiseDuration / 2)
+	f.revokeLease("b")
 	for _, node := range f.members {
 		f.voters[node].PromiseLease(directory.LeaseID{Group: "b", Policy: policyAnyPeer}, f.now)
 	}
@@ -128,6 +130,8 @@ func TestOnlyAVoterCoversATransfer(t *testing.T) {
 
 func TestTermsChangeOneAtATime(t *testing.T) {
 	f := newFixture(t)
+	f.stoppedGroups = []string{"b"}
+	f.runFor(promiseDuration / 2)
 	f.revokeLease("b")
 	f.requireAdminSuccess(`set_duration {duration_ms: 3000}`)
 	f.requireAdminSuccess(`set_duration {duration_ms: 4000}`)
@@ -168,4 +172,18 @@ func TestVoterRemovalWaitsForThePreviousOne(t *testing.T) {
 	require.Nil(t, f.state.CheckVoterRemoval("e"))
 	f.members = slices.DeleteFunc(f.members, func(node string) bool { return node == "e" })
 	f.requireTransitionAfter(promiseDuration, func() bool { return f.state.CheckVoterRemoval("d") == nil })
+}
+
+func TestRevokedLeaseThatIsRenewedIsReinstatedWithItsPreviousTerms(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`set_duration {duration_ms: 5000}`)
+	revoked, tableID := f.findAnyPeerLease("a"), f.findNamespace("a").TableId
+	f.revokeLease("a")
+	staleExpiry := &Command_Expire{&ExpireCommand{Lease: f.getAnyPeerEpoch("a")}}
+	f.runFor(ReportInterval)
+
+	expected := &meridianv1.Lease{Policy: policyAnyPeer, Epoch: revoked.Epoch + 1, Terms: revoked.Terms, PreviousTerms: revoked.PreviousTerms}
+	require.True(t, expected.EqualVT(f.findAnyPeerLease("a")), "the lease is {%v}", f.findAnyPeerLease("a"))
+	require.NotNil(t, f.commitAction(staleExpiry))
+	require.Equal(t, tableID, f.findNamespace("a").TableId)
 }

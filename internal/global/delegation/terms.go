@@ -40,8 +40,7 @@ func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meri
 
 // updateTerms opens a new epoch for each lease whose terms are out of date. A
 // lease makes one change at a time: the next waits until previous_terms is
-// retired. A revoked lease waits for its expiry, since a new epoch would
-// reinstate it.
+// retired. A revoked lease waits for its expiry or reinstatement.
 func (t *transition) updateTerms() {
 	latest := map[meridianv1.Policy]*meridianv1.LeaseTerms{}
 	for _, policy := range policies {

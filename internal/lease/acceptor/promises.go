@@ -42,9 +42,11 @@ type promise struct {
 	deadline clock.Instant
 	// previousDeadline is what deadline was when the lease epoch was applied.
 	previousDeadline clock.Instant
-	renewingUntil    clock.Instant
-	// revokedEpoch is the last epoch that was seen revoked since the catch-up.
-	revokedEpoch protocol.LeaseEpoch
+	// acknowledgedUntil is the part of deadline that this process's acknowledgements have set.
+	acknowledgedUntil clock.Instant
+	renewingUntil     clock.Instant
+	// confirmedEpoch is the last epoch whose revocation was confirmed since the catch-up.
+	confirmedEpoch protocol.LeaseEpoch
 }
 
 // NewPromises returns the promises of an acceptor that starts at now.
@@ -102,9 +104,7 @@ func (p *Promises) SetDirectory(next *meridianv1.Directory, now clock.Instant) {
 			entry.previousDeadline = entry.deadline
 		}
 		if !p.isCaughtUp || before == nil {
-			entry.revokedEpoch = 0
-		} else if lease.Revoked {
-			entry.revokedEpoch = protocol.LeaseEpoch(lease.Epoch)
+			entry.confirmedEpoch = 0
 		}
 		p.byLease[id] = entry
 	}
@@ -131,31 +131,41 @@ func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) 
 		return nil
 	}
 	for _, requested := range request.Leases {
+		id := directory.LeaseID{Group: request.Group, Policy: requested.GetPolicy()}
 		lease := directory.FindLease(group, requested.GetPolicy())
 		if !quorum.HasAcceptor(lease.GetTerms(), p.id) || quorum.NamesPredecessor(p.group, lease.Terms) ||
 			lease.Epoch != requested.Epoch || // Guard ACK_EPOCH.
-			lease.Revoked { // Guard ACK_UNREVOKED.
+			lease.Revoked && !p.mayExtendRevokedLease(id, now) { // Guard ACK_UNREVOKED.
 			continue
 		}
 		grant := &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: requested.Epoch}
 		if !request.Probe {
 			grant.DurationMs = lease.Terms.DurationMs
-			p.promiseGrant(directory.LeaseID{Group: group.Name, Policy: lease.Policy}, grant, now)
+			p.promiseGrant(id, grant, now)
 		}
 		grants = append(grants, grant)
 	}
 	return grants
 }
 
+// mayExtendRevokedLease reports whether the promise has run without a gap since an
+// acknowledgement that preceded the revocation. The acceptor has then confirmed nothing,
+// in this process or an earlier one. So a revocation that commits after its lease was
+// renewed again stops no owner, even if the global log then loses its quorum.
+func (p *Promises) mayExtendRevokedLease(id directory.LeaseID, now clock.Instant) bool {
+	return p.directory.Version >= directory.ReinstatementVersion && now < p.byLease[id].acknowledgedUntil // Guard ACK_UNBROKEN.
+}
+
 func (p *Promises) promiseGrant(id directory.LeaseID, grant *peerpb.LeaseGrant, now clock.Instant) {
 	entry, duration := p.byLease[id], clock.FromMilliseconds(grant.DurationMs)
-	if protocol.LeaseEpoch(grant.Epoch) <= entry.revokedEpoch {
-		invariant.Failf("acceptor %v acknowledges epoch %d of lease %v after the revocation of epoch %d", p.id, grant.Epoch, id, entry.revokedEpoch)
+	if protocol.LeaseEpoch(grant.Epoch) <= entry.confirmedEpoch {
+		invariant.Failf("acceptor %v acknowledges epoch %d of lease %v after it confirmed the revocation of epoch %d", p.id, grant.Epoch, id, entry.confirmedEpoch)
 	}
 	if now >= entry.renewingUntil {
 		p.reportChangesAt = 0
 	}
-	entry.deadline = max(entry.deadline, now.Add(p.getDrift().Stretch(duration)))
+	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(duration)))
+	entry.deadline = max(entry.deadline, entry.acknowledgedUntil)
 	entry.renewingUntil = now.Add(RenewingIntervalCount * protocol.GetLeaseRenewalInterval(duration))
 	p.byLease[id] = entry
 }
@@ -173,12 +183,17 @@ func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
 	report, floor := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}, p.getDeadlineFloor()
 	for id, lease := range directory.IterateLeases(p.directory) {
 		entry, knowsPromises := p.byLease[id], !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
-		report.Promises = append(report.Promises, &peerpb.PromiseReport{
+		reported := &peerpb.PromiseReport{
 			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
 			Lapsed:         knowsPromises && hasPassed(max(entry.deadline, floor)),
 			PreviousLapsed: knowsPromises && hasPassed(max(entry.previousDeadline, floor)),
 			Renewing:       !hasPassed(entry.renewingUntil),
-		})
+		}
+		if reported.Revoked && reported.Lapsed && p.isCaughtUp {
+			entry.confirmedEpoch = protocol.LeaseEpoch(lease.Epoch)
+			p.byLease[id] = entry
+		}
+		report.Promises = append(report.Promises, reported)
 	}
 	return report
 }

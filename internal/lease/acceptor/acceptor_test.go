@@ -1,0 +1,180 @@
+package acceptor
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+const (
+	anyPeer                   = meridianv1.Policy_POLICY_ANY_PEER
+	testDrift     clock.Drift = 0.1
+	leaseDuration             = 9 * time.Second
+)
+
+var promiseDuration = testDrift.Stretch(leaseDuration)
+
+// fixture hosts the acceptor of replica "peer", and is its environment and its log.
+// Group "owner" has the only lease.
+type fixture struct {
+	actor.Environment
+	acceptor    *Acceptor
+	directory   *meridianv1.Directory
+	now         clock.Instant
+	sent        *peerpb.Envelope
+	finishReads []func(confirmed bool)
+}
+
+func (f *fixture) Now() clock.Instant             { return f.now }
+func (f *fixture) Logger() *slog.Logger           { return slog.New(slog.DiscardHandler) }
+func (f *fixture) Send(envelope *peerpb.Envelope) { f.sent = envelope }
+func (f *fixture) Leader() string                 { return "peer" }
+func (f *fixture) ReadIndex(done func(bool))      { f.finishReads = append(f.finishReads, done) }
+
+func (f *fixture) Config() *config.Config {
+	return &config.Config{Nodes: []config.Node{{Name: "owner", Group: "owner", Voter: true}, {Name: "peer", Group: "peer"}}}
+}
+
+// newFixture returns an acceptor that has caught up, and whose promise at its start has expired.
+func newFixture() *fixture {
+	terms := &meridianv1.LeaseTerms{
+		RenewalQuorum: 1, DurationMs: clock.ToMilliseconds(leaseDuration),
+		Regions: []*meridianv1.AcceptorSet{{Acceptors: []*meridianv1.Acceptor{{Node: "peer", Group: "peer"}}}},
+	}
+	f := &fixture{now: clock.Instant(time.Hour), directory: &meridianv1.Directory{
+		Version: directory.LatestVersion, LogId: 7, Index: 10, DurationMs: terms.DurationMs, LongestDurationMs: terms.DurationMs,
+		Groups: []*meridianv1.Group{{Name: "owner", Leases: []*meridianv1.Lease{{Policy: anyPeer, Epoch: 5, Terms: terms}}}, {Name: "peer"}},
+	}}
+	f.restartAcceptor()
+	f.catchUp(true)
+	f.advanceClock(2 * promiseDuration)
+	return f
+}
+
+func (f *fixture) advanceClock(duration time.Duration) { f.now = f.now.Add(duration) }
+func (f *fixture) getLease() *meridianv1.Lease         { return f.directory.Groups[0].Leases[0] }
+
+func (f *fixture) restartAcceptor() {
+	f.acceptor = New(f, f, NewPromises(quorum.AcceptorID{Node: "peer", Group: "peer"}, func() clock.Drift { return testDrift }, f.now))
+	f.acceptor.SetDirectory(f.directory, f.now)
+}
+
+func (f *fixture) catchUp(isConfirmed bool) {
+	f.acceptor.RequestCatchUp()
+	for _, finishRead := range f.finishReads {
+		finishRead(isConfirmed)
+	}
+	f.finishReads = nil
+}
+
+// changeDirectory calls edit when f.directory is the next directory, and then applies it.
+func (f *fixture) changeDirectory(edit func()) {
+	f.directory = f.directory.CloneVT()
+	f.directory.Index++
+	edit()
+	f.acceptor.SetDirectory(f.directory, f.now)
+}
+
+func (f *fixture) revokeLease() { f.changeDirectory(func() { f.getLease().Revoked = true }) }
+
+func (f *fixture) renewLease(edits ...func(*peerpb.Envelope)) (isAcknowledged bool) {
+	request := &peerpb.LeaseRequest{Group: "owner", GlobalLogId: f.directory.LogId, Leases: []*peerpb.LeaseGrant{{Policy: anyPeer, Epoch: f.getLease().Epoch}}}
+	envelope := &peerpb.Envelope{From: "owner", FromRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}}
+	for _, edit := range edits {
+		edit(envelope)
+	}
+	f.acceptor.AnswerLeaseRequest(envelope)
+	return len(f.sent.GetLeaseReply().GetLeases()) > 0
+}
+
+func (f *fixture) sendReport() *peerpb.PromiseReport {
+	f.acceptor.SendReport("owner", nil, nil, f.now)
+	return f.sent.GetAcceptorReport().Promises[0]
+}
+
+func TestPromiseOutlastsTheLeaseByTheDrift(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.renewLease(func(envelope *peerpb.Envelope) { envelope.GetLeaseRequest().Probe = true }))
+	require.True(t, f.sendReport().Lapsed, "a probe made a promise")
+	require.True(t, f.renewLease())
+	f.changeDirectory(func() { f.getLease().Epoch++ })
+	f.advanceClock(promiseDuration - 1)
+	require.False(t, f.sendReport().Lapsed || f.sendReport().PreviousLapsed)
+	f.advanceClock(1)
+	require.True(t, f.sendReport().Lapsed && f.sendReport().PreviousLapsed)
+}
+
+func TestOnlyTheOwnerRenewsTheCurrentEpoch(t *testing.T) {
+	for name, edit := range map[string]func(*peerpb.Envelope){
+		"replica of another group": func(envelope *peerpb.Envelope) { envelope.From = "peer" },
+		"voter on the owner":       func(envelope *peerpb.Envelope) { envelope.FromRole = meridianv1.Role_ROLE_VOTER },
+		"unknown node":             func(envelope *peerpb.Envelope) { envelope.From = "removed" },
+		"another global log":       func(envelope *peerpb.Envelope) { envelope.GetLeaseRequest().GlobalLogId++ },
+		"earlier epoch":            func(envelope *peerpb.Envelope) { envelope.GetLeaseRequest().Leases[0].Epoch-- },
+	} {
+		require.False(t, newFixture().renewLease(edit), name)
+	}
+}
+
+func TestAcknowledgementsWaitForAConfirmedRead(t *testing.T) {
+	for name, invalidate := range map[string]func(*fixture){
+		"restart":           (*fixture).restartAcceptor,
+		"earlier directory": func(f *fixture) { f.changeDirectory(func() { f.directory.Index = 1 }) },
+		"another log":       func(f *fixture) { f.changeDirectory(func() { f.directory.LogId++ }) },
+	} {
+		f := newFixture()
+		invalidate(f)
+		for _, isConfirmed := range []bool{false, true} {
+			f.catchUp(isConfirmed)
+			require.Equal(t, isConfirmed, f.renewLease(), name)
+		}
+	}
+}
+
+func TestRevokedLeaseIsAcknowledgedUntilItsPromiseFirstExpires(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.renewLease())
+	f.revokeLease()
+	for range 3 {
+		f.advanceClock(promiseDuration - 1)
+		require.False(t, f.sendReport().Lapsed)
+		require.True(t, f.renewLease())
+	}
+	f.advanceClock(promiseDuration)
+	require.True(t, f.sendReport().Lapsed)
+	require.False(t, f.renewLease())
+
+	f.restartAcceptor()
+	f.catchUp(true)
+	require.False(t, f.sendReport().Lapsed, "the start made no promise")
+	require.False(t, f.renewLease(), "the previous process has confirmed the revocation")
+}
+
+// An owner of the previous release stops serving a revoked lease, but goes on renewing it.
+func TestRevokedLeaseIsNotAcknowledgedBeforeTheUpgrade(t *testing.T) {
+	f := newFixture()
+	f.directory.Version = directory.ReinstatementVersion - 1
+	require.True(t, f.renewLease())
+	f.revokeLease()
+	require.False(t, f.renewLease())
+}
+
+func TestReportIsDueAtALapseAndForANewLeader(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.renewLease())
+	f.advanceClock(promiseDuration - 1)
+	f.sendReport()
+	require.False(t, f.acceptor.IsReportDue("owner", f.now))
+	require.True(t, f.acceptor.IsReportDue("owner", f.now.Add(1)))
+	require.True(t, f.acceptor.IsReportDue("peer", f.now))
+}
