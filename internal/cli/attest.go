@@ -72,6 +72,7 @@ func newAttestDiskCurrentCommand() *cobra.Command {
 	}
 	roles := map[string]meridianv1.Role{"replica": meridianv1.Role_ROLE_REPLICA, "voter": meridianv1.Role_ROLE_VOTER}
 	roleName := command.Flags().String("role", "", "the recovering role: replica or voter")
+	group := command.Flags().String("group", "", "the group of the recovering replica (default: the node's first)")
 	checkConfirmation := addConfirmFlag(command, diskCurrentRisk)
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
 		node := call.args[0]
@@ -83,6 +84,6 @@ func newAttestDiskCurrentCommand() *cobra.Command {
 			return err
 		}
 		action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
-		return call.applyChange(ctx, &meridianv1.AdminRequest{Node: node, Role: role, Action: action}, "the disk of "+node+" is attested as current", nil)
+		return call.applyChange(ctx, &meridianv1.AdminRequest{Node: node, Role: role, Group: *group, Action: action}, "the disk of "+node+" is attested as current", nil)
 	})
 }

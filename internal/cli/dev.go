@@ -64,6 +64,7 @@ The subcommands act on the cluster that is running in the data directory.`,
 	command.PersistentFlags().StringVar(&options.DataDirectory, devDataDirectoryFlag, defaultDevDataDirectory, "directory of the cluster's certificates, configuration, logs and disks")
 	command.Flags().IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first of 169 consecutive ports (249 with 5 replicas); 0 selects free ports")
 	command.Flags().IntVar(&options.ReplicaCount, "replicas", 0, "replicas in each region, 3 or 5 (default: 3, or as the cluster was created)")
+	command.Flags().IntVar(&options.GroupsPerNode, "groups", 0, "groups in each region, which share its servers (default: 1, or as the cluster was created)")
 	command.Flags().IntVar(&options.VotersPerRegion, "voters", 0, "voters in each region: 1 separate one, or 3 in its replicas (default: 1, or as the cluster was created)")
 	command.AddCommand(newDevEnvCommand(), newDevNodesCommand())
 	command.AddCommand(newDevFaultCommands()...)

@@ -16,8 +16,8 @@ func newGroupAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add GROUP --region REGION",
 		Short: "Let a group own namespaces",
-		Long: `Register a group in the directory. First add its nodes to the configuration file,
-reload every server, and initialize and start those nodes.`,
+		Long: `Register a group in the directory. First list it in the group or additional_groups of its nodes,
+reload every server, and start the nodes that are new. Its replicas then create their logs by themselves.`,
 		Args: cobra.ExactArgs(1),
 	}
 	region := command.Flags().String("region", "", "region of the group's replicas")

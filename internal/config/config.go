@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,14 +16,25 @@ type Config struct {
 	Cluster string
 	// Generation is part of every data directory's identity. Earlier releases raised it for each restore.
 	Generation uint32
-	Timing     Timing
-	TLS        TLS
-	Nodes      []Node
+	// RebalanceThreshold is 0 for the default. See GetRebalanceThreshold.
+	RebalanceThreshold int
+	Timing             Timing
+	TLS                TLS
+	Nodes              []Node
 	// Namespaces are created when the cluster is initialized.
 	Namespaces []Namespace
 	// Access grants rights to client identities. Whatever it omits is denied.
 	Access []AccessRule
 	Limits []IdentityLimits
+}
+
+// defaultRebalanceThreshold is far below the capacity of a group. Under it, no move is worth its pause.
+const defaultRebalanceThreshold = 50_000
+
+// GetRebalanceThreshold returns the requests per second from which namespaces move off a
+// group that is busier than the others of its region.
+func (c *Config) GetRebalanceThreshold() int {
+	return cmp.Or(c.RebalanceThreshold, defaultRebalanceThreshold)
 }
 
 // Timing holds the cluster's timeouts.

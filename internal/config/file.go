@@ -20,14 +20,15 @@ const maxFileSize = 8 << 20
 
 // document is the layout of the file.
 type document struct {
-	Cluster    string           `toml:"cluster"`
-	Generation uint32           `toml:"generation"`
-	Timing     timingTable      `toml:"timing"`
-	TLS        TLS              `toml:"tls,omitempty"`
-	Nodes      []Node           `toml:"node,omitempty"`
-	Namespaces []namespaceTable `toml:"namespace,omitempty"`
-	Access     []AccessRule     `toml:"access,omitempty"`
-	Limits     []IdentityLimits `toml:"limits,omitempty"`
+	Cluster            string           `toml:"cluster"`
+	Generation         uint32           `toml:"generation"`
+	RebalanceThreshold int              `toml:"rebalance_threshold,omitempty"`
+	Timing             timingTable      `toml:"timing"`
+	TLS                TLS              `toml:"tls,omitempty"`
+	Nodes              []Node           `toml:"node,omitempty"`
+	Namespaces         []namespaceTable `toml:"namespace,omitempty"`
+	Access             []AccessRule     `toml:"access,omitempty"`
+	Limits             []IdentityLimits `toml:"limits,omitempty"`
 }
 
 // timingTable is Timing with durations as text.
@@ -112,7 +113,7 @@ func Parse(data []byte) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{
-		Cluster: file.Cluster, Generation: file.Generation, Timing: timing, TLS: file.TLS,
+		Cluster: file.Cluster, Generation: file.Generation, RebalanceThreshold: file.RebalanceThreshold, Timing: timing, TLS: file.TLS,
 		Nodes: file.Nodes, Access: file.Access, Limits: file.Limits,
 	}
 	for i := range config.Nodes {
@@ -173,7 +174,7 @@ func (c *Config) listGroupsByRegion() map[string][]string {
 // Marshal returns the configuration as a file that Load reads back.
 func (c *Config) Marshal() ([]byte, error) {
 	file := document{
-		Cluster: c.Cluster, Generation: c.Generation, Timing: formatTiming(c.Timing), TLS: c.TLS,
+		Cluster: c.Cluster, Generation: c.Generation, RebalanceThreshold: c.RebalanceThreshold, Timing: formatTiming(c.Timing), TLS: c.TLS,
 		Nodes: slices.Clone(c.Nodes), Access: c.Access, Limits: c.Limits,
 	}
 	for i := range file.Nodes {

@@ -52,7 +52,7 @@ func (c *Config) validateCluster() error {
 	if c.Generation > protocol.MaxGeneration {
 		return fmt.Errorf("generation (%d) must not exceed %d", c.Generation, protocol.MaxGeneration)
 	}
-	return validateName("cluster", c.Cluster)
+	return cmp.Or(validateName("cluster", c.Cluster), validateLimit("rebalance_threshold", c.RebalanceThreshold))
 }
 
 func (t Timing) validate() error {

@@ -49,14 +49,15 @@ func (c *Cluster) buildConfig() *config.Config {
 	}
 	for _, node := range c.nodes {
 		cfg.Nodes = append(cfg.Nodes, config.Node{
-			Name: node.Name, Region: node.Region, Group: node.Group, Voter: node.Voter, Witness: node.Witness,
+			Name: node.Name, Region: node.Region, Group: node.Group, AdditionalGroups: node.AdditionalGroups, Voter: node.Voter, Witness: node.Witness,
 			PeerAddress: node.PeerAddress, PeerListenAddress: node.PeerAddress,
 			ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress, DataDirectory: node.DataDirectory,
 		})
 	}
-	for _, region := range c.topology.Regions {
-		for _, group := range c.topology.listGroups(region) {
-			if len(cfg.ListReplicas(group)) > 0 {
+	for _, founder := range c.topology.listNodes() {
+		for _, group := range append([]string{founder.Group}, founder.AdditionalGroups...) {
+			isListed := slices.ContainsFunc(cfg.Namespaces, func(namespace config.Namespace) bool { return namespace.Name == group })
+			if !isListed && len(cfg.ListReplicas(group)) > 0 {
 				cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: group, Group: group})
 			}
 		}

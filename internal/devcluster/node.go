@@ -35,7 +35,7 @@ type NodeInfo struct {
 	LogPath       string `json:"log_path"`
 }
 
-// node is immutable, except for State, process and proxyAddresses, which
+// node is immutable, except for State, AdditionalGroups, process and proxyAddresses, which
 // Cluster.mutex guards. State is the last one requested.
 type node struct {
 	NodeInfo

@@ -21,7 +21,7 @@ type Options struct {
 	// Zero selects free ports that no concurrent cluster can select.
 	BasePort int
 
-	// The next five fields are fixed when the cluster is created. On a restart,
+	// The next six fields are fixed when the cluster is created. On a restart,
 	// each must be zero or unchanged.
 
 	// Regions defaults to ListDefaultRegions. A single region has no witnesses
@@ -32,6 +32,9 @@ type Options struct {
 	// GroupsPerRegion defaults to 1. Groups are named REGION, REGION-g2 and so on.
 	// Each has the replicas GROUP-1, GROUP-2, ... and a namespace with its name.
 	GroupsPerRegion int
+	// GroupsPerNode defaults to 1. The replicas of each of those groups also host GROUP-b,
+	// GROUP-c and so on, each with a namespace of its name.
+	GroupsPerNode int
 	// SeparateGateways is the number of gateway processes in each region, named
 	// REGION-gateway-1 and so on. Zero embeds a gateway in each replica instead.
 	SeparateGateways int

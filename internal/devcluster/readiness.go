@@ -50,15 +50,14 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 }
 
 func (c *Cluster) checkMember(ctx context.Context, name string, role meridianv1.Role) error {
-	status, err := c.GetNodeStatus(ctx, name, role)
-	if err != nil {
-		return err
+	statuses, err := c.ListNodeStatuses(ctx, name, role)
+	for _, status := range statuses {
+		consensus := status.GetConsensus()
+		if !slices.Contains([]string{"leader", "follower"}, consensus.GetState()) || consensus.GetLeader() == "" {
+			return fmt.Errorf("node %s has state %q and leader %q in group %s", name, consensus.GetState(), consensus.GetLeader(), status.GetGroup())
+		}
 	}
-	consensus := status.GetConsensus()
-	if !slices.Contains([]string{"leader", "follower"}, consensus.GetState()) || consensus.GetLeader() == "" {
-		return fmt.Errorf("node %s has state %q and leader %q", name, consensus.GetState(), consensus.GetLeader())
-	}
-	return nil
+	return err
 }
 
 func (c *Cluster) checkGateway(ctx context.Context, name string) error {

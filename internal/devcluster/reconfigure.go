@@ -38,6 +38,19 @@ func (c *Cluster) AddRegion(ctx context.Context, region string) error {
 	return c.AddNodes(ctx, c.topology.listRegionNodes(region)...)
 }
 
+// SetAdditionalGroups replaces the additional groups of the replicas of group, and reloads the
+// configuration. The caller sends the AddGroup or RemoveGroup admin requests.
+func (c *Cluster) SetAdditionalGroups(ctx context.Context, group string, additionalGroups ...string) error {
+	return c.reconfigure(ctx, func() error {
+		for _, node := range c.nodes {
+			if node.Group == group {
+				node.AdditionalGroups = additionalGroups
+			}
+		}
+		return nil
+	})
+}
+
 // RemoveNodes stops the targets, removes them from the configuration, reloads
 // it, and deletes their disks and certificates. The caller sends the
 // RemoveMember or RemoveGroup admin requests first.

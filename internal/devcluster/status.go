@@ -22,6 +22,26 @@ const (
 // GetNodeStatus returns the status of one role of a node. It asks through the
 // nearest running gateway, so it works for a region that is cut off.
 func (c *Cluster) GetNodeStatus(ctx context.Context, name string, role meridianv1.Role) (*meridianv1.NodeStatus, error) {
+	return c.getRoleStatus(ctx, name, role, "")
+}
+
+// ListNodeStatuses is GetNodeStatus for each of the node's replicas, or for its one other role.
+func (c *Cluster) ListNodeStatuses(ctx context.Context, name string, role meridianv1.Role) (statuses []*meridianv1.NodeStatus, _ error) {
+	groups := []string{""}
+	if node := c.Config().FindNode(name); node != nil && role == meridianv1.Role_ROLE_REPLICA {
+		groups = node.ListGroups()
+	}
+	for _, group := range groups {
+		status, err := c.getRoleStatus(ctx, name, role, group)
+		if err != nil {
+			return nil, err
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses, nil
+}
+
+func (c *Cluster) getRoleStatus(ctx context.Context, name string, role meridianv1.Role, group string) (*meridianv1.NodeStatus, error) {
 	gateway, err := c.findNearestGateway(name)
 	if err != nil {
 		return nil, err
@@ -34,7 +54,7 @@ func (c *Cluster) GetNodeStatus(ctx context.Context, name string, role meridianv
 	}
 	defer connection.Close()
 	response, err := connection.Admin(ctx, &meridianv1.AdminRequest{
-		Node: name, Role: role, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}},
+		Node: name, Role: role, Group: group, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("get status of node %s: %w", name, err)
@@ -71,23 +91,25 @@ func (c *Cluster) FindLeader(ctx context.Context, group string) (string, error) 
 	if group == "" || len(c.Config().ListReplicas(group)) == 0 {
 		return "", fmt.Errorf("unknown group %q", group)
 	}
-	return c.findLeader(ctx, "group "+group, meridianv1.Role_ROLE_REPLICA, func(spec NodeSpec) bool { return spec.Group == group })
+	return c.findLeader(ctx, "group "+group, meridianv1.Role_ROLE_REPLICA, group, func(spec NodeSpec) bool {
+		return spec.Group == group || slices.Contains(spec.AdditionalGroups, group)
+	})
 }
 
 // FindGlobalLeader waits until a running voter leads the global group, and
 // returns its name.
 func (c *Cluster) FindGlobalLeader(ctx context.Context) (string, error) {
-	return c.findLeader(ctx, "the global group", meridianv1.Role_ROLE_VOTER, isVoter)
+	return c.findLeader(ctx, "the global group", meridianv1.Role_ROLE_VOTER, "", isVoter)
 }
 
 // findLeader prefers the highest term, because a deposed leader may not know yet.
-func (c *Cluster) findLeader(ctx context.Context, description string, role meridianv1.Role, isMember func(NodeSpec) bool) (leader string, err error) {
+func (c *Cluster) findLeader(ctx context.Context, description string, role meridianv1.Role, group string, isMember func(NodeSpec) bool) (leader string, err error) {
 	err = retryUntilSuccess(ctx, leaderTimeout, func(ctx context.Context) error {
 		members := c.listRunningNodes(isMember)
 		statuses, failures := make([]*meridianv1.NodeStatus, len(members)), make([]error, len(members))
 		var queries sync.WaitGroup
 		for index, member := range members {
-			queries.Go(func() { statuses[index], failures[index] = c.GetNodeStatus(ctx, member.Name, role) })
+			queries.Go(func() { statuses[index], failures[index] = c.getRoleStatus(ctx, member.Name, role, group) })
 		}
 		queries.Wait()
 		var highestTerm uint64

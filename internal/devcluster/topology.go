@@ -10,6 +10,9 @@ import (
 // WitnessSite is the site of the two witnesses.
 const WitnessSite = "witness"
 
+// groupSuffixes distinguishes the groups of one node. The first has no suffix.
+const groupSuffixes = "abcdefghijklmnop"
+
 // defaultRoundTripMillis applies to pairs of sites that roundTripMillis omits.
 const defaultRoundTripMillis = 150
 
@@ -42,8 +45,10 @@ type NodeSpec struct {
 	// Region is the node's region, or WitnessSite.
 	Region string `json:"region"`
 	// Group makes the node a replica of that group.
-	Group   string `json:"group,omitempty"`
-	Gateway bool   `json:"gateway,omitempty"`
+	Group string `json:"group,omitempty"`
+	// AdditionalGroups needs Group.
+	AdditionalGroups []string `json:"additional_groups,omitempty"`
+	Gateway          bool     `json:"gateway,omitempty"`
 	// Voter makes the node a member of the global group. It is set for witnesses.
 	Voter   bool `json:"voter,omitempty"`
 	Witness bool `json:"witness,omitempty"`
@@ -58,6 +63,7 @@ type topology struct {
 	ReplicaCount     int      `json:"replica_count"`
 	GroupsPerRegion  int      `json:"groups_per_region"`
 	SeparateGateways int      `json:"separate_gateways"`
+	GroupsPerNode    int      `json:"groups_per_node,omitempty"`
 	// VotersPerRegion is 0 or 1 for one separate voter.
 	VotersPerRegion int `json:"voters_per_region,omitempty"`
 }
@@ -69,6 +75,7 @@ func (t topology) applyOptions(options Options) topology {
 	}
 	t.ReplicaCount = cmp.Or(options.ReplicaCount, t.ReplicaCount)
 	t.GroupsPerRegion = cmp.Or(options.GroupsPerRegion, t.GroupsPerRegion)
+	t.GroupsPerNode = cmp.Or(options.GroupsPerNode, t.GroupsPerNode)
 	t.SeparateGateways = cmp.Or(options.SeparateGateways, t.SeparateGateways)
 	t.VotersPerRegion = cmp.Or(options.VotersPerRegion, t.VotersPerRegion)
 	return t
@@ -82,6 +89,8 @@ func (t topology) validate() error {
 		return fmt.Errorf("voters per region (%d) must be 1 or 3", t.VotersPerRegion)
 	case t.GroupsPerRegion < 0 || t.SeparateGateways < 0:
 		return fmt.Errorf("GroupsPerRegion (%d) and SeparateGateways (%d) must not be negative", t.GroupsPerRegion, t.SeparateGateways)
+	case t.GroupsPerNode < 0 || t.GroupsPerNode > len(groupSuffixes):
+		return fmt.Errorf("groups per node (%d) must be from 1 to %d", t.GroupsPerNode, len(groupSuffixes))
 	case slices.Contains(t.Regions, WitnessSite):
 		return fmt.Errorf("region name %q is reserved for the witnesses' site", WitnessSite)
 	}
@@ -89,8 +98,8 @@ func (t topology) validate() error {
 }
 
 func (t topology) String() string {
-	return fmt.Sprintf("replicas=%d voters=%d groups_per_region=%d separate_gateways=%d regions=%v",
-		t.ReplicaCount, max(t.VotersPerRegion, 1), t.GroupsPerRegion, t.SeparateGateways, t.Regions)
+	return fmt.Sprintf("replicas=%d voters=%d groups_per_region=%d groups_per_node=%d separate_gateways=%d regions=%v",
+		t.ReplicaCount, max(t.VotersPerRegion, 1), t.GroupsPerRegion, max(t.GroupsPerNode, 1), t.SeparateGateways, t.Regions)
 }
 
 func (t topology) listGroups(region string) []string {
@@ -104,8 +113,14 @@ func (t topology) listGroups(region string) []string {
 func (t topology) listRegionNodes(region string) []NodeSpec {
 	var specs []NodeSpec
 	for _, group := range t.listGroups(region) {
+		var additionalGroups []string
+		for index := 1; index < t.GroupsPerNode; index++ {
+			additionalGroups = append(additionalGroups, fmt.Sprintf("%s-%c", group, groupSuffixes[index]))
+		}
 		for index := range t.ReplicaCount {
-			specs = append(specs, NodeSpec{Name: fmt.Sprintf("%s-%d", group, index+1), Region: region, Group: group, Gateway: t.SeparateGateways == 0})
+			specs = append(specs, NodeSpec{
+				Name: fmt.Sprintf("%s-%d", group, index+1), Region: region, Group: group, AdditionalGroups: additionalGroups, Gateway: t.SeparateGateways == 0,
+			})
 		}
 	}
 	for index := range t.SeparateGateways {

@@ -123,6 +123,10 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		if v.leader != nil && v.isFromReplica(envelope, body.RecoveryReport.GetGroup().GetName()) {
 			v.leader.receiveRecoveryReport(body.RecoveryReport)
 		}
+	case *peerpb.Envelope_LoadReport:
+		if v.leader != nil {
+			v.leader.coordinator.ObserveLoad(actor.GetSenderGroup(v.environment.Config(), envelope), body.LoadReport, v.environment.Now())
+		}
 	case *peerpb.Envelope_WallClockQuery:
 		v.answerWallClockQuery(envelope.From, body.WallClockQuery)
 	case *peerpb.Envelope_WallClockReply:

@@ -108,7 +108,9 @@ func (r *Replica) answerConfirmedReads(queue *readQueue, lane peerpb.Lane) {
 	if len(queue.confirmed) > 0 {
 		r.environment.RunInBackground(func() error { return nil }, func(error) {
 			if r.leadership == leader {
+				startedAt := r.environment.Now() // Flush counts only the first slice.
 				r.answerConfirmedReads(queue, lane)
+				leader.load.busyTime += r.environment.Now().Sub(startedAt)
 			}
 		})
 	}

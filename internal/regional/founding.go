@@ -3,11 +3,14 @@ package regional
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
@@ -35,6 +38,33 @@ func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node) error {
 		return nil
 	}
 	return errors.Join(refusals...)
+}
+
+// FoundingError stops a replica that has no store, once the directory names it as a founder of
+// its newly added group. Its host must close it, call CreateStore, and open it again.
+type FoundingError struct {
+	group    string
+	founders []string
+}
+
+func (e *FoundingError) Error() string {
+	return fmt.Sprintf("the store of group %s must be created with the members %v", e.group, e.founders)
+}
+
+// CreateStore has the effect of Initialize on that one group.
+func (e *FoundingError) CreateStore(fs vfs.FS, cfg *config.Config, node *config.Node) error {
+	return createStore(fs, cfg, node, e.group, e.founders)
+}
+
+// checkFounding may act on an outdated directory. The new store then equals the earliest image
+// of the lost one, and recovers as any restored disk does.
+func (r *Replica) checkFounding() {
+	if !r.member.IsEmpty() {
+		return
+	}
+	if founders := directory.FindGroup(r.directory.Current(), r.group).GetFounders(); slices.Contains(founders, r.environment.Node().Name) {
+		r.environment.Fail(&FoundingError{r.group, founders})
+	}
 }
 
 func createStore(fs vfs.FS, cfg *config.Config, node *config.Node, group string, founders []string) error {

@@ -52,6 +52,7 @@ type leadership struct {
 	globalVersionSentAt clock.Instant
 	watchersExpiredAt   clock.Instant
 	moves               moveState
+	load                loadMeter
 }
 
 // SetLeadership implements replication.StateMachine. A deposed leader drops its
@@ -109,6 +110,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.registerLog(now)
 	r.reportGlobalVersion(now)
 	r.reportRecovery()
+	r.reportLoad(now)
 }
 
 // flushLeadership reports whether it gave the Raft member more work.

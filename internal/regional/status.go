@@ -69,6 +69,9 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		described.ElectionSets = electionSets[described.Name]
 		status.Namespaces = append(status.Namespaces, described)
 	}
+	if r.leadership != nil {
+		r.leadership.load.addToStatus(status, r.state.Tables())
+	}
 	return status
 }
 

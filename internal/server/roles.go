@@ -55,10 +55,40 @@ func (s *Server) newRole(kind meridianv1.Role, group string) *role {
 		logger = logger.With("replica_group", group)
 	}
 	r.loop = actor.NewLoop(actor.LoopOptions{
-		Role: kind, Group: group, Node: s.node.Name, Config: s.drift.getEffectiveConfig, Logger: logger, Fail: s.cancel,
+		Role: kind, Group: group, Node: s.node.Name, Config: s.drift.getEffectiveConfig, Logger: logger,
+		Fail: func(err error) { s.handleFailure(r, err) },
 		Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(r.outbox, envelope) },
 	})
 	return r
+}
+
+// handleFailure runs on the thread of failed.
+func (s *Server) handleFailure(failed *role, err error) {
+	founding, isFounding := errors.AsType[*regional.FoundingError](err)
+	if !isFounding {
+		s.cancel(err)
+		return
+	}
+	go func() {
+		if err := s.foundGroup(failed, founding); err != nil {
+			s.logger.Error("cannot create the store of an added group; reload to try again", "replica_group", failed.group, "error", err)
+		}
+	}()
+}
+
+func (s *Server) foundGroup(empty *role, founding *regional.FoundingError) error {
+	s.rolesMutex.Lock()
+	defer s.rolesMutex.Unlock()
+	if s.lifetime.Err() != nil || !slices.Contains(s.listRoles(), empty) {
+		return nil //nolint:nilerr // The replica was stopped meanwhile.
+	}
+	if err := s.removeReplica(empty); err != nil {
+		return err
+	}
+	if err := founding.CreateStore(vfs.OS, s.config.Load(), s.node); err != nil {
+		return err
+	}
+	return s.addReplica(empty.group)
 }
 
 func (s *Server) openRole(r *role) (err error) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +31,7 @@ type localRun struct {
 	delegationDuration time.Duration
 	replicaCount       int
 	voterCount         int
+	groupCount         int
 	hasReboots         bool
 	hasClusterRollback bool
 	isPlannedRestart   bool
@@ -47,6 +49,7 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&run.delegationDuration, "delegation-duration", 5*time.Second, "the cluster's delegation duration, which scales TTLs and outages")
 	flags.IntVar(&run.replicaCount, "replicas", 3, "replicas in each region: 3 or 5")
 	flags.IntVar(&run.voterCount, "voters", 1, "voters in each region: 1 separate process, or 3 inside its replicas")
+	flags.IntVar(&run.groupCount, "groups", 1, "groups in each region, which share its servers")
 	flags.BoolVar(&run.hasReboots, "reboots", true, "also reboot machines, and roll back all disks of a regional group")
 	flags.BoolVar(&run.hasClusterRollback, "cluster-rollback", false, "end with a rollback of every disk, which adds about 90 s")
 	flags.BoolVar(&run.isPlannedRestart, "planned-restart", false, "replace the faults with one rolling restart, which must lose no lock; uses the default timing")
@@ -125,10 +128,17 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 		DataDirectory:   filepath.Join(r.directory, "cluster"),
 		ReplicaCount:    r.replicaCount,
 		VotersPerRegion: r.voterCount,
+		GroupsPerNode:   r.groupCount,
 		Timing:          config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
 		EditConfig: func(cfg *config.Config) {
 			localNetwork.RouteReplicas(cfg)
-			for index := range cfg.Namespaces {
+			// The workload uses the namespaces with the regions' names. They start in different groups.
+			cfg.Namespaces = slices.DeleteFunc(cfg.Namespaces, func(namespace config.Namespace) bool {
+				return !slices.Contains(devcluster.ListDefaultRegions(), namespace.Name)
+			})
+			for index, namespace := range cfg.Namespaces {
+				groups := cfg.FindNode(cfg.ListReplicas(namespace.Group)[0]).ListGroups()
+				cfg.Namespaces[index].Group = groups[(index+1)%len(groups)]
 				cfg.Namespaces[index].Policy = protocol.FormatPolicy(schedule.Policies[index%len(schedule.Policies)])
 			}
 		},

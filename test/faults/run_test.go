@@ -26,6 +26,6 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Run("build the TypeScript client", func(t *testing.T) { driverPath = typescripttest.BuildDriver(t) })
 	command := newRootCommand()
 	// Reboots in both tiers can stop a namespace for 80 s.
-	command.SetArgs([]string{"run", "--seed=1", "--duration=35s", "--workers=2", "--reboots=false", "--typescript-driver=" + driverPath})
+	command.SetArgs([]string{"run", "--seed=1", "--duration=35s", "--workers=2", "--groups=2", "--reboots=false", "--typescript-driver=" + driverPath})
 	require.NoError(t, command.ExecuteContext(t.Context()))
 }

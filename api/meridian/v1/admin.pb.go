@@ -474,8 +474,7 @@ func (x *GetDirectory) GetComplete() bool {
 type CreateNamespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One of region and group is required. A region stands for its group with
-	// the fewest namespaces.
+	// One of region and group is required. A region stands for its least loaded group.
 	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Group  string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Unspecified selects the default for the topology.

@@ -602,7 +602,10 @@ type Group struct {
 	Members *GroupMembers `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`
 	// The directory index at which the group was added or its log was last replaced,
 	// or 0 for the first log of a founding group.
-	StartIndex    uint64 `protobuf:"varint,31,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	StartIndex uint64 `protobuf:"varint,31,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// Set from the group's addition until its log registers: these nodes create that log
+	// if they have none. Sorted. From version 3.
+	Founders      []string `protobuf:"bytes,110,rep,name=founders,proto3" json:"founders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +708,13 @@ func (x *Group) GetStartIndex() uint64 {
 		return x.StartIndex
 	}
 	return 0
+}
+
+func (x *Group) GetFounders() []string {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
 }
 
 // GroupMembers lists the voting replicas of a group.
@@ -1385,7 +1395,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\bR\awitness\x12\x1c\n" +
-	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xc6\x02\n" +
+	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xe2\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +
@@ -1399,7 +1409,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"history_id\x18\b \x01(\x06R\thistoryId\x123\n" +
 	"\amembers\x18\x1e \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x12\x1f\n" +
 	"\vstart_index\x18\x1f \x01(\x04R\n" +
-	"startIndex\"Q\n" +
+	"startIndex\x12\x1a\n" +
+	"\bfounders\x18n \x03(\tR\bfounders\"Q\n" +
 	"\fGroupMembers\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +

@@ -54,6 +54,9 @@ func (m *Member) HasAcknowledgedTerm(node string) bool {
 	})
 }
 
+// IsEmpty reports whether the member has neither founded nor started to join a group.
+func (m *Member) IsEmpty() bool { return m.getID() == 0 && m.node.LastPosition().Index == 0 }
+
 // GetStatus describes the member to an operator.
 func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 	status := &meridianv1.ConsensusStatus{

@@ -53,7 +53,8 @@ func selectAcceptorSets(current *meridianv1.Directory) (sets []*meridianv1.Accep
 
 // selectAcceptors returns the replicas of the region's group, or its voters if it has
 // none. Several groups of three or more supply equally many replicas, and a voter breaks
-// the tie between two, so that the region keeps a majority without any one group.
+// the tie between two, so that the region keeps a majority without any one group. A group that
+// shares a node with an earlier one supplies none, or that machine would count twice.
 func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []*meridianv1.Acceptor) {
 	var voters []*meridianv1.Acceptor
 	for _, voter := range current.Voters {
@@ -64,7 +65,8 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 	var groups []*meridianv1.Group
 	var sizes []int
 	for _, group := range current.Groups {
-		if group.Region == region && !group.Destroyed && group.Members != nil && len(groups) < maxAcceptorGroupCount {
+		if group.Region == region && !group.Destroyed && group.Members != nil && len(groups) < maxAcceptorGroupCount &&
+			(current.Version < sharedNodeVersion || !sharesNode(group, groups)) {
 			groups, sizes = append(groups, group), append(sizes, len(group.Members.Nodes))
 		}
 	}
@@ -80,6 +82,12 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 		return append(acceptors, voters[0])
 	}
 	return acceptors
+}
+
+func sharesNode(group *meridianv1.Group, others []*meridianv1.Group) bool {
+	return slices.ContainsFunc(others, func(other *meridianv1.Group) bool {
+		return slices.ContainsFunc(other.Members.Nodes, func(node string) bool { return slices.Contains(group.Members.Nodes, node) })
+	})
 }
 
 // setFoundingMembers gives a new cluster its final terms from the first epoch on.

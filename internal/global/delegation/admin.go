@@ -22,10 +22,9 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if err := validateAdminRequest(call.Request); err != nil {
 		return nil, newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
 	}
-	if added := call.Request.GetAddGroup(); added != nil {
-		if !slices.ContainsFunc(cfg.Nodes, func(node config.Node) bool { return node.HostsGroup(added.Name) && node.Region == added.Region }) {
-			return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
-		}
+	founders, rejection := state.selectFounders(cfg, call.Request.GetAddGroup())
+	if rejection != nil {
+		return nil, rejection
 	}
 	if call.Request.GetAttestDestroyed().GetGroup() != "" && state.Version < tokenRangeVersion {
 		return nil, rejectPrecondition("a single group can be attested only once every node is upgraded")
@@ -39,7 +38,7 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 		return nil, rejectPrecondition("region %q is attested as destroyed: remove its groups, and add it again with empty disks", groups[0].Region)
 	}
 	original := &peerpb.AdminCall{Id: call.Id, Gateway: call.Gateway, Request: call.Request}
-	return &Command{Action: &Command_Admin{&AdminCommand{Call: original, Renewing: c.listRenewingLeases(state, now)}}}, nil
+	return &Command{Action: &Command_Admin{&AdminCommand{Call: original, Renewing: c.listRenewingLeases(state, now), Founders: founders}}}, nil
 }
 
 func validateAdminRequest(request *meridianv1.AdminRequest) error {
@@ -112,7 +111,7 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 	case *meridianv1.AdminRequest_DrainRegion:
 		return t.drainRegion(action.DrainRegion)
 	case *meridianv1.AdminRequest_AddGroup:
-		return t.addGroup(action.AddGroup.Name, action.AddGroup.Region)
+		return t.addGroup(action.AddGroup.Name, action.AddGroup.Region, command.Founders...)
 	case *meridianv1.AdminRequest_RemoveGroup:
 		return t.removeGroup(action.RemoveGroup.Name)
 	case *meridianv1.AdminRequest_AttestDestroyed:

@@ -28,6 +28,7 @@ type Coordinator struct {
 	outages map[string]outage
 	// moveAttempts has the latest move of each namespace that is not where it belongs.
 	moveAttempts map[string]moveAttempt
+	balance      balanceState
 }
 
 // NewCoordinator returns the coordinator of a voter that became leader at now.
@@ -43,6 +44,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		completedRounds: conditionTimer[uint64]{},
 		outages:         map[string]outage{},
 		moveAttempts:    map[string]moveAttempt{},
+		balance:         newBalanceState(),
 	}
 }
 
@@ -89,6 +91,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 		p.planRestore()
 	} else {
 		p.planNamespaces()
+		p.planBalancingMoves(cfg.GetRebalanceThreshold())
 	}
 	if state.Version >= failoverVersion {
 		p.planRoundTrips()
@@ -131,7 +134,8 @@ func (c *Coordinator) listRenewingLeases(state *State, now clock.Instant) []*Ren
 			}
 		}
 		if len(renewing) > previousCount {
-			renewing = append(renewing, &RenewingLease{Group: group.Name, Policy: policyPinned})
+			rate := c.findLoadReport(state, group.Name, now).GetRequestsPerSecond()
+			renewing = append(renewing, &RenewingLease{Group: group.Name, Policy: policyPinned, RequestsPerSecond: rate})
 		}
 	}
 	return renewing

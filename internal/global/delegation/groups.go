@@ -5,8 +5,13 @@ import (
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 )
+
+// sharedNodeVersion is the first global format version with groups that share nodes, with
+// Group.founders, and with placement by load.
+const sharedNodeVersion = 3
 
 func (s *State) listGroups(region string) []*meridianv1.Group {
 	return slices.DeleteFunc(slices.Clone(s.Directory.Groups), func(group *meridianv1.Group) bool { return group.Region != region })
@@ -28,14 +33,31 @@ func (s *State) resolveRegion(region string) ([]*meridianv1.Group, *Rejection) {
 	return groups, nil
 }
 
-func (t *transition) addGroup(name, region string) *Rejection {
+// selectFounders returns AdminCommand.founders for added, which may be nil. They are logged
+// so that all of them create the same log, even if their configuration files differ.
+func (s *State) selectFounders(cfg *config.Config, added *meridianv1.AddGroup) ([]string, *Rejection) {
+	replicas := cfg.ListReplicas(added.GetName())
+	switch {
+	case added == nil:
+		return nil, nil
+	case len(replicas) == 0 || cfg.FindNode(replicas[0]).Region != added.Region:
+		return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
+	case s.Version >= sharedNodeVersion:
+		return slices.Sorted(slices.Values(replicas)), nil
+	case slices.ContainsFunc(replicas, func(node string) bool { return cfg.FindNode(node).Group != added.Name }):
+		return nil, rejectPrecondition("group %q is in additional_groups, so it can be added only once every node is upgraded", added.Name)
+	}
+	return nil, nil
+}
+
+func (t *transition) addGroup(name, region string, founders ...string) *Rejection {
 	if group := directory.FindGroup(t.Directory, name); group != nil {
 		if group.Region == region && !group.Destroyed {
 			return nil
 		}
 		return newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "group %q already exists in region %q: remove it first", name, group.Region)
 	}
-	group := &meridianv1.Group{Name: name, Region: region}
+	group := &meridianv1.Group{Name: name, Region: region, Founders: slices.Clone(founders)}
 	t.startAcceptors(group)
 	group.Draining = slices.ContainsFunc(t.listGroups(region), (*meridianv1.Group).GetDraining)
 	for _, policy := range policies {

@@ -44,7 +44,7 @@ func (t *transition) moveNamespace(request *meridianv1.MoveNamespace, p *placeme
 	setsHomeGroup := request.Region != "" || request.Group != ""
 	if setsHomeGroup {
 		// A region stands for the group that has or is receiving the namespace, if any.
-		p.namespaceCounts[cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group)] = -1
+		p.loads[cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group)] = -1
 		if destination.Group, rejection = p.selectRequestedGroup(request.Region, request.Group, destination.Policy); rejection != nil {
 			return rejection
 		}
@@ -89,7 +89,7 @@ func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destina
 	return t.startMove(namespace, destination)
 }
 
-// startAutomaticMove starts a failback or a drain, unless an entry that was
+// startAutomaticMove starts a failback, a drain or a balancing move, unless an entry that was
 // committed after the proposal has removed its cause.
 func (t *transition) startAutomaticMove(command *StartMoveCommand) *Rejection {
 	namespace := directory.FindNamespace(t.Directory, command.Namespace)
@@ -98,6 +98,8 @@ func (t *transition) startAutomaticMove(command *StartMoveCommand) *Rejection {
 	switch {
 	case owner == nil || namespace.Epoch != command.Epoch:
 		return rejectPrecondition("namespace %q has no owner at epoch %d", command.Namespace, command.Epoch)
+	case command.BalancesLoad && acceptsNamespaces(destination) && destination != owner && destination.Region == owner.Region:
+		return t.startBalancingMove(namespace, destination.Name)
 	case !acceptsNamespaces(destination) || destination == owner || !owner.Draining && destination.Name != namespace.HomeGroup:
 		return rejectPrecondition("group %q is not a destination for namespace %q", command.DestinationGroup, command.Namespace)
 	}

@@ -11,32 +11,42 @@ import (
 type placement struct {
 	state      *State
 	isRenewing map[LeaseID]bool
-	// namespaceCounts counts a moving namespace at its destination group.
-	namespaceCounts map[string]int
+	// loads has the request rate of each group, plus namespaceLoad for each of its
+	// namespaces. A moving namespace counts at its destination.
+	loads map[string]int
+	// namespaceLoad is a quarter of the mean rate of a namespace. It spreads namespaces that
+	// arrive together or are idle, and is too small to outweigh a busy one.
+	namespaceLoad int
 }
 
 func newPlacement(state *State, renewing []*RenewingLease) *placement {
-	p := &placement{state: state, isRenewing: map[LeaseID]bool{}, namespaceCounts: map[string]int{}}
+	p := &placement{state: state, isRenewing: map[LeaseID]bool{}, loads: map[string]int{}}
+	totalRate := 0
 	for _, lease := range renewing {
 		p.isRenewing[LeaseID{lease.Group, lease.Policy}] = true
+		p.loads[lease.Group] += int(lease.RequestsPerSecond)
+		totalRate += int(lease.RequestsPerSecond)
 	}
+	p.namespaceLoad = 1 + totalRate/max(4*len(state.Directory.Namespaces), 1)
 	for _, namespace := range state.Directory.Namespaces {
-		p.namespaceCounts[cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group)]++
+		p.countNamespace(cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group))
 	}
 	return p
 }
+
+func (p *placement) countNamespace(group string) { p.loads[group] += p.namespaceLoad }
 
 // isAvailable reports whether group can take a namespace with policy now.
 func (p *placement) isAvailable(group *meridianv1.Group, policy meridianv1.Policy) bool {
 	return acceptsNamespaces(group) && p.isRenewing[LeaseID{group.Name, policy}] && !directory.FindLease(group, policy).Revoked
 }
 
-// selectLeastLoaded returns the first group with the fewest namespaces among
+// selectLeastLoaded returns the first group with the lowest load among
 // those that match, or nil.
 func (p *placement) selectLeastLoaded(groups []*meridianv1.Group, matches func(*meridianv1.Group) bool) *meridianv1.Group {
 	var best *meridianv1.Group
 	for _, group := range groups {
-		if matches(group) && (best == nil || p.namespaceCounts[group.Name] < p.namespaceCounts[best.Name]) {
+		if matches(group) && (best == nil || p.loads[group.Name] < p.loads[best.Name]) {
 			best = group
 		}
 	}
@@ -115,7 +125,7 @@ func (t *transition) assignUnownedNamespaces(renewing []*RenewingLease) {
 			continue
 		}
 		if group := p.selectFailoverGroup(namespace); group != "" && t.assignEmptyTable(namespace, group) == nil {
-			p.namespaceCounts[group]++
+			p.countNamespace(group)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (p *planner) planNamespaces() {
 		}
 		if destination := p.selectDestination(namespace, owners); destination != "" {
 			p.addCommand(&Command_StartMove{&StartMoveCommand{Namespace: namespace.Name, Epoch: namespace.Epoch, DestinationGroup: destination}})
-			owners.namespaceCounts[destination]++
+			owners.countNamespace(destination)
 			moveCount++
 		}
 	}

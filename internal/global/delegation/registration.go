@@ -66,7 +66,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 		return rejection
 	}
 	group := directory.FindGroup(t.Directory, registration.Group)
-	group.LogId = registration.LogId
+	group.LogId, group.Founders = registration.LogId, nil
 	if t.hasHistoryIDs() {
 		group.HistoryId = registration.HistoryId
 	}

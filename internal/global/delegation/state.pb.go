@@ -720,11 +720,13 @@ func (x *LeaseEpoch) GetEpoch() uint64 {
 // RenewingLease is a lease that the proposer saw being renewed. It affects
 // where namespaces go, and never safety.
 type RenewingLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Policy        v1.Policy              `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Policy v1.Policy              `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
+	// That of the whole group, in its entry for POLICY_PINNED. From version 3.
+	RequestsPerSecond uint32 `protobuf:"varint,110,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RenewingLease) Reset() {
@@ -771,10 +773,19 @@ func (x *RenewingLease) GetPolicy() v1.Policy {
 	return v1.Policy(0)
 }
 
+func (x *RenewingLease) GetRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 type AdminCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          *peerpb.AdminCall      `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Renewing      []*RenewingLease       `protobuf:"bytes,2,rep,name=renewing,proto3" json:"renewing,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Call     *peerpb.AdminCall      `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Renewing []*RenewingLease       `protobuf:"bytes,2,rep,name=renewing,proto3" json:"renewing,omitempty"`
+	// For add_group: the group's replicas in the proposer's configuration. From version 3.
+	Founders      []string `protobuf:"bytes,110,rep,name=founders,proto3" json:"founders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +830,13 @@ func (x *AdminCommand) GetCall() *peerpb.AdminCall {
 func (x *AdminCommand) GetRenewing() []*RenewingLease {
 	if x != nil {
 		return x.Renewing
+	}
+	return nil
+}
+
+func (x *AdminCommand) GetFounders() []string {
+	if x != nil {
+		return x.Founders
 	}
 	return nil
 }
@@ -930,14 +948,16 @@ func (x *AssignCommand) GetRenewing() []*RenewingLease {
 	return nil
 }
 
-// StartMoveCommand starts a failback, or a move out of a draining group.
+// StartMoveCommand starts a failback, a move out of a draining group, or a move that balances a region.
 type StartMoveCommand struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Namespace        string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Epoch            uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	DestinationGroup string                 `protobuf:"bytes,3,opt,name=destination_group,json=destinationGroup,proto3" json:"destination_group,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From version 3.
+	BalancesLoad  bool `protobuf:"varint,110,opt,name=balances_load,json=balancesLoad,proto3" json:"balances_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartMoveCommand) Reset() {
@@ -989,6 +1009,13 @@ func (x *StartMoveCommand) GetDestinationGroup() string {
 		return x.DestinationGroup
 	}
 	return ""
+}
+
+func (x *StartMoveCommand) GetBalancesLoad() bool {
+	if x != nil {
+		return x.BalancesLoad
+	}
+	return false
 }
 
 type AbortMoveCommand struct {
@@ -1389,24 +1416,27 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"LeaseEpoch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"R\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x82\x01\n" +
 	"\rRenewingLease\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
-	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\"|\n" +
+	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12.\n" +
+	"\x13requests_per_second\x18n \x01(\rR\x11requestsPerSecond\"\x98\x01\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.meridian.peer.AdminCallR\x04call\x12>\n" +
-	"\brenewing\x18\x02 \x03(\v2\".meridian.delegation.RenewingLeaseR\brenewing\"\xa7\x01\n" +
+	"\brenewing\x18\x02 \x03(\v2\".meridian.delegation.RenewingLeaseR\brenewing\x12\x1a\n" +
+	"\bfounders\x18n \x03(\tR\bfounders\"\xa7\x01\n" +
 	"\rExpireCommand\x125\n" +
 	"\x05lease\x18\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochR\x05lease\x12>\n" +
 	"\brenewing\x18\x02 \x03(\v2\".meridian.delegation.RenewingLeaseR\brenewing\x12\x1f\n" +
 	"\vlapse_count\x18\x03 \x01(\rR\n" +
 	"lapseCount\"O\n" +
 	"\rAssignCommand\x12>\n" +
-	"\brenewing\x18\x01 \x03(\v2\".meridian.delegation.RenewingLeaseR\brenewing\"s\n" +
+	"\brenewing\x18\x01 \x03(\v2\".meridian.delegation.RenewingLeaseR\brenewing\"\x98\x01\n" +
 	"\x10StartMoveCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
-	"\x11destination_group\x18\x03 \x01(\tR\x10destinationGroup\"y\n" +
+	"\x11destination_group\x18\x03 \x01(\tR\x10destinationGroup\x12#\n" +
+	"\rbalances_load\x18n \x01(\bR\fbalancesLoad\"y\n" +
 	"\x10AbortMoveCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12.\n" +

@@ -383,6 +383,7 @@ func (m *RenewingLease) CloneVT() *RenewingLease {
 	r := new(RenewingLease)
 	r.Group = m.Group
 	r.Policy = m.Policy
+	r.RequestsPerSecond = m.RequestsPerSecond
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -412,6 +413,11 @@ func (m *AdminCommand) CloneVT() *AdminCommand {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Renewing = tmpContainer
+	}
+	if rhs := m.Founders; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Founders = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -480,6 +486,7 @@ func (m *StartMoveCommand) CloneVT() *StartMoveCommand {
 	r.Namespace = m.Namespace
 	r.Epoch = m.Epoch
 	r.DestinationGroup = m.DestinationGroup
+	r.BalancesLoad = m.BalancesLoad
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1406,6 +1413,9 @@ func (this *RenewingLease) EqualVT(that *RenewingLease) bool {
 	if this.Policy != that.Policy {
 		return false
 	}
+	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1444,6 +1454,15 @@ func (this *AdminCommand) EqualVT(that *AdminCommand) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.Founders) != len(that.Founders) {
+		return false
+	}
+	for i, vx := range this.Founders {
+		vy := that.Founders[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1541,6 +1560,9 @@ func (this *StartMoveCommand) EqualVT(that *StartMoveCommand) bool {
 		return false
 	}
 	if this.DestinationGroup != that.DestinationGroup {
+		return false
+	}
+	if this.BalancesLoad != that.BalancesLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2691,6 +2713,13 @@ func (m *RenewingLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsPerSecond))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Policy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Policy))
 		i--
@@ -2735,6 +2764,17 @@ func (m *AdminCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Founders) > 0 {
+		for iNdEx := len(m.Founders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Founders[iNdEx])
+			copy(dAtA[i:], m.Founders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Founders[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.Renewing) > 0 {
 		for iNdEx := len(m.Renewing) - 1; iNdEx >= 0; iNdEx-- {
@@ -2907,6 +2947,18 @@ func (m *StartMoveCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BalancesLoad {
+		i--
+		if m.BalancesLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.DestinationGroup) > 0 {
 		i -= len(m.DestinationGroup)
@@ -3752,6 +3804,9 @@ func (m *RenewingLease) SizeVT() (n int) {
 	if m.Policy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Policy))
 	}
+	if m.RequestsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestsPerSecond))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3776,6 +3831,12 @@ func (m *AdminCommand) SizeVT() (n int) {
 		for _, e := range m.Renewing {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Founders) > 0 {
+		for _, s := range m.Founders {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -3837,6 +3898,9 @@ func (m *StartMoveCommand) SizeVT() (n int) {
 	l = len(m.DestinationGroup)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BalancesLoad {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5679,6 +5743,25 @@ func (m *RenewingLease) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsPerSecond", wireType)
+			}
+			m.RequestsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5807,6 +5890,38 @@ func (m *AdminCommand) UnmarshalVT(dAtA []byte) error {
 			if err := m.Renewing[len(m.Renewing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founders = append(m.Founders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6167,6 +6282,26 @@ func (m *StartMoveCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DestinationGroup = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancesLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BalancesLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8575,6 +8710,25 @@ func (m *RenewingLease) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsPerSecond", wireType)
+			}
+			m.RequestsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8703,6 +8857,42 @@ func (m *AdminCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Renewing[len(m.Renewing)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Founders = append(m.Founders, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9071,6 +9261,26 @@ func (m *StartMoveCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DestinationGroup = stringValue
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancesLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BalancesLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -184,6 +184,9 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 			if table == nil || table.namespace.Name != decoded.request.Namespace {
 				table = s.tablesByName[decoded.request.Namespace]
 			}
+			if table != nil {
+				table.requestCount++
+			}
 			decoded.connection, decoded.identity, decoded.table = segment.Connection, segment.Identity, table
 			if count, requestCount = count+1, requestCount+1; count == prefetchWindow {
 				s.executeWindow(count, execute)

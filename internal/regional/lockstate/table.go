@@ -28,6 +28,9 @@ type Table struct {
 	// scanPhase spreads the scans of a group's tables evenly over scanInterval.
 	scanPhase time.Duration
 
+	// requestCount is local knowledge: followers do not see reads.
+	requestCount uint64
+
 	// changedNames is empty between commands.
 	changedNames []string
 }
@@ -50,3 +53,6 @@ func (t *Table) Size() int { return t.size }
 
 // LockCount returns the number of locks that have a holder or waiters.
 func (t *Table) LockCount() int { return t.locks.getCount() }
+
+// RequestCount returns the writes and reads that this replica has executed in the table.
+func (t *Table) RequestCount() uint64 { return t.requestCount }

@@ -46,9 +46,11 @@ func (i *injection) drawMinority(ctx context.Context, members []string) (targets
 
 func (i *injection) waitUntilVoting(ctx context.Context, member string, role meridianv1.Role) error {
 	return workload.RetryUntilSuccess(ctx, func() error {
-		status, err := i.Cluster.GetNodeStatus(ctx, member, role)
-		if state := status.GetConsensus().GetState(); err == nil && state != "leader" && state != "follower" {
-			return fmt.Errorf("node %s has state %q", member, state)
+		statuses, err := i.Cluster.ListNodeStatuses(ctx, member, role)
+		for _, status := range statuses {
+			if state := status.GetConsensus().GetState(); state != "leader" && state != "follower" {
+				return fmt.Errorf("node %s has state %q in group %s", member, state, status.GetGroup())
+			}
 		}
 		return err
 	})

@@ -20,8 +20,8 @@ func (i *injection) drawNamespace() string {
 }
 
 func (i *injection) moveNamespace(ctx context.Context) error {
-	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Region: i.drawRegion()}
-	i.logFault("move namespace %s to %s", move.Name, move.Region)
+	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Group: i.drawGroupName()}
+	i.logFault("move namespace %s to group %s", move.Name, move.Group)
 	return i.startMove(ctx, move)
 }
 

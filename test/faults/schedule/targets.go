@@ -6,9 +6,15 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
-// The selectors rely on each region having one group, with the region's name.
+// The selectors rely on each region having a group with its name, whose nodes host all of its groups.
+
+func (i *injection) drawGroupName() string {
+	cfg := i.Cluster.Config()
+	return workload.DrawElement(i.random, cfg.FindNode(cfg.ListReplicas(i.drawRegion())[0]).ListGroups())
+}
 
 func (i *injection) findLeader(ctx context.Context, group string) ([]string, error) {
 	leader, err := i.Cluster.FindLeader(ctx, group)
@@ -16,7 +22,7 @@ func (i *injection) findLeader(ctx context.Context, group string) ([]string, err
 }
 
 func (i *injection) findRegionalLeader(ctx context.Context) ([]string, error) {
-	return i.findLeader(ctx, i.drawRegion())
+	return i.findLeader(ctx, i.drawGroupName())
 }
 
 func (i *injection) findGlobalLeader(ctx context.Context) ([]string, error) {

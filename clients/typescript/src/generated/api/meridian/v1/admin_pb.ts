@@ -204,8 +204,7 @@ export type CreateNamespace = Message<"meridian.v1.CreateNamespace"> & {
   name: string;
 
   /**
-   * One of region and group is required. A region stands for its group with
-   * the fewest namespaces.
+   * One of region and group is required. A region stands for its least loaded group.
    *
    * @generated from field: string region = 2;
    */
