@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/acceptor"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
@@ -55,6 +56,8 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
 	if envelope.FromRole == meridianv1.Role_ROLE_VOTER {
 		r.acceptor.globalLeader, r.acceptor.announcedAt = envelope.From, r.environment.Now()
+	} else if group := actor.GetSenderGroup(r.environment.Config(), envelope); group != "" {
+		r.spread.recordClaim(group, envelope.From, r.environment.Now())
 	}
 }
 

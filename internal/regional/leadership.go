@@ -111,6 +111,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.reportGlobalVersion(now)
 	r.reportRecovery()
 	r.reportLoad(now)
+	r.spreadLeaders(now)
 }
 
 // flushLeadership reports whether it gave the Raft member more work.

@@ -43,7 +43,7 @@ func (s *simulation) checkMajorityIsDurable(leader *role) {
 	for _, member := range leader.member.Membership().Members {
 		if n := s.nodesByName[member.Node]; !member.Learner {
 			voterCount++
-			if n.unrepairedCounts[leader.kind] > 0 || containsPosition(s.readDurableState(n, leader.group), leader.member.Applied()) {
+			if n.unrepairedCounts[leader.group.slot] > 0 || containsPosition(s.readDurableState(n, leader.group), leader.member.Applied()) {
 				durableCount++
 			}
 		}

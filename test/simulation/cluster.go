@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"path"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -14,12 +15,15 @@ const (
 	roleGateway = meridianv1.Role_ROLE_GATEWAY
 	roleReplica = meridianv1.Role_ROLE_REPLICA
 	roleVoter   = meridianv1.Role_ROLE_VOTER
+	// A slot is the index of an actor in its node: its role, or a higher value for the replica of an additional group.
+	slotCount = int(roleVoter) + 3
 )
 
 // group is a consensus group of either tier.
 type group struct {
 	name           string
 	role           meridianv1.Role
+	slot           int
 	storeDirectory string
 	// nodes has founderCount founding members, and then the spare, if any.
 	nodes        []*node
@@ -57,7 +61,7 @@ func (s *simulation) startBootstrap() {
 			s.requireNoError(global.Initialize(n.disk, founders, n.Node, nil))
 		}
 		if i < len(founders.Nodes) && n.Group != "" {
-			s.requireNoError(regional.Initialize(n.disk, founders, n.Node))
+			s.requireNoError(regional.Initialize(n.disk, founders, &founders.Nodes[i]))
 		}
 		if n.Group == spareGroupName {
 			s.requireNoError(regional.Initialize(n.disk, s.config, n.Node))
@@ -66,8 +70,12 @@ func (s *simulation) startBootstrap() {
 	for i, size := range s.groupSizes {
 		s.addGroup(formatRegion(i), roleReplica, "regional", s.config.ListReplicas(formatRegion(i)), size)
 	}
-	if s.spareGroupSize > 0 {
-		s.addGroup(spareGroupName, roleReplica, "regional", s.config.ListReplicas(spareGroupName), s.spareGroupSize)
+	for _, n := range s.nodes {
+		for _, name := range n.ListGroups() {
+			if replicas := s.config.ListReplicas(name); s.findGroup(name) == nil {
+				s.addGroup(name, roleReplica, path.Base(regional.GetStoreDirectory(n.Node, name)), replicas, len(replicas))
+			}
+		}
 	}
 	s.global = s.addGroup(config.GlobalGroup, roleVoter, "global", s.config.ListVoters(), len(founders.ListVoters()))
 	s.connectNodes()
@@ -81,6 +89,10 @@ func (s *simulation) startBootstrap() {
 
 func (s *simulation) addGroup(name string, kind meridianv1.Role, subdirectory string, nodeNames []string, founderCount int) *group {
 	g := &group{name: name, role: kind, storeDirectory: dataDirectory + "/" + subdirectory, founderCount: founderCount, groupHistory: newGroupHistory()}
+	g.slot = int(kind)
+	if index := slices.Index(s.nodesByName[nodeNames[0]].AdditionalGroups, name); index >= 0 {
+		g.slot = int(roleVoter) + 1 + index
+	}
 	for _, nodeName := range nodeNames {
 		n := s.nodesByName[nodeName]
 		g.nodes, n.groups = append(g.nodes, n), append(n.groups, g)
@@ -104,7 +116,7 @@ func (s *simulation) listGateways(region string) []*node {
 // iterateRoles yields the members of g that are running.
 func (g *group) iterateRoles(yield func(*role) bool) {
 	for _, n := range g.nodes {
-		if r := n.roles[g.role]; r != nil && r.member != nil && !yield(r) {
+		if r := n.roles[g.slot]; r != nil && r.member != nil && !yield(r) {
 			return
 		}
 	}
@@ -148,7 +160,7 @@ func (g *group) isMember(n *node) bool { return slices.Contains(g.membership.Get
 
 // isVoting reports whether both n and the leader regard n as a voting member.
 func (g *group) isVoting(n *node) bool {
-	leader, r := g.findLeader(), n.roles[g.role]
+	leader, r := g.findLeader(), n.roles[g.slot]
 	if leader == nil || r == nil {
 		return false
 	}

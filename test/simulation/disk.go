@@ -26,9 +26,9 @@ type diskState struct {
 	armedSkipCount int
 	// images are earlier states of the disk, oldest first.
 	images []*vfs.Memory
-	// unrepairedCounts counts, for each role, the losses of synced data that
+	// unrepairedCounts counts, for each slot, the losses of synced data that
 	// the node has not yet recovered from.
-	unrepairedCounts [roleVoter + 1]int
+	unrepairedCounts [slotCount]int
 }
 
 func (n *node) drawDiskDelay() time.Duration {

@@ -16,7 +16,7 @@ const repairCheckInterval = 100 * time.Millisecond
 func (g *group) toleratesDataLoss(nodes ...*node) bool {
 	lossCount := 0
 	for _, n := range g.nodes {
-		if n.unrepairedCounts[g.role] > 0 || n.isDestroyed || slices.Contains(nodes, n) {
+		if n.unrepairedCounts[g.slot] > 0 || n.isDestroyed || slices.Contains(nodes, n) {
 			lossCount++
 		}
 	}
@@ -46,7 +46,7 @@ func (s *simulation) damageDisk(n *node, restartAt time.Duration, damage func())
 // trackRepair counts n as damaged until it votes in g again, and its disk has an
 // entry that was the leader's last after the damage.
 func (s *simulation) trackRepair(n *node, g *group) {
-	n.unrepairedCounts[g.role]++
+	n.unrepairedCounts[g.slot]++
 	var target raftlog.Position
 	s.pollUntil(repairCheckInterval, func() bool {
 		if !g.isVoting(n) {
@@ -55,7 +55,7 @@ func (s *simulation) trackRepair(n *node, g *group) {
 		}
 		if target.Index != 0 && containsPosition(s.readDurableState(n, g), target) {
 			s.tracef("%s has rejoined group %s", n, g.name)
-			n.unrepairedCounts[g.role]--
+			n.unrepairedCounts[g.slot]--
 			return true
 		}
 		if leader := g.findLeader().member; leader.GetStatus().LastIndex == uint64(leader.Applied().Index) {

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -64,6 +65,9 @@ func (s *simulation) checkRecovery() {
 
 func (s *simulation) checkMembersVote() error {
 	for _, g := range s.groups {
+		if s.hasSharedNodes && g.name == spareGroupName && directory.FindGroup(s.directory, g.name) == nil {
+			continue // It may have been removed before all of its stores were created.
+		}
 		if g.findLeader() == nil && !g.isDestroyed() {
 			return fmt.Errorf("group %s has no leader: %s", g.name, g.describeMembers())
 		}

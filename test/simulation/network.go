@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -168,7 +169,10 @@ func (s *simulation) routePacket(from, to *node, kind kindSet, lane peerpb.Lane,
 }
 
 func (n *node) receiveEnvelope(envelope *peerpb.Envelope) {
-	if r := n.roles[envelope.ToRole]; r != nil {
+	for _, r := range n.roles {
+		if r == nil || r.kind != envelope.ToRole || r.kind == roleReplica && !actor.IsForGroup(envelope, n.Node, r.groupName) {
+			continue
+		}
 		r.post(func() {
 			if r.simulation.options.TracesMessages {
 				r.simulation.tracef("message %s > %s %v", envelope.From, r, &peerpb.Envelope{Body: envelope.Body})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/regional"
 	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
 
@@ -33,8 +34,8 @@ type node struct {
 	relayCandidates                  redundancy.Candidates[*node]
 	// wanLinks is indexed by the destination's index.
 	wanLinks []*wanLink
-	// roles is indexed by meridianv1.Role, and empty while the process is stopped.
-	roles [roleVoter + 1]*role
+	// roles is indexed by slot, and empty while the process is stopped.
+	roles [slotCount]*role
 }
 
 func (n *node) String() string { return n.Name }
@@ -122,6 +123,12 @@ func (n *node) runWhenResumed(action func()) {
 // disk error, or to reject an incomplete restore. Any other cause is a violation.
 func (n *node) handleFailure(err error) {
 	s := n.simulation
+	if founding, isFounding := errors.AsType[*regional.FoundingError](err); isFounding {
+		s.countEvent("founded stores")
+		n.kill(s.now) // A server restarts only that replica.
+		s.requireNoError(founding.CreateStore(n.disk, n.config, n.Node))
+		return
+	}
 	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && !s.needsRestore {
 		s.failCheck(checkNoFailure, "%s: %v", n, err)
 	}

@@ -55,7 +55,11 @@ func (s *simulation) moveNamespace(move *meridianv1.MoveNamespace) {
 }
 
 func (s *simulation) moveRandomNamespace(*node) {
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: s.drawNamespace(), Region: s.drawRegion()})
+	move := &meridianv1.MoveNamespace{Name: s.drawNamespace(), Region: s.drawRegion()}
+	if s.hasSharedNodes {
+		move.Group = drawItem(s.random, "", move.Region, formatSecondGroup(move.Region))
+	}
+	s.moveNamespace(move)
 }
 
 func (s *simulation) changePolicy(*node) {
@@ -180,7 +184,7 @@ func (s *simulation) attestCurrentDisks() {
 	isDestroyed := func(name string) bool { return s.nodesByName[name].isDestroyed }
 	for _, g := range s.groups {
 		for r := range g.iterateRoles {
-			if g.findLeader() == nil && r.node.unrepairedCounts[r.kind] == 0 && slices.ContainsFunc(r.member.GetStatus().AwaitedNodes, isDestroyed) {
+			if g.findLeader() == nil && r.node.unrepairedCounts[r.group.slot] == 0 && slices.ContainsFunc(r.member.GetStatus().AwaitedNodes, isDestroyed) {
 				s.attestDiskCurrent(r)
 			}
 		}
@@ -189,7 +193,7 @@ func (s *simulation) attestCurrentDisks() {
 
 func (s *simulation) attestDiskCurrent(r *role) {
 	s.countEvent("attested disks")
-	s.sendAdminRequest(&meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Action: &meridianv1.AdminRequest_AttestDiskCurrent{
+	s.sendAdminRequest(&meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Group: r.groupName, Action: &meridianv1.AdminRequest_AttestDiskCurrent{
 		AttestDiskCurrent: &meridianv1.AttestDiskCurrent{},
 	}})
 }

@@ -100,7 +100,7 @@ func (o *availabilityOracle) checkObligations() {
 	}
 	for _, b := range o.obligations {
 		namespace := directory.FindNamespace(s.directory, b.name)
-		owner := o.findSite(namespace.Group)
+		owner := o.findSite(getGroupRegion(namespace.Group))
 		o.updateLeaseCertainty(b, namespace, owner)
 		for _, p := range b.probes {
 			o.checkProbe(b, p, owner)

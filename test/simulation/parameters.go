@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
@@ -29,6 +30,9 @@ type parameters struct {
 	hasSpares bool
 	// spareGroupSize is 0 unless the run has the group spareGroupName.
 	spareGroupSize int
+	// hasSharedNodes gives the replicas of each region a second group. The spare group then runs
+	// on those of region a, and has no stores until it is added.
+	hasSharedNodes bool
 	// hasRelays lets a silent link between regions use a third region.
 	hasRelays bool
 	// hasBootstrapFaults starts the faults before the new global log has finished its first round.
@@ -60,6 +64,7 @@ func drawParameters(random generator) parameters {
 		hasSpares:           random.drawBool(0.25),
 		spareGroupSize:      drawItem(random, 0, 0, 0, 0, 0, 1, 3),
 		votersPerRegion:     drawItem(random, 1, 1, 3),
+		hasSharedNodes:      random.drawBool(0.25),
 		hasRelays:           random.drawBool(0.7),
 		clusterAge:          drawItem(random, 0, matureClusterAge),
 		clockMode:           clockMode(random.IntN(int(clockModeCount))),
@@ -130,6 +135,12 @@ func drawDelegationDuration(random generator) time.Duration {
 // formatRegion names a region, and also its group.
 func formatRegion(index int) string { return string(rune('a' + index)) }
 
+const secondGroupSuffix = "-second"
+
+func formatSecondGroup(region string) string { return region + secondGroupSuffix }
+
+func getGroupRegion(group string) string { return strings.TrimSuffix(group, secondGroupSuffix) }
+
 func formatNamespace(index int) string { return fmt.Sprint("ns", index) }
 
 // buildConfig returns the configuration of the founding members.
@@ -139,6 +150,9 @@ func (p *parameters) buildConfig() *config.Config {
 		region := formatRegion(regionIndex)
 		for i := range size {
 			replica := config.Node{Name: fmt.Sprint(region, i), Region: region, Group: region, Voter: i < p.votersPerRegion && !p.hasSeparateVoters}
+			if p.hasSharedNodes {
+				replica.AdditionalGroups = []string{formatSecondGroup(region)}
+			}
 			addConfigNode(cfg, replica, !p.hasSeparateGateways && i >= size-2)
 		}
 		if p.hasSeparateVoters {
@@ -153,6 +167,9 @@ func (p *parameters) buildConfig() *config.Config {
 	}
 	for i, policy := range p.policies {
 		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: formatNamespace(i), Group: formatRegion(i), Policy: policy})
+		if p.hasSharedNodes && i%2 == 0 {
+			cfg.Namespaces[i].Group = formatSecondGroup(formatRegion(i))
+		}
 	}
 	return cfg
 }
@@ -163,6 +180,12 @@ func addSpareNodes(cfg *config.Config) {
 }
 
 func (p *parameters) addSpareGroup(cfg *config.Config) {
+	if p.hasSharedNodes {
+		for i := range min(p.spareGroupSize, p.groupSizes[0]) {
+			cfg.Nodes[i].AdditionalGroups = append(cfg.Nodes[i].AdditionalGroups, spareGroupName)
+		}
+		return
+	}
 	for i := range p.spareGroupSize {
 		addConfigNode(cfg, config.Node{Name: fmt.Sprint(spareGroupName, i), Region: formatRegion(0), Group: spareGroupName}, false)
 	}

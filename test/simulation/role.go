@@ -25,8 +25,10 @@ type role struct {
 	simulation *simulation
 	node       *node
 	kind       meridianv1.Role
-	logger     *slog.Logger
-	random     *rand.Rand
+	// groupName is empty unless the actor is a replica.
+	groupName string
+	logger    *slog.Logger
+	random    *rand.Rand
 
 	// actor is the one of router, replica and voter that is set.
 	actor   actor.Actor
@@ -48,7 +50,11 @@ func (n *node) startRole(kind meridianv1.Role, g *group) {
 	s := n.simulation
 	r := &role{simulation: s, node: n, kind: kind, group: g, random: s.random.deriveRandom()}
 	r.thread = thread{scheduler: &s.scheduler, stepCost: s.stepCost, flush: r.flushActor}
-	r.logger, n.roles[kind] = s.newLogger(r), r
+	slot := int(kind)
+	if kind == roleReplica {
+		slot, r.groupName = g.slot, g.name
+	}
+	r.logger, n.roles[slot] = s.newLogger(r), r
 	if err := r.openActor(); err != nil {
 		r.Fail(err)
 		return
@@ -98,6 +104,9 @@ func (r *role) flushActor() {
 }
 
 func (r *role) String() string {
+	if r.groupName != "" && r.groupName != r.node.Group {
+		return r.node.Name + "/" + r.groupName
+	}
 	return r.node.Name + "/" + strings.ToLower(strings.TrimPrefix(r.kind.String(), "ROLE_"))
 }
 
@@ -113,7 +122,7 @@ func (r *role) Send(envelope *peerpb.Envelope) {
 	if r.isStopped {
 		return
 	}
-	if envelope.From, envelope.FromRole = r.node.Name, r.kind; r.simulation.capacity.isLimited() {
+	if actor.SetSender(envelope, r.node.Name, r.kind, r.groupName); r.simulation.capacity.isLimited() {
 		r.sendWithinCapacity(envelope)
 	} else {
 		r.simulation.sendEnvelope(r.node, envelope)

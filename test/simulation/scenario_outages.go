@@ -120,7 +120,7 @@ func (o *outage) shuffleRegions() (regions []nodeSet) {
 
 // drawOwner returns the region of a namespace, or no node if that has no owner.
 func (o *outage) drawOwner() nodeSet {
-	return o.selectRegion(drawItem(o.random, o.directory.Namespaces...).Group)
+	return o.selectRegion(getGroupRegion(drawItem(o.random, o.directory.Namespaces...).Group))
 }
 
 func (o *outage) separateUntilEnd(side, otherSide nodeSet) {

@@ -11,7 +11,7 @@ import (
 // hasRejoined reports whether a leader has admitted the running process of n to g.
 func (g *group) hasRejoined(n *node) bool {
 	counters := map[string]uint64{}
-	if r := n.roles[g.role]; r != nil {
+	if r := n.roles[g.slot]; r != nil {
 		r.member.AddCounters(counters)
 	}
 	return counters["rejoins"] > 0
@@ -32,7 +32,7 @@ func (s *simulation) startRejoinScript() (g *group, leader, restarted *node) {
 func (s *simulation) runDataLossDuringRejoin() {
 	g, leader, restarted := s.startRejoinScript()
 	s.waitForInstant("the member catches up", func() bool {
-		return g.hasRejoined(restarted) && restarted.roles[g.role].member.Applied().Index >= raftlog.Index(g.membership.Index)
+		return g.hasRejoined(restarted) && restarted.roles[g.slot].member.Applied().Index >= raftlog.Index(g.membership.Index)
 	})
 	s.damageDisk(leader, time.Hour, leader.eraseDisk)
 	s.finishScript()
@@ -138,7 +138,7 @@ func (s *simulation) runRemovalKnownOnlyToRemovedMember() {
 	g, leader, followers := s.startGroupScript(4)
 	removed := followers[0]
 	s.removeMember(g, removed)
-	member := leader.roles[g.role].member
+	member := leader.roles[g.slot].member
 	s.waitForInstant("the node is unlisted", func() bool { return !g.isMember(removed) })
 	if s.random.drawBool(0.5) {
 		s.dropMessages(allNodes, newNodeSet(removed), kindAppend)

@@ -27,7 +27,7 @@ const (
 func (s *simulation) configureScript(groupSizes ...int) {
 	s.groupSizes, s.witnessCount, s.policies = groupSizes, 3-len(groupSizes), []string{"any-peer"}
 	s.hasSeparateVoters, s.hasSeparateGateways, s.hasSpares = true, true, false
-	s.spareGroupSize, s.votersPerRegion, s.hasRelays = 0, 1, false
+	s.spareGroupSize, s.votersPerRegion, s.hasRelays, s.hasSharedNodes = 0, 1, false, false
 	s.wanDelay, s.lanDelay, s.diskDelay = 4*time.Millisecond, min(s.lanDelay, time.Millisecond), min(s.diskDelay, 2*time.Millisecond)
 	s.clusterAge = matureClusterAge // No entry that lengthens token ranges interrupts the script.
 	s.timing = config.DefaultTiming()

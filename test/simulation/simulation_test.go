@@ -50,6 +50,7 @@ func TestRandomFaults(t *testing.T) {
 		"grants", "lost grants", "reads", "validated tokens", "proclamations", "forced releases", "completed moves", "aborted moves",
 		"expired leases", "dropped tables", "damaged disks", "durability checks", "replaced members", "destroyed regions",
 		"relayed links", "added groups", "removed groups", "assignments to an added group", "single-use grants", "late single-use acquires",
+		"founded stores",
 	)
 }
 

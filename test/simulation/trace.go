@@ -28,7 +28,7 @@ func (s *simulation) traceClusterState() {
 	for _, g := range s.groups {
 		for r := range g.iterateRoles {
 			s.tracef("%s: %v; damage: %d; disk: %+v; membership: %v", r, r.member.GetStatus(),
-				r.node.unrepairedCounts[r.kind], s.readDurableState(r.node, g).HardState, r.member.Membership())
+				r.node.unrepairedCounts[r.group.slot], s.readDurableState(r.node, g).HardState, r.member.Membership())
 		}
 	}
 }
