@@ -40,8 +40,8 @@ func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node) error {
 	return errors.Join(refusals...)
 }
 
-// FoundingError stops a replica that has no store, once the directory names it as a founder of
-// its newly added group. Its host must close it, call CreateStore, and open it again.
+// FoundingError stops a replica that has no store, once it must found its group.
+// Its host must close it, call CreateStore, and open it again.
 type FoundingError struct {
 	group    string
 	founders []string
@@ -62,7 +62,14 @@ func (r *Replica) checkFounding() {
 	if !r.member.IsEmpty() {
 		return
 	}
-	if founders := directory.FindGroup(r.directory.Current(), r.group).GetFounders(); slices.Contains(founders, r.environment.Node().Name) {
+	current := r.directory.Current()
+	group := directory.FindGroup(current, r.group)
+	founders := group.GetFounders()
+	if awaited := directory.FindRecoveryGroup(current.GetRecovery(), r.group); group == nil && awaited != nil && !awaited.Reported {
+		// A recovering global log awaits every configured group, and cannot add this one until it has reported.
+		founders = r.environment.Config().ListReplicas(r.group)
+	}
+	if slices.Contains(founders, r.environment.Node().Name) {
 		r.environment.Fail(&FoundingError{r.group, founders})
 	}
 }

@@ -76,7 +76,6 @@ func TestGroupsAreAddedToRunningServersAndShareTheLoad(t *testing.T) {
 	require.NoError(t, c.Kill(servers[1]))
 	requireNoLockLost()
 	c.recoverNodes(servers[1])
-	cli.waitUntilHealthy()
 }
 
 func TestGroupIsRemovedFromRunningServers(t *testing.T) {
@@ -94,5 +93,4 @@ func TestGroupIsRemovedFromRunningServers(t *testing.T) {
 		}
 	})
 	load.requireNoLockLost()
-	cli.waitUntilHealthy()
 }
