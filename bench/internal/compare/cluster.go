@@ -21,6 +21,7 @@ type clusterOptions struct {
 	// minimizeMemory replaces a peer's garbage collector tuning, which spends
 	// memory for speed, with its smallest settings.
 	minimizeMemory bool
+	groupCount     int
 }
 
 // cluster is a running system. Its slices are indexed by server.

@@ -24,6 +24,8 @@ const (
 type Options struct {
 	Systems, Measurements     []string
 	RepeatCount, ReplicaCount int
+	// GroupCount is the number of Meridian's groups in the measurement with many namespaces.
+	GroupCount, IdentityCount int
 	// LeaderOnly connects every client to the leader.
 	LeaderOnly bool
 	// ServerCPUs is divided among the servers. Nil lists select the defaults.
@@ -61,6 +63,8 @@ type system struct {
 	// concurrency is the number of pipelined requests that saturates the system.
 	concurrency       int
 	initialSparseRate float64
+	// hasGroups is set if the system can divide namespaces among several logs.
+	hasGroups bool
 }
 
 var systems = []system{meridianSystem, etcdSystem, zooKeeperSystem}
@@ -96,7 +100,7 @@ func (o *Options) validate() error {
 	}
 	for name, count := range map[string]int{
 		"repeat": o.RepeatCount, "pipelined connection": o.PipelinedConnectionCount, "sparse connection": o.SparseConnectionCount,
-		"waiter": o.WaiterCount, "lock": o.LockCount,
+		"waiter": o.WaiterCount, "lock": o.LockCount, "group": o.GroupCount, "identity": o.IdentityCount,
 	} {
 		if count < 1 {
 			return fmt.Errorf("%s count (%d) must be positive", name, count)

@@ -21,6 +21,14 @@ const (
 	searchStepCount      = 7
 	memorySessionCount   = 1000
 
+	// The busiest of namespaceCount namespaces gets an eighth of the requests, and the busiest quarter half of them.
+	namespaceCount = 64
+	namespaceSkew  = 2
+	// namespaceDrawCount is the length of a session's list of namespaces, in which busy ones repeat.
+	namespaceDrawCount = 512
+	// balancingWarmup lets a cluster with several groups spread its leaders and move its namespaces.
+	balancingWarmup = 18 * time.Second
+
 	throughputName = "throughput"
 	sparseName     = "sparse"
 )
@@ -29,14 +37,16 @@ const (
 type measurement struct {
 	name, unit string
 	// isMemory selects a new cluster with small heaps, and makes lower values better.
-	isMemory bool
-	measure  func(*trial, context.Context) (float64, error)
+	isMemory          bool
+	hasManyNamespaces bool
+	measure           func(*trial, context.Context) (float64, error)
 }
 
 // measurements is in the order of execution: the sparse search may overload the
 // shared cluster, so it is the last to use it.
 var measurements = []measurement{
-	{name: throughputName, unit: "ops/s", measure: (*trial).measureThroughput},
+	{name: throughputName, unit: "ops/s", hasManyNamespaces: true, measure: (*trial).measureThroughput},
+	{name: "one_namespace", unit: "ops/s", measure: (*trial).measureThroughput},
 	{name: "handoff", unit: "handoffs/s", measure: (*trial).measureHandoffs},
 	{name: sparseName, unit: "ops/s", measure: (*trial).measureSparseRate},
 	{name: "memory", unit: "MiB", isMemory: true, measure: (*trial).measureMemory},
@@ -72,7 +82,14 @@ func (t *trial) recordOnlyPoint(point Point, err error) (float64, error) {
 }
 
 func (t *trial) measureThroughput(ctx context.Context) (float64, error) {
-	return t.recordOnlyPoint(t.runPipelined(ctx, t.options.newTraffic()))
+	traffic := t.options.newTraffic()
+	if t.measurement.hasManyNamespaces {
+		traffic.KeyCount /= 8 // The busiest namespace then has the contention of a single one.
+	}
+	if t.groupCount > 1 {
+		traffic.Warmup = balancingWarmup
+	}
+	return t.recordOnlyPoint(t.runPipelined(ctx, traffic))
 }
 
 func (t *trial) measureHandoffs(ctx context.Context) (float64, error) {

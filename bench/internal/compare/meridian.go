@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,13 +11,15 @@ import (
 
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 const meridianName = "meridian"
 
 var meridianSystem = system{
-	name: meridianName, warmup: 2 * time.Second, concurrency: 49152, initialSparseRate: 100_000,
+	name: meridianName, warmup: 2 * time.Second, concurrency: 49152, initialSparseRate: 100_000, hasGroups: true,
 	installation:      "run `make build`, or pass --meridian-binary",
 	getVersionCommand: func(options *Options) []string { return []string{options.MeridianBinary, "version"} },
 	startCluster:      startMeridian,
@@ -39,14 +42,16 @@ func startMeridian(ctx context.Context, options clusterOptions) (*cluster, error
 	}
 	nodes, err := devcluster.Start(ctx, devcluster.Options{
 		Binary: options.MeridianBinary, DataDirectory: options.directory, Regions: []string{region}, ReplicaCount: options.ReplicaCount,
+		GroupsPerNode:    options.groupCount,
+		EditConfig:       func(cfg *config.Config) { cfg.Access[0].Identity = config.Wildcard },
 		ConfigureProcess: func(node devcluster.NodeSpec) devcluster.ProcessOptions { return processOptions[node.Name] },
 	})
 	if err != nil {
 		return nil, err
 	}
 	leader, leaderErr := nodes.FindLeader(ctx, region)
-	config, configErr := nodes.GetClientConfig(region)
-	if err := errors.Join(leaderErr, configErr); err != nil {
+	identities, identityErr := issueIdentities(nodes, options.IdentityCount)
+	if err := errors.Join(leaderErr, identityErr); err != nil {
 		nodes.Stop()
 		return nil, err
 	}
@@ -58,7 +63,25 @@ func startMeridian(ctx context.Context, options clusterOptions) (*cluster, error
 	}
 	running.stop = nodes.Stop
 	running.newDriver = func(endpoints []string) driver.Driver {
-		return driver.Meridian{Regions: map[string]client.Config{region: {Endpoints: endpoints, TLS: config.TLS}}, PinEndpoints: true}
+		return driver.Meridian{Regions: map[string]client.Config{region: {Endpoints: endpoints}}, Identities: identities, PinEndpoints: true}
 	}
 	return running, nil
+}
+
+func issueIdentities(nodes *devcluster.Cluster, count int) ([]*tls.Config, error) {
+	settings, err := nodes.GetClientSettings(region)
+	if err != nil {
+		return nil, err
+	}
+	directory, identities := nodes.CertificateDirectory(), make([]*tls.Config, count)
+	for index := range identities {
+		name := fmt.Sprint("service-", index+1)
+		if err := pki.IssueClientCertificate(directory, name, 24*time.Hour); err != nil {
+			return nil, err
+		}
+		if identities[index], err = client.LoadTLS(settings.CAFile, pki.GetCertificatePath(directory, name), pki.GetKeyPath(directory, name)); err != nil {
+			return nil, err
+		}
+	}
+	return identities, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"time"
@@ -24,16 +25,24 @@ type trial struct {
 	serverCPUs [][]int
 	outcome    *Outcome
 
-	cluster   *cluster
-	directory string
-	// run is the measurement in progress.
-	run Run
+	cluster    *cluster
+	directory  string
+	groupCount int
+	// run is the outcome of the measurement in progress.
+	measurement measurement
+	run         Run
 }
 
 func (t *trial) runMeasurement(ctx context.Context, measurement measurement) Run {
 	t.run = Run{System: t.system.name, Measurement: measurement.name}
+	t.measurement = measurement
+	groupCount := 1
+	if measurement.hasManyNamespaces && t.system.hasGroups {
+		groupCount = t.options.GroupCount
+	}
 	var err error
-	if t.cluster == nil || measurement.isMemory {
+	if t.cluster == nil || measurement.isMemory || groupCount != t.groupCount {
+		t.groupCount = groupCount
 		err = t.startCluster(ctx, measurement.isMemory)
 	}
 	if err == nil {
@@ -50,7 +59,7 @@ func (t *trial) runMeasurement(ctx context.Context, measurement measurement) Run
 }
 
 func (t *trial) printProgress(format string, arguments ...any) {
-	fmt.Fprintf(t.options.Progress, "%-9s %-10s %s\n", t.run.System, t.run.Measurement, fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(t.options.Progress, "%-9s %-13s %s\n", t.run.System, t.run.Measurement, fmt.Sprintf(format, arguments...))
 }
 
 func (t *trial) startCluster(ctx context.Context, minimizeMemory bool) (err error) {
@@ -60,7 +69,7 @@ func (t *trial) startCluster(ctx context.Context, minimizeMemory bool) (err erro
 	}
 	startContext, cancel := context.WithTimeout(ctx, clusterStartTimeout)
 	defer cancel()
-	t.cluster, err = t.system.startCluster(startContext, clusterOptions{t.options, t.directory, t.serverCPUs, minimizeMemory})
+	t.cluster, err = t.system.startCluster(startContext, clusterOptions{t.options, t.directory, t.serverCPUs, minimizeMemory, t.groupCount})
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
@@ -91,10 +100,15 @@ func (t *trial) prepareWorker(ctx context.Context, connectionCount, heldLockCoun
 	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	return load.Prepare(ctx, load.Options{Driver: t.cluster.newDriver(endpoints), Population: load.Population{
+	population := load.Population{
 		Regions: []string{region}, NamespacesPerRegion: 1,
 		ConnectionCount: connectionCount, HeldLockCount: heldLockCount, SessionTTL: client.DefaultTTL,
-	}})
+	}
+	if t.measurement.hasManyNamespaces {
+		population.NamespacesPerRegion, population.NamespaceSkew = namespaceCount, namespaceSkew
+		population.OtherNamespacesPerSession, population.Seed = namespaceDrawCount, rand.Uint64()
+	}
+	return load.Prepare(ctx, load.Options{Driver: t.cluster.newDriver(endpoints), Population: population})
 }
 
 // measurePoint runs traffic and checks it.

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"time"
 
@@ -20,6 +21,8 @@ type Meridian struct {
 	// connections evenly, which the client's random choice does not, and
 	// disables failover.
 	PinEndpoints bool
+	// Identities, unless empty, supplies the certificates of the connections in turn.
+	Identities []*tls.Config
 	// WaitsForGateway makes Connect retry until its context ends.
 	WaitsForGateway bool
 }
@@ -29,6 +32,9 @@ func (d Meridian) Connect(ctx context.Context, region string, index int) (Connec
 	config := d.Regions[region]
 	if d.PinEndpoints {
 		config.Endpoints = []string{config.Endpoints[index%len(config.Endpoints)]}
+	}
+	if len(d.Identities) > 0 {
+		config.TLS = d.Identities[index%len(d.Identities)]
 	}
 	var options []client.CallOption
 	if d.WaitsForGateway {

@@ -18,6 +18,9 @@ const closedLoopBackoff = 5 * time.Millisecond
 type cycle struct {
 	run     *run
 	session *session
+	// home is set in a closed loop, which draws one of its namespaces for each repetition. A loop
+	// that stayed in one namespace would send the most to those that are served fastest.
+	home *session
 	// pacer is nil in a closed loop, which releases at once and then repeats.
 	pacer *pacer
 
@@ -41,7 +44,10 @@ func (r *run) newCycle(session *session, pacer *pacer) *cycle {
 
 func (r *run) startClosedLoops(region *region, count int) {
 	for index := range count {
-		r.newCycle(region.sessions[index%len(region.sessions)].drawNamespace(), nil).sendAcquire(r.readClock())
+		home := region.sessions[index%len(region.sessions)]
+		loop := r.newCycle(home.drawNamespace(), nil)
+		loop.home = home
+		loop.sendAcquire(r.readClock())
 	}
 }
 
@@ -113,6 +119,7 @@ func (c *cycle) finishCycle(now time.Duration, succeeded bool) {
 	case c.pacer != nil || c.run.stopped.Load():
 		c.run.outstandingCount.Add(-1)
 	case succeeded:
+		c.session = c.home.drawNamespace()
 		c.sendAcquire(now)
 	default:
 		time.AfterFunc(closedLoopBackoff, func() { c.sendAcquire(c.run.readClock()) })
