@@ -41,10 +41,24 @@ test-cluster:
 test-race:
 	go test $(TEST_FLAGS) -race $(RACE_PACKAGES)
 
-lint: typescript-lint
+lint: page-lint shell-lint typescript-lint
 	go vet ./...
 	$(TOOL) golangci-lint run --allow-parallel-runners ./...
 	cd bench && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
+
+PAGE := internal/observability/webui
+.PHONY: page-lint shell-lint
+page-lint: $(if $(CHECK_TYPESCRIPT),$(NODE_MODULES))
+ifneq ($(CHECK_TYPESCRIPT),)
+	$(TYPESCRIPT)/node_modules/.bin/tsc --project $(PAGE)
+	$(TYPESCRIPT)/node_modules/.bin/eslint --config $(TYPESCRIPT)/eslint.config.js $(PAGE)/static
+	$(TYPESCRIPT)/node_modules/.bin/prettier --print-width 120 --check $(PAGE)/static/*.js
+endif
+
+shell-lint:
+ifneq ($(or $(filter true,$(CI)),$(shell command -v shellcheck)),)
+	shellcheck --severity warning .ci/run $(shell git ls-files '*.sh')
+endif
 
 generate: $(NODE_MODULES)
 	$(TOOL) buf generate

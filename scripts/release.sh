@@ -38,7 +38,7 @@ for platform in $platforms; do
 	name=meridian-$version-${platform/\//-}
 	root=$staging_directory/$name
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -o "$root/meridian" \
-		-ldflags "-s -X github.com/cinderholt/meridian/internal/cli.releaseVersion=$version" ./cmd/meridian
+		-ldflags "-s -X github.com/cinderholt/meridian/internal/platform/buildinfo.releaseVersion=$version" ./cmd/meridian
 	cp -R LICENSE ./*.md deploy docs "$root"
 
 	# The licences of the linked modules require their notices in a binary distribution.

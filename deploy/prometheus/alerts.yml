@@ -1,4 +1,5 @@
 # Thresholds assume the default timing: a 15 s delegation, renewed every second.
+# A node that is down has no series. So an outage is written as "expected, unless present", and not as "== 0".
 groups:
   - name: meridian
     rules:
@@ -9,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart or replace it before a second member fails."
 
+      - alert: MeridianNoNodeAnswers
+        expr: absent(up{job="meridian"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can be scraped, so no other critical alert can fire. Check the nodes, and the scraper's certificate."
+
       - alert: MeridianRoleNotReady
         expr: meridian_ready == 0
         for: 5m
@@ -17,18 +25,27 @@ groups:
           summary: "The {{ $labels.role }} on {{ $labels.instance }} is not ready. Its /readyz gives the cause."
 
       - alert: MeridianGroupHasNoLeader
-        expr: max by (group) (meridian_is_leader{role="replica"}) == 0
+        expr: |
+          group by (group) (meridian_group_info or meridian_is_leader{role="replica"})
+            unless on (group) meridian_is_leader{role="replica"} == 1
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "Group {{ $labels.group }} has no leader, so its namespaces do not serve. Start or reconnect its replicas."
+          summary: "Group {{ $labels.group }} has no leader, or cannot be scraped. `meridian status` shows whether its namespaces were taken over."
 
       - alert: MeridianNoGlobalLeader
-        expr: max(meridian_has_leader{role="voter"}) == 0
+        expr: group(up{job="meridian"} == 1) unless on () meridian_has_leader{role="voter"} == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "No voter knows a global leader, so no namespace can fail over. Start or reconnect a majority of the voters."
+
+      - alert: MeridianGlobalRecovery
+        expr: max(meridian_global_recovery) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The global log has been recovering for over 2 minutes. `meridian status` names the groups that it waits for."
 
       - alert: MeridianLeaseRunningOut
         expr: |
@@ -36,10 +53,12 @@ groups:
             < max by (group, policy) (max_over_time(meridian_lease_remaining_seconds{role="replica"}[1h])) / 2
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} is not renewing its {{ $labels.policy }} lease. Check its links to the other regions."
+          summary: "Group {{ $labels.group }} is not renewing its {{ $labels.policy }} lease. Run `meridian status`."
 
       - alert: MeridianNamespaceNotServing
-        expr: max by (namespace) (meridian_namespace_serving) == 0
+        expr: |
+          group by (namespace) (meridian_namespace_info or meridian_namespace_serving)
+            unless on (namespace) meridian_namespace_serving == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -57,6 +76,48 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No gateway in {{ $labels.from_region }} reaches group {{ $labels.group }}."
+
+      - alert: MeridianRouteRelayed
+        expr: max by (from_region, to_region) (meridian_route_relayed) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Traffic from {{ $labels.from_region }} to {{ $labels.to_region }} goes through a third region. Check the direct link."
+
+      - alert: MeridianElectionsLeaderless
+        expr: max by (namespace, set) (meridian_election_set_leaderless_elections) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Election set {{ $labels.namespace }}/{{ $labels.set }} has elections without a leader. Run `meridian election-set show`."
+
+      - alert: MeridianElectionMembersFailing
+        expr: max by (namespace, set) (meridian_election_set_failing_members) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Instances of election set {{ $labels.namespace }}/{{ $labels.set }} keep failing. Run `meridian election-set show`."
+
+      - alert: MeridianCertificateExpiring
+        expr: min by (kind, name) (meridian_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} certificate {{ $labels.name }} expires within 30 days. Reissue it."
+
+      - alert: MeridianCertificateAboutToExpire
+        expr: min by (kind, name) (meridian_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.kind }} certificate {{ $labels.name }} expires within 3 days, which closes its connections. Reissue it."
+
+      - alert: MeridianMixedVersions
+        expr: count(group by (version) (meridian_build_info)) > 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes have run different versions for a day. Finish the upgrade."
 
       - alert: MeridianLeaderUnstable
         expr: max by (role, group) (increase(meridian_leader_changes_total[10m])) > 8

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,6 +80,9 @@ func addConnectionFlags(command *cobra.Command) {
 // loadClientConfig first copies the connection flags to the environment, so that a
 // supervised command addresses the same cluster.
 func loadClientConfig(command *cobra.Command) (client.Config, error) {
+	if given := command.Flag("endpoints"); given.Value.String() != "" && strings.Trim(given.Value.String(), ", \t\r\n") == "" {
+		return client.Config{}, newUsageError("--endpoints (%.80q) must list at least one gateway as host:port", given.Value)
+	}
 	for _, flag := range connectionFlags {
 		if given := command.Flag(flag.name); given.Changed {
 			if err := os.Setenv(flag.variable, given.Value.String()); err != nil {

@@ -22,8 +22,10 @@ const (
 	devExitPollInterval = time.Second
 )
 
-// devReadyMessage takes the program's name and the --data-dir argument.
+// devReadyMessage takes the program's name, the --data-dir argument and the page's URL.
 const devReadyMessage = `ready
+
+Status page: %[3]s
 
 Try this in another terminal:
   eval "$(%[1]s dev env%[2]s --region us-east)"
@@ -62,7 +64,7 @@ The subcommands act on the cluster that is running in the data directory.`,
 		},
 	}
 	command.PersistentFlags().StringVar(&options.DataDirectory, devDataDirectoryFlag, defaultDevDataDirectory, "directory of the cluster's certificates, configuration, logs and disks")
-	command.Flags().IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first of 169 consecutive ports (249 with 5 replicas); 0 selects free ports")
+	command.Flags().IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first of 170 consecutive ports (250 with 5 replicas); 0 selects free ports")
 	command.Flags().IntVar(&options.ReplicaCount, "replicas", 0, "replicas in each region, 3 or 5 (default: 3, or as the cluster was created)")
 	command.Flags().IntVar(&options.GroupsPerNode, "groups", 0, "groups in each region, which share its servers (default: 1, or as the cluster was created)")
 	command.Flags().IntVar(&options.VotersPerRegion, "voters", 0, "voters in each region: 1 separate one, or 3 in its replicas (default: 1, or as the cluster was created)")
@@ -86,6 +88,11 @@ func runDevCluster(ctx context.Context, command *cobra.Command, options devclust
 		return err
 	}
 	defer stopServing()
+	pageURL, stopPage, err := cluster.ServePage(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopPage()
 	fmt.Fprintf(command.ErrOrStderr(), "started %d nodes in %s; waiting for every region to serve\n", len(cluster.ListNodes()), options.DataDirectory)
 	if err := waitForDevCluster(ctx, cluster, command.ErrOrStderr()); err != nil {
 		return err
@@ -94,7 +101,7 @@ func runDevCluster(ctx context.Context, command *cobra.Command, options devclust
 	if options.DataDirectory != defaultDevDataDirectory {
 		directoryArgument = " --data-dir " + quoteShellWord(options.DataDirectory)
 	}
-	fmt.Fprintf(command.OutOrStdout(), devReadyMessage, program, directoryArgument)
+	fmt.Fprintf(command.OutOrStdout(), devReadyMessage, program, directoryArgument, pageURL)
 	reportNodeExits(ctx, cluster, command.ErrOrStderr())
 	return nil
 }

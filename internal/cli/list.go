@@ -36,7 +36,7 @@ func newListingCommand[Row any](
 		namespace, prefix, _ := strings.Cut(call.args[0], "/")
 		rows, err := listRows(ctx, call, namespace, prefix)
 		if err != nil {
-			return fmt.Errorf("list %s of %s: %w", kind, call.args[0], err)
+			return fmt.Errorf("list %s of %.120s: %w", kind, call.args[0], err)
 		}
 		if *asJSON {
 			return printJSON(call.stdout, rows...)

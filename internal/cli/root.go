@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/internal/cli/supervisor"
+	"github.com/cinderholt/meridian/internal/platform/buildinfo"
 )
 
 // Run executes the command line args, which exclude the program name, and
@@ -55,7 +56,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "meridian",
 		Short:         "Locks and leader election across regions",
-		Version:       getVersion(),
+		Version:       buildinfo.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

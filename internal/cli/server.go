@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -22,8 +25,14 @@ func (f *nodeFlags) register(command *cobra.Command) {
 	_ = command.MarkFlagRequired("node")
 }
 
+type serverFlags struct {
+	nodeFlags
+	probeAddress  string
+	watchesConfig bool
+}
+
 func newServerCommand() *cobra.Command {
-	var flags nodeFlags
+	var flags serverFlags
 	command := &cobra.Command{
 		Use:   "server --config FILE --node NAME",
 		Short: "Run one node",
@@ -34,16 +43,21 @@ SIGHUP reloads the file.
 A node whose data directory is empty joins its groups through their leaders; see "meridian init" for a new group.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runServer(flags, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)))
+			return runServer(command.Context(), flags, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)))
 		},
 	}
 	flags.register(command)
+	command.Flags().StringVar(&flags.probeAddress, "probe-address", "", "also serve /healthz and /readyz at this HOST:PORT, without TLS")
+	command.Flags().BoolVar(&flags.watchesConfig, "watch-config", false, "reload the file whenever it changes, where nothing can send SIGHUP")
 	return command
 }
 
-func runServer(flags nodeFlags, logger *slog.Logger) error {
+func runServer(ctx context.Context, flags serverFlags, logger *slog.Logger) error {
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGUSR1)
+	if flags.watchesConfig {
+		watchFile(ctx, flags.configPath, func() { signals <- syscall.SIGHUP })
+	}
 	cfg, err := config.Load(flags.configPath)
 	if err != nil {
 		return err
@@ -51,6 +65,13 @@ func runServer(flags nodeFlags, logger *slog.Logger) error {
 	node, err := server.Start(cfg, flags.node, logger)
 	if err != nil {
 		return err
+	}
+	if flags.probeAddress != "" {
+		probes, err := node.StartProbes(flags.probeAddress)
+		if err != nil {
+			return errors.Join(fmt.Errorf("--probe-address: %w", err), node.Stop())
+		}
+		defer probes.Close()
 	}
 	var profiler cpuProfiler
 	for {

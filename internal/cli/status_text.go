@@ -11,44 +11,70 @@ import (
 )
 
 func printStatus(output io.Writer, status statusOutput) error {
-	health := "healthy"
-	if !status.Healthy {
-		health = "degraded"
-	}
 	summary := fmt.Sprintf("Cluster is %s, as seen from gateway %s in %s. Delegation duration: %s.",
-		health, status.Gateway, status.GatewayRegion, formatMilliseconds(status.DelegationDurationMs))
+		status.Health, status.Gateway, status.GatewayRegion, formatMilliseconds(status.DelegationDurationMs))
 	fmt.Fprintln(output, escapeText(summary))
+	fmt.Fprintf(output, "Summary: %s.\n", escapeText(status.Summary))
 	for _, printSection := range []func(io.Writer, *clusterstatus.Report) error{printGroups, printLinks, printNamespaces} {
 		fmt.Fprintln(output)
 		if err := printSection(output, status.Report); err != nil {
 			return err
 		}
 	}
-	for _, warning := range status.Warnings {
-		fmt.Fprintf(output, "\nWarning: %s\n Action: %s\n", escapeText(warning.Message), escapeText(warning.Action))
+	if err := printElectionSetCounts(output, status.ElectionSets); err != nil {
+		return err
 	}
+	printFaults(output, status.Report)
 	if status.Lock == nil {
 		return nil
 	}
 	return printDiagnosis(output, status.Lock)
 }
 
+func printFaults(output io.Writer, report *clusterstatus.Report) {
+	for _, warning := range report.Warnings {
+		label := "Warning"
+		if warning.Severity == clusterstatus.SeverityCritical {
+			label = "Critical"
+		}
+		fmt.Fprintf(output, "\n%s: %s\n%*s: %s\n", label, escapeText(warning.Message), len(label), "Action", escapeText(warning.Action))
+	}
+	if len(report.Risks) > 0 {
+		fmt.Fprintln(output, "\nWhat the next failure would stop:")
+	}
+	for _, risk := range report.Risks {
+		fmt.Fprintln(output, "  -", escapeText(risk.Describe()))
+	}
+}
+
+func printElectionSetCounts(output io.Writer, sets []clusterstatus.ElectionSet) error {
+	if len(sets) == 0 {
+		return nil
+	}
+	fmt.Fprintln(output)
+	return printTable(output, "ELECTION-SET ELECTIONS LEADERLESS INSTANCES FAILING", sets, func(set clusterstatus.ElectionSet) []any {
+		return []any{set.Namespace + "/" + set.Name, set.ElectionCount, set.LeaderlessCount, set.MemberCount, set.FailingMemberCount}
+	})
+}
+
 func printGroups(output io.Writer, report *clusterstatus.Report) error {
-	groups := append([]clusterstatus.Group{{Name: "(global)", Consensus: report.Global}}, report.Groups...)
-	return printTable(output, "GROUP REGION LEADER TERM VOTING NOTES", groups, func(group clusterstatus.Group) []any {
+	groups := slices.Concat([]clusterstatus.Group{{Name: "(global)", Consensus: report.Global}}, report.Groups, report.UnaddedGroups)
+	return printTable(output, "GROUP REGION LEADER TERM VOTING NEEDS NOTES", groups, func(group clusterstatus.Group) []any {
 		var notes []string
 		if group.Draining {
 			notes = append(notes, "draining")
 		}
-		votingCount := 0
+		if slices.ContainsFunc(report.UnaddedGroups, func(unadded clusterstatus.Group) bool { return unadded.Name == group.Name }) {
+			notes = append(notes, "not added")
+		}
 		for _, member := range group.Members {
-			if member.IsVoting() {
-				votingCount++
-			} else {
+			if member.Attested {
+				notes = append(notes, member.Node+" attested as destroyed")
+			} else if !member.IsVoting() {
 				notes = append(notes, member.Node+" "+member.State)
 			}
 		}
-		return []any{group.Name, group.Region, group.Leader, group.Term, fmt.Sprintf("%d/%d", votingCount, len(group.Members)), strings.Join(notes, ", ")}
+		return []any{group.Name, group.Region, group.Leader, group.Term, fmt.Sprintf("%d/%d", group.CountVoting(), len(group.Members)), group.QuorumSize, strings.Join(notes, ", ")}
 	})
 }
 
@@ -77,21 +103,23 @@ func printLinks(output io.Writer, report *clusterstatus.Report) error {
 }
 
 func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
-	const header = "NAMESPACE REGION GROUP POLICY EPOCH LEASE SESSIONS LOCKS WAITERS STATE"
+	const header = "NAMESPACE REGION GROUP POLICY EPOCH LEASE SESSIONS LOCKS WAITERS REQUESTS/S STATE"
 	return printTable(output, header, report.Namespaces, func(namespace clusterstatus.Namespace) []any {
 		var lease string
 		if namespace.LeaseRemainingMs != nil {
 			lease = formatMilliseconds(*namespace.LeaseRemainingMs)
 		}
 		state := string(namespace.State)
-		if namespace.DestinationGroup != "" {
+		if namespace.Takeover != nil {
+			state += " (" + namespace.Takeover.Describe() + ")"
+		} else if namespace.DestinationGroup != "" {
 			state += " (destination " + namespace.DestinationGroup + ")"
 		} else if namespace.HomeGroup != namespace.Group {
 			state += " (home " + namespace.HomeGroup + ")"
 		}
 		return []any{
 			namespace.Name, namespace.Region, namespace.Group, namespace.Policy, namespace.Epoch, lease,
-			namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, state,
+			namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, namespace.RequestsPerSecond, state,
 		}
 	})
 }

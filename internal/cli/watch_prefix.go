@@ -26,7 +26,7 @@ func watchPrefix(ctx context.Context, call *invocation, asJSON bool) error {
 			err = printPrefixUpdate(call.stdout, namespace, update, asJSON)
 		}
 		if err != nil {
-			return fmt.Errorf("watch prefix %s: %w", call.args[0], err)
+			return fmt.Errorf("watch prefix %.120s: %w", call.args[0], err)
 		}
 	}
 	return nil

@@ -90,9 +90,9 @@ func TestElectionTimeoutSpansFiveTicks(t *testing.T) {
 func TestInvalidFilesNameTheCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{`voter = true`, `votr = true`, `line 16: unknown key "node.votr"`},
-		{`voter = true`, `voter = "yes"`, `line 16`},
+		{`voter = true`, `voter = "yes"`, "line 16 (`voter = \"yes\"`): expected true or false"},
 		{`voter = true`, "voter = true\nVoter = false", `line 17`},
-		{`"20s"`, `20`, `line 7`},
+		{`"20s"`, `20`, "line 7 (`delegation_duration = 20`): expected a duration in quotes"},
 		{`"20s"`, `20s`, `line 7`},
 		{`"20s"`, `"20"`, `timing.delegation_duration ("20") must be a duration`},
 		{`"20s"`, `"20ms"`, `timing.delegation_duration (20ms) must be from 1s`},
@@ -102,7 +102,7 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		{`0.05`, `nan`, `max_clock_drift (NaN)`},
 		{`cluster = "exchange"`, ``, `cluster must be set`},
 		{`generation = 2`, `generation = 64`, `generation (64) must not exceed 63`},
-		{`generation = 2`, `generation = -1`, `line 3`},
+		{`generation = 2`, `generation = -1`, "line 3 (`generation = -1`): expected an integer"},
 		{`"us-2"`, `"us-1"`, `[[node]] 2 ("us-1"): name is used`},
 		{`"us-2"`, `"../us-2"`, `name ("../us-2") must be`},
 		{`"us-2"`, `"ca"`, `reserved for the certificate authority`},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -26,9 +27,31 @@ func decodeTOML(data []byte, file *document) error {
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
 		lines := bytes.Split(text, []byte("\n"))
-		return fmt.Errorf("line %d (%#.80q): %w", line, bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1]), err)
+		return fmt.Errorf("line %d (%#.80q): %s", line, bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1]), describeDecodeError(invalid))
 	}
 	return err
+}
+
+// expectedTypes translates the Go types that end the decoder's messages. The first match applies.
+var expectedTypes = []struct{ pattern, description string }{
+	{`timingTable\.\w+ of type string`, `a duration in quotes, such as "15s"`},
+	{`\[\]string`, `an array of strings, such as ["a", "b"]`},
+	{`string`, "a string in quotes"},
+	{`bool`, "true or false"},
+	{`Drift|float64`, "a number, such as 0.1"},
+	{`int\d*`, "an integer from 0 to the key's limit"},
+	{`\[\]\S+|slice`, "an array"},
+	{``, "a single table"},
+}
+
+func describeDecodeError(err *toml.DecodeError) string {
+	message := strings.TrimPrefix(err.Error(), "toml: ")
+	for _, expected := range expectedTypes {
+		if regexp.MustCompile(`cannot (decode TOML|store|be stored) .*(` + expected.pattern + `)$`).MatchString(message) {
+			return "expected " + expected.description
+		}
+	}
+	return message
 }
 
 // lowerCaseKeys returns text with every key in lower case. The decoder ignores

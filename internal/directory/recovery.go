@@ -56,7 +56,7 @@ func ListAwaitedGroups(recovery *meridianv1.Recovery) []*meridianv1.RecoveryGrou
 
 // DescribeRecovery tells a client or an operator what recovery waits for.
 func DescribeRecovery(recovery *meridianv1.Recovery) string {
-	const cause = "the global log is new or may have been rolled back, and waits "
+	const cause = "the cluster is starting or recovering, and waits "
 	var names []string
 	for _, group := range ListAwaitedGroups(recovery) {
 		names = append(names, group.Name)

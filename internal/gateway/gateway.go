@@ -19,12 +19,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/gateway/routing"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // ErrClosed reports that the gateway or the connection is closed.
@@ -49,6 +51,8 @@ type Options struct {
 	Logger      *slog.Logger
 	// GetCounters optionally supplies further counters for the gateway's status.
 	GetCounters func() map[string]uint64
+	// FindRelay optionally returns the node that relays the traffic to a peer, or "".
+	FindRelay func(peer string) string
 	// IdleTimeout closes a connection that sends no frame, or accepts no output,
 	// for that long. 0 selects 10 s.
 	IdleTimeout time.Duration
@@ -121,7 +125,7 @@ func Start(options Options) (*Gateway, error) {
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.inbox = newInbox(options.Loop, g.router)
 	g.writers = startWriterPool(g.lifetime)
-	g.router.SetCounterSource(g.addCounters)
+	g.router.SetStatusSource(g.completeStatus)
 	for range min(max(1, runtime.GOMAXPROCS(0)/2), maxReaderCount) {
 		if err := g.startReader(); err != nil {
 			g.Close()
@@ -168,6 +172,18 @@ func (g *Gateway) acceptConnections() {
 			continue
 		}
 		g.goroutines.Go(func() { g.openConnection(conn.(*net.TCPConn)) })
+	}
+}
+
+func (g *Gateway) completeStatus(query *meridianv1.GetNodeStatus, status *meridianv1.NodeStatus) {
+	g.addCounters(status.Counters)
+	if id := query.GetIdentityId(); id != 0 {
+		status.IdentityName = g.access.FindName(protocol.IdentityID(id))
+	}
+	if g.options.FindRelay != nil {
+		for _, route := range status.Routes {
+			route.Relay = g.options.FindRelay(route.Leader)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -29,7 +30,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 	counters := maps.Clone(v.counters)
 	v.member.AddCounters(counters)
 	v.acceptor.AddCounters(counters)
-	return &meridianv1.NodeStatus{
+	status := &meridianv1.NodeStatus{
 		Node:           v.environment.Node().Name,
 		Region:         v.environment.Node().Region,
 		Role:           meridianv1.Role_ROLE_VOTER,
@@ -38,6 +39,10 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		Leases:         v.promises.ListPromises(v.environment.Now()),
 		Counters:       counters,
 	}
+	if v.leader != nil {
+		status.RecoveryRemainingMs = clock.ToMilliseconds(v.leader.coordinator.GetRecoveryRemainder(v.promises.State(), v.environment.Config().Timing.MaxClockDrift, v.environment.Now()))
+	}
+	return status
 }
 
 // recordChange counts a command that changed the directory, and the leader logs

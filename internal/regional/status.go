@@ -45,6 +45,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		DirectoryIndex: r.state.View().Index,
 		LogId:          r.state.LogID(),
 		StateSize:      r.state.GetStateSize(r.getIdentityName),
+		Promises:       r.acceptor.ListPromises(context.Now),
 		Consensus:      r.member.GetStatus(),
 		Counters: map[string]uint64{
 			"writes":              counters.Writes,

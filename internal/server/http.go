@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -26,6 +27,11 @@ type latencySource interface {
 	ListLatencies() []routing.LatencyHistogram
 }
 
+// directorySource is implemented by the actors of the voter and the gateway.
+type directorySource interface {
+	Directory() *meridianv1.Directory
+}
+
 func (s *Server) startHTTP() (err error) {
 	if s.node.HTTPAddress != "" {
 		s.http, err = httpapi.Start(httpapi.Options{
@@ -33,6 +39,11 @@ func (s *Server) startHTTP() (err error) {
 		})
 	}
 	return err
+}
+
+// StartProbes serves the node's health checks at address without TLS. The caller closes the result.
+func (s *Server) StartProbes(address string) (io.Closer, error) {
+	return httpapi.StartProbes(address, s.takeSample, s.logger)
 }
 
 func (s *Server) stopHTTP() {
@@ -46,11 +57,17 @@ func (s *Server) takeSample(ctx context.Context) (*metrics.Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	sample := &metrics.Sample{Counters: s.transport.GetCounters()}
+	if s.credentials != nil {
+		sample.Certificates = s.credentials.ListExpiries()
+	}
 	for _, running := range s.listRoles() {
 		done := make(chan struct{})
 		running.loop.Post(func() {
 			defer close(done)
 			sample.Roles = append(sample.Roles, running.actor.(statusSource).GetStatus())
+			if source, ok := running.actor.(directorySource); ok && (sample.Directory == nil || running.kind == meridianv1.Role_ROLE_VOTER) {
+				sample.SetDirectory(source.Directory())
+			}
 			if router, ok := running.actor.(latencySource); ok {
 				sample.Latencies = router.ListLatencies()
 			}

@@ -101,7 +101,7 @@ func (s *Server) openRole(r *role) (err error) {
 	default:
 		s.gateway, err = gateway.Start(gateway.Options{
 			Loop: r.loop, Config: s.config.Load(), Node: s.node.Name, Credentials: s.credentials,
-			Logger: r.loop.Logger(), GetCounters: s.transport.GetCounters,
+			Logger: r.loop.Logger(), GetCounters: s.transport.GetCounters, FindRelay: s.transport.FindRelay,
 		})
 		if err == nil {
 			r.actor, r.close = s.gateway.Actor(), func() error { s.gateway.Close(); return nil }

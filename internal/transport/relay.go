@@ -19,6 +19,22 @@ func (l *link) selectRelaysLocked(now time.Time) []*peer {
 	return l.relay.SelectProbes(l.transport.topology.Load().relayCandidates, l.peer.region, now)
 }
 
+// FindRelay returns the node that relays any of the traffic to the peer called name, or "".
+func (t *Transport) FindRelay(name string) (relayName string) {
+	destination := t.findPeer(name)
+	if destination == nil {
+		return ""
+	}
+	for _, link := range destination.links {
+		link.mutex.Lock()
+		if relay := link.relay.Relay(); relay != nil {
+			relayName = relay.name
+		}
+		link.mutex.Unlock()
+	}
+	return relayName
+}
+
 func (t *Transport) sendProbe(kind messageKind, relay, destination *peer, lane peerpb.Lane) {
 	relay.links[lane].sendDirectly(newMessage(kind, &peerpb.Envelope{From: t.name, To: destination.name}))
 }

@@ -4,9 +4,12 @@ package deploy
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -27,6 +30,11 @@ const (
 
 // meridianBinary is built once for all tests. Every user can execute it.
 var meridianBinary string
+
+var (
+	portsMutex sync.Mutex
+	ports      devcluster.PortAllocator
+)
 
 func TestMain(m *testing.M) {
 	outputDirectory, err := os.MkdirTemp("", "meridian-deploy")
@@ -152,4 +160,22 @@ func writeFile(t *testing.T, path, text string) {
 	t.Helper()
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+}
+
+// allocateAddress returns a free loopback address.
+func allocateAddress(t *testing.T) string {
+	portsMutex.Lock()
+	defer portsMutex.Unlock()
+	address, err := ports.AllocateAddress(t.Context())
+	require.NoError(t, err)
+	return address
+}
+
+func fetchURL(t require.TestingT, url string) (status int, body string) {
+	response, err := (&http.Client{Timeout: stepTimeout, Transport: &http.Transport{DisableKeepAlives: true}}).Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(data)
 }

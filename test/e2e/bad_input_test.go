@@ -38,6 +38,9 @@ func testBadArguments(t *testing.T, c *testCluster) {
 		{"lock --ttl 10ms us-east/a -- true", "10ms", exitUsage},
 		{"lock --ttl 1h us-east/a -- true", "delegation duration", exitUsage},
 		{"lock missing/a -- true", "missing", exitNotFound},
+		{"get --endpoints , us-east/a", "--endpoints", exitUsage},
+		{"list locks us-east/" + strings.Repeat("n", 100_000), "100000", exitUsage},
+		{"watch --prefix us-east/" + strings.Repeat("n", 100_000), "100000", exitUsage},
 		{"get missing/a", "missing", exitNotFound},
 		{"validate us-east/a 1", "not held", exitNotHeld},
 		{"namespace create us-east", "us-east", exitConflict},
@@ -48,7 +51,9 @@ func testBadArguments(t *testing.T, c *testCluster) {
 	} {
 		t.Run(test.expectedMessage, func(t *testing.T) {
 			cli := bindCluster(t, c.Cluster).newCLI(usEast)
-			require.Contains(t, cli.runFailingCommand(test.expectedCode, strings.Fields(test.arguments)...), test.expectedMessage)
+			message := cli.runFailingCommand(test.expectedCode, strings.Fields(test.arguments)...)
+			require.Less(t, len(message), 1000, "a message must not repeat a long argument")
+			require.Contains(t, message, test.expectedMessage)
 		})
 	}
 }

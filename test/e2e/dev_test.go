@@ -20,6 +20,7 @@ type devProcess struct {
 func startDev(t *testing.T, dataDirectory string) devProcess {
 	dev := commandRunner{t: t}.startCommand("dev", "--data-dir", dataDirectory, "--base-port", "0")
 	dev.waitForLine("ready")
+	dev.waitForLine(`Status page: http://localhost:\d+/`)
 	return devProcess{dev, dataDirectory}
 }
 

@@ -15,6 +15,7 @@ func TestCutLinkIsRelayed(t *testing.T) {
 	for _, cutLink := range []func(from, to string) error{c.Cut, c.CutOneWay} {
 		require.NoError(t, cutLink(usEast, euCentral))
 		c.requireLeasesRenewed(loads...)
+		c.newCLI(usEast).waitForWarning("link_relayed")
 		c.Heal()
 		for _, load := range loads {
 			load.requireNoLockLost()

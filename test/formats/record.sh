@@ -4,7 +4,8 @@
 set -euo pipefail
 commit=${1:?usage: record.sh COMMIT}
 formats=$(cd "$(dirname "$0")" && pwd)
-export RECORDING_DIRECTORY=$(mktemp -d)
+RECORDING_DIRECTORY=$(mktemp -d)
+export RECORDING_DIRECTORY
 trap 'rm -rf "$RECORDING_DIRECTORY"' EXIT
 
 git -C "$formats/../.." archive --prefix source/ "$commit" | tar -x -C "$RECORDING_DIRECTORY"
@@ -14,7 +15,8 @@ backup_package=$(go list "$(find_package backup)")
 
 # Usage: install_hooks PACKAGE HOOK...
 install_hooks() {
-	local directory=$(find_package "$1")
+	local directory
+	directory=$(find_package "$1")
 	sed -i 's/^func (s \*State) Apply(/func (s *State) applyUnrecorded(/' "$directory/state.go"
 	for hook in "$@" recording; do
 		sed "s|HOOKED_PACKAGE|$1|; s|BACKUP_PACKAGE|$backup_package|" "$formats/testdata/hooks/$hook.go.txt" >"$directory/hook_$hook.go"

@@ -81,6 +81,18 @@ func (c *Controller) GetIdentity(name string) *Identity {
 	return identity
 }
 
+// FindName returns the name of the identity with id, or "" if it has never connected.
+func (c *Controller) FindName(id protocol.IdentityID) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, identity := range c.identities {
+		if identity.ID == id {
+			return name
+		}
+	}
+	return ""
+}
+
 func (c *Controller) configureIdentity(identity *Identity) {
 	rights := compileRights(identity.Name, c.config.Access)
 	if !c.usesTLS && len(c.config.Access) == 0 {

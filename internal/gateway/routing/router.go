@@ -43,12 +43,12 @@ type Router struct {
 	localGatewayCount int
 	windowConfig      *config.Config
 	// batches holds the unanswered batches of all groups, by ID.
-	batches       map[uint64]*batch
-	watches       *watchTable
-	admin         *adminRelay
-	drain         drain
-	counters      counters
-	counterSource func(counters map[string]uint64)
+	batches      map[uint64]*batch
+	watches      *watchTable
+	admin        *adminRelay
+	drain        drain
+	counters     counters
+	statusSource StatusSource
 	// meter covers the requests that belong to no open connection.
 	meter    flowcontrol.Meter
 	sharing  flowcontrol.SharingTracker

@@ -23,11 +23,19 @@ func (c *counters) countRefusal(status meridianv1.Status) {
 	}
 }
 
-// SetCounterSource makes GetStatus call source to add counters from outside the router.
-func (r *Router) SetCounterSource(source func(counters map[string]uint64)) { r.counterSource = source }
+// StatusSource adds to status what is known only outside the router. query may be nil.
+type StatusSource func(query *meridianv1.GetNodeStatus, status *meridianv1.NodeStatus)
+
+// SetStatusSource makes the router call source for each status.
+func (r *Router) SetStatusSource(source StatusSource) { r.statusSource = source }
+
+// Directory returns the gateway's copy of the directory, or nil before the first.
+func (r *Router) Directory() *meridianv1.Directory { return r.follower.Current() }
 
 // GetStatus describes the gateway role of this node.
-func (r *Router) GetStatus() *meridianv1.NodeStatus {
+func (r *Router) GetStatus() *meridianv1.NodeStatus { return r.answerStatusQuery(nil) }
+
+func (r *Router) answerStatusQuery(query *meridianv1.GetNodeStatus) *meridianv1.NodeStatus {
 	status := &meridianv1.NodeStatus{
 		Node:           r.environment.Node().Name,
 		Region:         r.region,
@@ -40,9 +48,6 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus {
 			"gateway_requests_overloaded":   r.counters.overloadedCount,
 			"gateway_requests_unavailable":  r.counters.unavailableCount,
 		},
-	}
-	if r.counterSource != nil {
-		r.counterSource(status.Counters)
 	}
 	for _, group := range r.groups {
 		status.Routes = append(status.Routes, &meridianv1.RouteStatus{
@@ -57,6 +62,9 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus {
 		status.Topology = append(status.Topology,
 			&meridianv1.NodeDescription{Node: node.Name, Region: node.Region, Group: node.Group, AdditionalGroups: node.AdditionalGroups, Roles: listRoles(&node)})
 	}
+	if r.statusSource != nil {
+		r.statusSource(query, status)
+	}
 	return status
 }
 
@@ -64,7 +72,7 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus {
 func (r *Router) answerAdminRequest(request *meridianv1.AdminRequest) *meridianv1.Response {
 	switch request.GetAction().(type) {
 	case *meridianv1.AdminRequest_GetNodeStatus:
-		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.GetStatus()}}
+		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.answerStatusQuery(request.GetGetNodeStatus())}}
 	case *meridianv1.AdminRequest_GetDirectory:
 		if r.follower.Current() == nil {
 			return r.describeMissingDirectory()

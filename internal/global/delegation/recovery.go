@@ -173,8 +173,7 @@ func (p *planner) planRestore() {
 	recovery := p.state.Directory.Recovery
 	p.completedRounds.observeKey(recovery.GetId(), p.now)
 	p.completedRounds.finishRound()
-	wait := clock.FromMilliseconds(max(recovery.GetWaitMs(), p.state.Directory.LongestDurationMs))
-	if p.state.HasNoPredecessor || p.completedRounds.hasHeld(recovery.GetId(), p.timing.MaxClockDrift.Stretch(wait), p.now) {
+	if p.state.HasNoPredecessor || p.completedRounds.hasHeld(recovery.GetId(), p.state.getRecoveryWait(p.timing.MaxClockDrift), p.now) {
 		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: recovery.GetId()}})
 	}
 }

@@ -26,21 +26,24 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 			DirectoryIndex:       observed.directory.GetIndex(),
 			DelegationDurationMs: observed.directory.GetDurationMs(),
 			// Empty lists are [] in JSON, never null.
-			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{},
+			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{}, Risks: []Risk{}, ElectionSets: []ElectionSet{},
 		},
 	}
 	b.addRegions()
 	b.addGroups()
+	b.current = b.predictAvailability(func(Member) bool { return false })
 	b.addLinks()
 	b.addNamespaces()
 	b.addWarnings()
-	b.report.Healthy = len(b.report.Warnings) == 0
+	b.addRisks()
+	b.addSummary()
 	return b.report, nil
 }
 
 type builder struct {
 	*observation
-	report *Report
+	report  *Report
+	current availability
 	// isReachable is indexed by region.
 	isReachable map[string]bool
 	// leaders is indexed by group. The value is nil for a group without a leader.
@@ -48,9 +51,12 @@ type builder struct {
 }
 
 func (b *builder) addRegions() {
+	hasAnswered := map[string]bool{}
+	for target := range b.statuses {
+		hasAnswered[target.node] = true
+	}
 	for _, node := range b.gateway.GetTopology() {
-		hasAnswered := slices.ContainsFunc(node.Roles, func(role meridianv1.Role) bool { return b.statuses[nodeRole{node.Node, role}] != nil })
-		b.isReachable[node.Region] = b.isReachable[node.Region] || hasAnswered
+		b.isReachable[node.Region] = b.isReachable[node.Region] || hasAnswered[node.Node]
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.isReachable)) {
 		b.report.Regions = append(b.report.Regions, Region{Name: name, Reachable: b.isReachable[name]})
@@ -58,11 +64,26 @@ func (b *builder) addRegions() {
 }
 
 func (b *builder) addGroups() {
-	b.report.Global, _ = b.describeConsensus(meridianv1.Role_ROLE_VOTER, nil)
+	global, globalLeader := b.describeConsensus(meridianv1.Role_ROLE_VOTER, nil)
+	b.report.Global, b.report.RecoveryRemainingMs = global, b.ageCountdown(globalLeader.GetRecoveryRemainingMs())
 	for _, group := range b.directory.GetGroups() {
 		described := Group{Name: group.Name, Region: group.Region, Draining: group.Draining, Destroyed: group.Destroyed}
 		described.Consensus, b.leaders[group.Name] = b.describeConsensus(meridianv1.Role_ROLE_REPLICA, group)
 		b.report.Groups = append(b.report.Groups, described)
+	}
+	b.addUnaddedGroups()
+}
+
+func (b *builder) addUnaddedGroups() {
+	regions := map[string]string{}
+	for target, status := range b.statuses {
+		if target.group != "" && b.directory != nil && directory.FindGroup(b.directory, target.group) == nil {
+			regions[target.group] = status.Region
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		consensus, _ := b.describeConsensus(meridianv1.Role_ROLE_REPLICA, &meridianv1.Group{Name: name})
+		b.report.UnaddedGroups = append(b.report.UnaddedGroups, Group{Name: name, Region: regions[name], Consensus: consensus})
 	}
 }
 
@@ -70,10 +91,10 @@ func (b *builder) addGroups() {
 func (b *builder) describeConsensus(role meridianv1.Role, group *meridianv1.Group) (consensus Consensus, leader *meridianv1.NodeStatus) {
 	consensus.Members = []Member{}
 	for _, node := range b.gateway.GetTopology() {
-		if !slices.Contains(node.Roles, role) || group != nil && node.Group != group.Name {
+		if !slices.Contains(node.Roles, role) || group != nil && !slices.Contains(listHostedGroups(node), group.Name) {
 			continue
 		}
-		status := b.statuses[nodeRole{node.Node, role}]
+		status := b.statuses[nodeRole{node.Node, role, group.GetName()}]
 		member := b.describeMember(node, status, group)
 		consensus.Members = append(consensus.Members, member)
 		// A deposed leader may not know of the newer term yet.
@@ -81,8 +102,10 @@ func (b *builder) describeConsensus(role meridianv1.Role, group *meridianv1.Grou
 			consensus.Leader, consensus.Term, leader = node.Node, term, status
 		}
 	}
+	consensus.QuorumSize = len(consensus.Members)/2 + 1
 	// The configuration file may list a node that was removed or is not added yet.
 	if membership := leader.GetConsensus(); membership != nil {
+		consensus.QuorumSize = len(membership.Voters)/2 + 1
 		consensus.Members = slices.DeleteFunc(consensus.Members, func(member Member) bool {
 			return !slices.Contains(membership.Voters, member.Node) && !slices.Contains(membership.Learners, member.Node)
 		})
@@ -105,19 +128,28 @@ func (b *builder) describeMember(node *meridianv1.NodeDescription, status *merid
 	return member
 }
 
-// addLinks takes each region's routes from its first gateway that answered.
+// addLinks takes each region's routes from the gateway that reaches the most groups.
 func (b *builder) addLinks() {
-	hasLinks := map[string]bool{}
-	for _, node := range b.gateway.GetTopology() {
-		status := b.statuses[nodeRole{node.Node, meridianv1.Role_ROLE_GATEWAY}]
-		if status == nil || hasLinks[node.Region] {
-			continue
+	for _, region := range b.report.Regions {
+		var routes []*meridianv1.RouteStatus
+		for _, node := range b.gateway.GetTopology() {
+			if candidate := b.getGatewayStatus(node.Node).GetRoutes(); node.Region == region.Name && (routes == nil || countReachable(candidate) > countReachable(routes)) {
+				routes = candidate
+			}
 		}
-		hasLinks[node.Region] = true
-		for _, route := range status.Routes {
+		for _, route := range routes {
 			b.report.Links = append(b.report.Links, Link{
-				FromRegion: node.Region, ToRegion: route.Region, ToGroup: route.Group, Reachable: route.Reachable, RoundTripUs: route.RoundTripUs,
+				FromRegion: region.Name, ToRegion: route.Region, ToGroup: route.Group, Reachable: route.Reachable, RoundTripUs: route.RoundTripUs, Relay: route.Relay,
 			})
 		}
 	}
+}
+
+func countReachable(routes []*meridianv1.RouteStatus) (count int) {
+	for _, route := range routes {
+		if route.Reachable {
+			count++
+		}
+	}
+	return count
 }

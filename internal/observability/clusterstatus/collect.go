@@ -3,12 +3,15 @@ package clusterstatus
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 const (
@@ -27,6 +30,8 @@ type Source interface {
 type nodeRole struct {
 	node string
 	role meridianv1.Role
+	// group is set only for a replica.
+	group string
 }
 
 // observation holds the answers that a report is built from.
@@ -37,60 +42,103 @@ type observation struct {
 	directoryErr error
 	// statuses has no entry for a role that did not answer.
 	statuses map[nodeRole]*meridianv1.NodeStatus
+	// age is the time since the nodes were queried, which is long if one of them is silent.
+	age time.Duration
+	// identityNames is indexed by an identity's ID in hexadecimal.
+	identityNames map[string]string
 }
 
 func collectObservation(ctx context.Context, source Source) (*observation, error) {
-	gateway, err := getNodeStatus(ctx, source, nodeRole{role: meridianv1.Role_ROLE_GATEWAY})
+	gateway, err := getNodeStatus(ctx, source, nodeRole{role: meridianv1.Role_ROLE_GATEWAY}, &meridianv1.GetNodeStatus{})
 	if err != nil {
 		return nil, fmt.Errorf("get the gateway's status: %w", err)
 	}
-	o := &observation{gateway: gateway, statuses: map[nodeRole]*meridianv1.NodeStatus{{gateway.GetNode(), meridianv1.Role_ROLE_GATEWAY}: gateway}}
 	response, err := source.Admin(ctx, &meridianv1.AdminRequest{
 		Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}},
 	})
-	o.directory, o.directoryErr = response.GetDirectory(), err
-
-	var mutex sync.Mutex
-	var queries errgroup.Group
-	queries.SetLimit(maxConcurrentQueries)
-	for _, target := range listTargets(gateway) {
-		queries.Go(func() error {
-			if status, err := getNodeStatus(ctx, source, target); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				o.statuses[target] = status
-			}
-			return ctx.Err() // A canceled query says nothing about its node.
-		})
-	}
-	return o, queries.Wait()
+	o := &observation{gateway: gateway, directory: response.GetDirectory(), directoryErr: err}
+	queriedAt := time.Now()
+	o.statuses = queryNodes(ctx, source, listTargets(gateway), &meridianv1.GetNodeStatus{})
+	o.resolveIdentities(ctx, source)
+	o.age = time.Since(queriedAt)
+	return o, ctx.Err() // A canceled query says nothing about its node.
 }
 
-// listTargets returns every replica and voter, and two gateways of each region,
-// so that one failed gateway does not hide the region's links.
-func listTargets(gateway *meridianv1.NodeStatus) []nodeRole {
-	const gatewaysPerRegion = 2
-	var targets []nodeRole
-	gatewayCounts := map[string]int{gateway.GetRegion(): gatewaysPerRegion}
+func (o *observation) getGatewayStatus(node string) *meridianv1.NodeStatus {
+	return o.statuses[nodeRole{node: node, role: meridianv1.Role_ROLE_GATEWAY}]
+}
+
+// ageCountdown returns what is left now of a remainder that a node has reported.
+func (o *observation) ageCountdown(remainingMs uint32) uint32 {
+	return remainingMs - min(remainingMs, clock.ToMilliseconds(o.age))
+}
+
+// resolveIdentities asks the gateways for the names that warnings need, and that a replica knows only by ID.
+func (o *observation) resolveIdentities(ctx context.Context, source Source) {
+	var gateways []nodeRole
+	unresolved := map[string]uint64{}
+	for target, status := range o.statuses {
+		if target.role == meridianv1.Role_ROLE_GATEWAY {
+			gateways = append(gateways, target)
+		} else if id, err := strconv.ParseUint(status.StateSize.GetLargestIdentityName(), 16, 64); err == nil && isNearlyFull(status.StateSize) {
+			unresolved[status.StateSize.LargestIdentityName] = id
+		}
+	}
+	o.identityNames = map[string]string{}
+	for text, id := range unresolved {
+		for _, status := range queryNodes(ctx, source, gateways, &meridianv1.GetNodeStatus{IdentityId: id}) {
+			o.identityNames[text] = max(o.identityNames[text], status.IdentityName)
+		}
+	}
+}
+
+// listTargets returns every role of every node.
+func listTargets(gateway *meridianv1.NodeStatus) (targets []nodeRole) {
 	for _, node := range gateway.GetTopology() {
 		for _, role := range node.Roles {
-			if role == meridianv1.Role_ROLE_GATEWAY {
-				if gatewayCounts[node.Region]++; gatewayCounts[node.Region] > gatewaysPerRegion {
-					continue
-				}
+			if role != meridianv1.Role_ROLE_REPLICA {
+				targets = append(targets, nodeRole{node: node.Node, role: role})
 			}
-			targets = append(targets, nodeRole{node.Node, role})
+		}
+		for _, group := range listHostedGroups(node) {
+			targets = append(targets, nodeRole{node.Node, meridianv1.Role_ROLE_REPLICA, group})
 		}
 	}
 	return targets
 }
 
-func getNodeStatus(ctx context.Context, source Source, target nodeRole) (*meridianv1.NodeStatus, error) {
+func listHostedGroups(node *meridianv1.NodeDescription) []string {
+	if node.Group == "" {
+		return node.AdditionalGroups
+	}
+	return slices.Concat([]string{node.Group}, node.AdditionalGroups)
+}
+
+// queryNodes returns the statuses of the targets that answer.
+func queryNodes(ctx context.Context, source Source, targets []nodeRole, query *meridianv1.GetNodeStatus) map[nodeRole]*meridianv1.NodeStatus {
+	statuses := map[nodeRole]*meridianv1.NodeStatus{}
+	var mutex sync.Mutex
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentQueries)
+	for _, target := range targets {
+		queries.Go(func() error {
+			if status, _ := getNodeStatus(ctx, source, target, query); status != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[target] = status
+			}
+			return nil
+		})
+	}
+	_ = queries.Wait() // No query returns an error.
+	return statuses
+}
+
+func getNodeStatus(ctx context.Context, source Source, target nodeRole, query *meridianv1.GetNodeStatus) (*meridianv1.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	response, err := source.Admin(ctx, &meridianv1.AdminRequest{
-		Node: target.node, Role: target.role,
-		Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}},
+		Node: target.node, Role: target.role, Group: target.group, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: query},
 	})
 	return response.GetNodeStatus(), err
 }

@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -24,28 +25,39 @@ func (b *builder) addNamespaces() {
 	for _, namespace := range b.directory.GetNamespaces() {
 		if !namespace.Deleted {
 			b.report.Namespaces = append(b.report.Namespaces, b.describeNamespace(namespace, tables[namespace.Name]))
+			b.addElectionSets(tables[namespace.Name])
 		}
+	}
+}
+
+func (b *builder) addElectionSets(table *meridianv1.NamespaceStatus) {
+	for _, set := range table.GetElectionSets() {
+		b.report.ElectionSets = append(b.report.ElectionSets, ElectionSet{
+			Namespace: table.Name, Name: set.Name, MemberCount: set.MemberCount, FailingMemberCount: set.FailingMemberCount,
+			ElectionCount: set.ElectionCount, LeaderlessCount: set.LeaderlessCount, PendingHandoverCount: set.PendingHandoverCount,
+		})
 	}
 }
 
 func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meridianv1.NamespaceStatus) Namespace {
 	owner, leader := directory.FindGroup(b.directory, namespace.Group), b.leaders[namespace.Group]
 	described := Namespace{
-		Name:             namespace.Name,
-		Region:           owner.GetRegion(),
-		Group:            namespace.Group,
-		HomeGroup:        namespace.HomeGroup,
-		DestinationGroup: namespace.Move.GetDestinationGroup(),
-		Policy:           protocol.FormatPolicy(namespace.Policy),
-		Epoch:            namespace.Epoch,
-		SessionCount:     table.GetSessionCount(),
-		LockCount:        table.GetLockCount(),
-		WaiterCount:      table.GetWaiterCount(),
+		Name:              namespace.Name,
+		Region:            owner.GetRegion(),
+		Group:             namespace.Group,
+		HomeGroup:         namespace.HomeGroup,
+		DestinationGroup:  namespace.Move.GetDestinationGroup(),
+		Policy:            protocol.FormatPolicy(namespace.Policy),
+		Epoch:             namespace.Epoch,
+		SessionCount:      table.GetSessionCount(),
+		LockCount:         table.GetLockCount(),
+		WaiterCount:       table.GetWaiterCount(),
+		RequestsPerSecond: table.GetRequestsPerSecond(),
 	}
 	hasLease := !directory.FindLease(owner, namespace.Policy).GetRevoked()
 	if leader != nil && namespace.Policy != meridianv1.Policy_POLICY_PINNED {
 		remainingMs := findLeaseRemainder(leader, namespace.Policy)
-		described.LeaseRemainingMs, hasLease = &remainingMs, hasLease && remainingMs > 0
+		described.LeaseRemainingMs, hasLease = &remainingMs, remainingMs > 0 // A revoked lease serves while it is renewed.
 	}
 	switch {
 	case owner == nil && b.directory.Recovery != nil:
@@ -70,6 +82,9 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		described.State = StateActivating
 	default:
 		described.State = StateServing
+	}
+	if slices.Contains([]NamespaceState{StateUnreachable, StateNoLeader, StateUnregistered, StateNoLease}, described.State) {
+		described.Takeover = b.predictTakeover(namespace)
 	}
 	return described
 }
@@ -98,7 +113,7 @@ func (n Namespace) DescribeState() string {
 	case StateNoOwner:
 		predicate = "has no owner, because no group in its failover regions is renewing its lease"
 	case StateRecovering:
-		predicate = "has no owner until the global log, which is new or may have been rolled back, has outlasted all earlier grants"
+		predicate = "has no owner until the cluster, which is starting or recovering, has outlasted any earlier grants"
 	case StateNoLease:
 		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has lapsed", n.Group, n.Policy)
 	case StateUnregistered:
@@ -107,6 +122,12 @@ func (n Namespace) DescribeState() string {
 		predicate = fmt.Sprintf("belongs to group %s, which has no leader", n.Group)
 	case StateUnreachable:
 		predicate = fmt.Sprintf("belongs to region %s, which is unreachable from this gateway", n.Region)
+	}
+	if n.Takeover != nil {
+		predicate += "; " + n.Takeover.Describe()
+		if n.Takeover.Blocker != "" {
+			predicate += ", because " + n.Takeover.describeBlocker()
+		}
 	}
 	return "namespace " + n.Name + " " + predicate
 }

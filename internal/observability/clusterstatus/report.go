@@ -8,17 +8,26 @@ package clusterstatus
 // Report describes a cluster. Its JSON form is the output of `status --json`.
 type Report struct {
 	// Healthy is true if there are no warnings.
-	Healthy              bool        `json:"healthy"`
-	Gateway              string      `json:"gateway"`
-	GatewayRegion        string      `json:"gateway_region"`
-	DirectoryIndex       uint64      `json:"directory_index"`
-	DelegationDurationMs uint32      `json:"delegation_duration_ms"`
-	Global               Consensus   `json:"global"`
-	Regions              []Region    `json:"regions"`
-	Groups               []Group     `json:"groups"`
-	Links                []Link      `json:"links"`
-	Namespaces           []Namespace `json:"namespaces"`
-	Warnings             []Warning   `json:"warnings"`
+	Healthy bool   `json:"healthy"`
+	Health  Health `json:"health"`
+	// Summary says in one line what is down and how much serves.
+	Summary              string        `json:"summary"`
+	Gateway              string        `json:"gateway"`
+	GatewayRegion        string        `json:"gateway_region"`
+	DirectoryIndex       uint64        `json:"directory_index"`
+	DelegationDurationMs uint32        `json:"delegation_duration_ms"`
+	Global               Consensus     `json:"global"`
+	Regions              []Region      `json:"regions"`
+	Groups               []Group       `json:"groups"`
+	Links                []Link        `json:"links"`
+	Namespaces           []Namespace   `json:"namespaces"`
+	Warnings             []Warning     `json:"warnings"`
+	Risks                []Risk        `json:"risks"`
+	ElectionSets         []ElectionSet `json:"election_sets"`
+	// UnaddedGroups have running replicas, but are not in the directory.
+	UnaddedGroups []Group `json:"unadded_groups,omitempty"`
+	// RecoveryRemainingMs is the rest of the wait of a new or recovering global log.
+	RecoveryRemainingMs uint32 `json:"recovery_remaining_ms,omitempty"`
 }
 
 // Region is a region or a witness site.
@@ -34,6 +43,18 @@ type Consensus struct {
 	Leader  string   `json:"leader"`
 	Term    uint64   `json:"term"`
 	Members []Member `json:"members"`
+	// QuorumSize is the number of voting members that the group needs.
+	QuorumSize int `json:"quorum_size"`
+}
+
+// CountVoting returns the number of members that vote now.
+func (c Consensus) CountVoting() (count int) {
+	for _, member := range c.Members {
+		if member.IsVoting() {
+			count++
+		}
+	}
+	return count
 }
 
 // Member is one replica or voter.
@@ -78,6 +99,8 @@ type Link struct {
 	ToGroup     string `json:"to_group"`
 	Reachable   bool   `json:"reachable"`
 	RoundTripUs uint32 `json:"round_trip_us"`
+	// Relay is the node of a third region that carries the traffic, if any.
+	Relay string `json:"relay,omitempty"`
 }
 
 // NamespaceState says whether a namespace serves, or why it does not.
@@ -113,13 +136,19 @@ type Namespace struct {
 	SessionCount     uint64  `json:"session_count"`
 	LockCount        uint64  `json:"lock_count"`
 	WaiterCount      uint64  `json:"waiter_count"`
+	// RequestsPerSecond counts writes and reads.
+	RequestsPerSecond uint32 `json:"requests_per_second"`
+	// Takeover is set while the owner does not serve.
+	Takeover *Takeover `json:"takeover,omitempty"`
 }
 
-// Warning is a fault and its corrective action.
-type Warning struct {
-	Code string `json:"code"`
-	// Subject names the region, node, group or namespace.
-	Subject string `json:"subject"`
-	Message string `json:"message"`
-	Action  string `json:"action"`
+// ElectionSet describes the elections that one service spreads over its instances.
+type ElectionSet struct {
+	Namespace            string `json:"namespace"`
+	Name                 string `json:"name"`
+	MemberCount          uint32 `json:"member_count"`
+	FailingMemberCount   uint32 `json:"failing_member_count"`
+	ElectionCount        uint32 `json:"election_count"`
+	LeaderlessCount      uint32 `json:"leaderless_count"`
+	PendingHandoverCount uint32 `json:"pending_handover_count"`
 }

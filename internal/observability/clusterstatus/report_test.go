@@ -23,7 +23,7 @@ const (
 	anyPeer     = meridianv1.Policy_POLICY_ANY_PEER
 )
 
-// fakeCluster has regions a, b and c, each with a group and a namespace of its
+// fakeCluster has regions a to e, each with a group and a namespace of its
 // name and three nodes. Node 1 of a region leads it and is a voter. Node a1 is the
 // connected gateway and the global leader.
 type fakeCluster struct {
@@ -34,31 +34,35 @@ type fakeCluster struct {
 func newFakeCluster() *fakeCluster {
 	c := &fakeCluster{directory: &meridianv1.Directory{}, statuses: map[nodeRole]*meridianv1.NodeStatus{}}
 	var topology []*meridianv1.NodeDescription
-	regions := []string{"a", "b", "c"}
+	regions := []string{"a", "b", "c", "d", "e"}
+	terms := &meridianv1.LeaseTerms{RenewalQuorum: 2}
 	for _, region := range regions {
-		c.directory.Groups = append(c.directory.Groups, &meridianv1.Group{Name: region, Region: region})
+		acceptors := &meridianv1.AcceptorSet{Region: region}
+		terms.Regions = append(terms.Regions, acceptors)
+		c.directory.Groups = append(c.directory.Groups, &meridianv1.Group{Name: region, Region: region, Leases: []*meridianv1.Lease{{Policy: anyPeer, Terms: terms}}})
 		c.directory.Namespaces = append(c.directory.Namespaces, &meridianv1.Namespace{Name: region, Group: region, HomeGroup: region, Policy: anyPeer})
 		nodes := []string{region + "1", region + "2", region + "3"}
 		for _, node := range nodes {
+			acceptors.Acceptors = append(acceptors.Acceptors, &meridianv1.Acceptor{Node: node, Group: region})
 			roles := []meridianv1.Role{roleGateway, roleReplica}
 			gateway := &meridianv1.NodeStatus{Node: node, Region: region}
 			for _, destination := range regions {
 				gateway.Routes = append(gateway.Routes, &meridianv1.RouteStatus{Group: destination, Region: destination, Reachable: true})
 			}
-			c.statuses[nodeRole{node, roleGateway}] = gateway
-			c.statuses[nodeRole{node, roleReplica}] = &meridianv1.NodeStatus{
+			c.statuses[nodeRole{node, roleGateway, ""}] = gateway
+			c.statuses[nodeRole{node, roleReplica, node[:1]}] = &meridianv1.NodeStatus{
 				Consensus:  newConsensusStatus(node, nodes...),
 				Leases:     []*meridianv1.LeaseStatus{{Policy: anyPeer, RemainingMs: 14_000}},
 				Namespaces: []*meridianv1.NamespaceStatus{{Name: region, Serving: true, LockCount: 5}},
 			}
 			if node == nodes[0] {
 				roles = append(roles, roleVoter)
-				c.statuses[nodeRole{node, roleVoter}] = &meridianv1.NodeStatus{Consensus: newConsensusStatus(node, "a1", "b1", "c1")}
+				c.statuses[nodeRole{node, roleVoter, ""}] = &meridianv1.NodeStatus{Consensus: newConsensusStatus(node, "a1", "b1", "c1", "d1", "e1")}
 			}
 			topology = append(topology, &meridianv1.NodeDescription{Node: node, Region: region, Group: region, Roles: roles})
 		}
 	}
-	c.statuses[nodeRole{"a1", roleGateway}].Topology = topology
+	c.statuses[nodeRole{"a1", roleGateway, ""}].Topology = topology
 	return c
 }
 
@@ -78,7 +82,10 @@ func (c *fakeCluster) Admin(ctx context.Context, request *meridianv1.AdminReques
 		}
 		return &meridianv1.AdminResponse{Directory: c.directory}, nil
 	}
-	if status := c.statuses[nodeRole{cmp.Or(request.Node, "a1"), request.Role}]; status != nil {
+	if status := c.statuses[nodeRole{cmp.Or(request.Node, "a1"), request.Role, request.Group}]; status != nil {
+		if request.GetGetNodeStatus().GetIdentityId() == 0xabc && request.Node == "d2" {
+			status = &meridianv1.NodeStatus{IdentityName: "reports"}
+		}
 		return &meridianv1.AdminResponse{NodeStatus: status}, nil
 	}
 	<-ctx.Done()
@@ -86,11 +93,18 @@ func (c *fakeCluster) Admin(ctx context.Context, request *meridianv1.AdminReques
 }
 
 func (c *fakeCluster) getReplica(node string) *meridianv1.NodeStatus {
-	return c.statuses[nodeRole{node, roleReplica}]
+	return c.statuses[nodeRole{node, roleReplica, node[:1]}]
 }
 
-func (c *fakeCluster) disconnectNodes(prefix string) {
-	maps.DeleteFunc(c.statuses, func(target nodeRole, _ *meridianv1.NodeStatus) bool { return strings.HasPrefix(target.node, prefix) })
+func (c *fakeCluster) addNode(node *meridianv1.NodeDescription) {
+	gateway := c.statuses[nodeRole{"a1", roleGateway, ""}]
+	gateway.Topology = append(gateway.Topology, node)
+}
+
+func (c *fakeCluster) disconnectNodes(prefixes ...string) {
+	for _, prefix := range prefixes {
+		maps.DeleteFunc(c.statuses, func(target nodeRole, _ *meridianv1.NodeStatus) bool { return strings.HasPrefix(target.node, prefix) })
+	}
 	for _, status := range c.statuses {
 		for _, route := range status.Routes {
 			route.Reachable = c.getReplica(route.Group+"1") != nil
@@ -129,18 +143,39 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 		"nearly full group": {func(c *fakeCluster) {
 			c.getReplica("b1").StateSize = &meridianv1.StateSize{Bytes: 75, MaxBytes: 100}
 		}, StateServing, []string{"state_nearly_full b"}},
+		"relayed link": {func(c *fakeCluster) {
+			c.statuses[nodeRole{"c1", roleGateway, ""}].Routes[1].Relay = "a1"
+			c.statuses[nodeRole{"b1", roleGateway, ""}].Routes[2].Relay = "a1"
+		}, StateServing, []string{"link_relayed b<->c"}},
+		"dead separate gateway": {func(c *fakeCluster) {
+			c.addNode(&meridianv1.NodeDescription{Node: "b4", Region: "b", Roles: []meridianv1.Role{roleGateway}})
+		}, StateServing, []string{"node_unreachable b4"}},
+		"group that was not added": {func(c *fakeCluster) {
+			c.addNode(&meridianv1.NodeDescription{Node: "b4", Region: "b", AdditionalGroups: []string{"new"}, Roles: []meridianv1.Role{roleReplica}})
+			c.statuses[nodeRole{"b4", roleReplica, "new"}] = &meridianv1.NodeStatus{Consensus: newConsensusStatus("b4", "b4")}
+		}, StateServing, []string{"group_not_added new"}},
+		"attested voter": {func(c *fakeCluster) {
+			delete(c.statuses, nodeRole{"b1", roleVoter, ""})
+			c.directory.Voters = []*meridianv1.Voter{{Node: "b1", Destroyed: true}}
+		}, StateServing, []string{"attested_destroyed b1"}},
+		"failing election set": {func(c *fakeCluster) {
+			c.getReplica("b1").Namespaces[0].ElectionSets = []*meridianv1.ElectionSetStatus{{Name: "books", LeaderlessCount: 1, FailingMemberCount: 1}}
+		}, StateServing, []string{"elections_leaderless b/books", "election_members_failing b/books"}},
+		"dominant namespace": {func(c *fakeCluster) { c.getReplica("b1").DominantNamespace = "b" }, StateServing, []string{"namespace_too_busy b"}},
 		"failed link": {func(c *fakeCluster) {
-			c.statuses[nodeRole{"c1", roleGateway}].Routes[1].Reachable = false
+			for _, node := range []string{"c1", "c2", "c3"} {
+				c.statuses[nodeRole{node, roleGateway, ""}].Routes[1].Reachable = false
+			}
 		}, StateServing, []string{"link_down c->b"}},
 		"blocked recovery": {func(c *fakeCluster) {
 			c.disconnectNodes("b1")
 			c.getReplica("b2").Consensus = &meridianv1.ConsensusStatus{State: "recovering", AwaitedNodes: []string{"b1"}}
-		}, StateNoLeader, []string{"node_unreachable b1", "recovery_blocked b2", "no_leader b"}},
+		}, StateNoLeader, []string{"recovery_blocked b2", "no_leader b", "node_unreachable b1"}},
 		"isolated gateway": {func(c *fakeCluster) {
-			c.disconnectNodes("b")
-			c.disconnectNodes("c")
-			c.statuses[nodeRole{"a1", roleVoter}].Consensus.State = "candidate"
-		}, StateUnreachable, []string{"region_unreachable b", "region_unreachable c", "no_global_leader global"}},
+			c.disconnectNodes("b", "c", "d")
+			c.statuses[nodeRole{"a1", roleVoter, ""}].Consensus.State = "candidate"
+		}, StateUnreachable, []string{"region_unreachable b", "region_unreachable c", "region_unreachable d", "no_global_leader global",
+			"takeover_blocked b/any-peer/no_global_majority", "takeover_blocked c/any-peer/no_global_majority", "takeover_blocked d/any-peer/no_global_majority"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -8,117 +8,100 @@ import (
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
+// The severities, which sort in the order of their urgency.
+const (
+	// SeverityCritical means that something has stopped.
+	SeverityCritical = "critical"
+	SeverityWarning  = "warning"
+)
+
+// Warning is a fault and its corrective action. Backticks enclose commands.
+type Warning struct {
+	Severity string `json:"severity"`
+	Code     string `json:"code"`
+	// Subject names the region, node, group or namespace.
+	Subject string `json:"subject"`
+	Message string `json:"message"`
+	Action  string `json:"action"`
+}
+
 // addWarnings reports each fault once. An unreachable region stands for its
 // nodes, groups, links and namespaces, and a group without a leader for its
 // links and namespaces.
 func (b *builder) addWarnings() {
 	if b.directoryErr != nil {
-		b.addWarning("no_directory", b.report.Gateway,
+		b.addWarning(SeverityCritical, "no_directory", b.report.Gateway,
 			fmt.Sprintf("gateway %s has no directory: %v", b.report.Gateway, b.directoryErr),
 			"check that the cluster is initialized and that this gateway reaches a voter")
 	}
 	for _, group := range b.report.Groups {
-		b.checkMembers(group.Members, "replica", group.Leader != "")
-		b.checkStateSize(group.Name)
-		if group.Leader == "" && b.isReachable[group.Region] && !group.Destroyed {
-			b.addWarning("no_leader", group.Name,
-				fmt.Sprintf("group %s has no leader, so its namespaces do not serve", group.Name),
-				"start or reconnect its replicas")
-		}
+		b.checkGroup(group)
 	}
-	b.checkMembers(b.report.Global.Members, "voter", b.report.Global.Leader != "")
-	if b.report.Global.Leader == "" {
-		b.addWarning("no_global_leader", "global",
-			"no global leader is reachable, so this side cannot create, move or take over a namespace",
-			"start or reconnect a majority of the voters; owners keep serving while they can renew their leases")
-	}
+	b.checkGlobalGroup()
+	b.checkGateways()
+	b.checkUnaddedGroups()
 	b.checkRecovery()
 	b.checkLinks()
-	b.checkNamespaces()
+	for _, namespace := range b.report.Namespaces {
+		b.checkNamespace(namespace)
+	}
+	for _, set := range b.report.ElectionSets {
+		b.checkElectionSet(set)
+	}
 }
 
-func (b *builder) addWarning(code, subject, message, action string) {
+func (b *builder) addWarning(severity, code, subject, message, action string) {
 	if !slices.ContainsFunc(b.report.Warnings, func(warning Warning) bool { return warning.Code == code && warning.Subject == subject }) {
-		b.report.Warnings = append(b.report.Warnings, Warning{Code: code, Subject: subject, Message: message, Action: action})
+		b.report.Warnings = append(b.report.Warnings, Warning{Severity: severity, Code: code, Subject: subject, Message: message, Action: action})
 	}
 }
 
-func (b *builder) checkMembers(members []Member, role string, hasLeader bool) {
-	for _, member := range members {
-		switch {
-		case member.Attested && member.State != MemberDestroyed:
-			b.addWarning("attested_node_running", member.Node,
-				fmt.Sprintf("%s %s is attested as destroyed, but answers", role, member.Node),
-				"stop it and empty its data directory; a group must also be removed and added again")
-		case member.IsVoting(), member.State == MemberDestroyed:
-		case !b.isReachable[member.Region]:
-			b.addWarning("region_unreachable", member.Region,
-				fmt.Sprintf("no node of %s answers gateway %s", member.Region, b.report.Gateway),
-				"check its network links and servers, and compare with `meridian status` from another region; "+
-					"if it is destroyed, see `meridian attest destroyed --help`")
-		case member.State == MemberUnreachable:
-			b.addWarning("node_unreachable", member.Node,
-				fmt.Sprintf("node %s does not answer", member.Node),
-				"restart it, or replace it with `meridian member add` and `meridian member remove`")
-		case len(member.AwaitedNodes) > 0 && !hasLeader:
-			b.addWarning("recovery_blocked", member.Node,
-				fmt.Sprintf("%s %s cannot vote until it hears from %s", role, member.Node, strings.Join(member.AwaitedNodes, ", ")),
-				fmt.Sprintf("start those nodes; if they are lost, see `meridian attest disk-current %s --role %s --help`", member.Node, role))
-		case hasLeader:
-			b.addWarning("node_not_voting", member.Node,
-				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),
-				"let it catch up before stopping another member")
-		}
-	}
+// isNewCluster reports whether the global log is in the recovery that follows init: the
+// first round of a log that has never taken tokens from the wall clock.
+func (b *builder) isNewCluster() bool {
+	const minWallClockToken = 1 << 53
+	recovery := b.directory.GetRecovery()
+	return recovery != nil && recovery.Id == b.directory.LogId && b.directory.TokenLimit < minWallClockToken
 }
 
 func (b *builder) checkRecovery() {
-	recovery, action := b.directory.GetRecovery(), "wait; if it takes longer, check the voters' wall clocks"
-	if len(directory.ListAwaitedGroups(recovery)) > 0 {
-		action = "start or reconnect those groups; if one is destroyed, see `meridian attest destroyed --help`"
+	if b.directory.GetRecovery() == nil {
+		return
 	}
-	if recovery != nil {
-		b.addWarning("global_recovery", "global", directory.DescribeRecovery(recovery), action)
+	severity, cause := SeverityCritical, "the global log may have been rolled back, because a majority of the voters rebooted or were restored"
+	if b.isNewCluster() {
+		severity, cause = SeverityWarning, "the cluster is newly initialized"
 	}
-}
-
-// checkStateSize warns from 70%, before any identity reaches its share.
-func (b *builder) checkStateSize(group string) {
-	if size := b.leaders[group].GetStateSize(); size.GetBytes() > size.GetMaxBytes()/10*7 {
-		b.addWarning("state_nearly_full", group,
-			fmt.Sprintf("group %s has %d of at most %d MiB of sessions, locks and waiters; identity %s has %d MiB, and an identity with %d MiB can add no more",
-				group, size.Bytes>>20, size.MaxBytes>>20, size.LargestIdentityName, size.LargestIdentityBytes>>20, size.IdentityShareBytes>>20),
-			"make that identity release locks, or move namespaces to another group")
+	var awaitedGroups []string
+	for _, group := range directory.ListAwaitedGroups(b.directory.Recovery) {
+		awaitedGroups = append(awaitedGroups, group.Name)
+		if b.leaders[group.Name] == nil {
+			severity = SeverityCritical
+		}
 	}
+	progress, action := "it waits for any earlier grants to expire", "wait; if it takes more than 2 min, check the voters' wall clocks"
+	if len(awaitedGroups) > 0 {
+		progress = "it waits for a report from these groups: " + strings.Join(awaitedGroups, ", ")
+		action = "start or reconnect those groups; if one is destroyed, " + attestationAdvice
+	} else if b.report.RecoveryRemainingMs > 0 {
+		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"
+	}
+	b.addWarning(severity, "global_recovery", "global", cause+"; "+progress, action)
 }
 
 func (b *builder) checkLinks() {
 	for _, link := range b.report.Links {
-		if !link.Reachable && b.leaders[link.ToGroup] != nil {
-			b.addWarning("link_down", link.FromRegion+"->"+link.ToRegion,
-				fmt.Sprintf("region %s has no route to the leader of group %s", link.FromRegion, link.ToGroup),
-				fmt.Sprintf("check the network between %s and %s", link.FromRegion, link.ToRegion))
+		ends := []string{min(link.FromRegion, link.ToRegion), max(link.FromRegion, link.ToRegion)}
+		action := "check the network between " + strings.Join(ends, " and ")
+		if link.FromRegion == link.ToRegion {
+			action = "check the network in " + link.FromRegion
 		}
-	}
-}
-
-func (b *builder) checkNamespaces() {
-	for _, namespace := range b.report.Namespaces {
-		switch namespace.State {
-		case StateNoOwner:
-			b.addWarning("no_owner", namespace.Name, namespace.DescribeState(),
-				fmt.Sprintf("restore one of those regions, or run `meridian namespace move %s --to REGION`", namespace.Name))
-		case StateUnregistered:
-			b.addWarning("group_reinitialized", namespace.Group,
-				fmt.Sprintf("group %s was initialized again, and serves nothing until other groups have taken over all of its namespaces", namespace.Group),
-				"keep a group in their failover regions running; for a pinned namespace or a cluster of one group, stop the group and see `meridian attest destroyed --help`")
-		case StateFrozen:
-			b.addWarning("move_undecided", namespace.Name, namespace.DescribeState(),
-				fmt.Sprintf("reconnect group %s to a majority of the voters, which completes or aborts the move", namespace.Group))
-		case StateNoLease:
-			b.addWarning("lease_lapsed", namespace.Group+"/"+namespace.Policy,
-				fmt.Sprintf("the %s lease of group %s has lapsed, so its namespaces with that policy do not serve", namespace.Policy, namespace.Group),
-				"restore the group's links to the other regions; meanwhile another region may take the namespaces over")
+		if !link.Reachable && b.leaders[link.ToGroup] != nil {
+			b.addWarning(SeverityCritical, "link_down", link.FromRegion+"->"+link.ToRegion,
+				fmt.Sprintf("region %s has no route to the leader of group %s", link.FromRegion, link.ToGroup), action)
+		} else if link.Relay != "" {
+			b.addWarning(SeverityWarning, "link_relayed", strings.Join(ends, "<->"),
+				fmt.Sprintf("the link from %s to %s is silent, so node %s relays its traffic", link.FromRegion, link.ToRegion, link.Relay), action)
 		}
 	}
 }

@@ -29,9 +29,8 @@ func NewHandler(sample *Sample) http.Handler {
 type output chan<- prometheus.Metric
 
 func (o output) addSample(sample *Sample) {
-	for name, total := range sample.Counters {
-		o.addCounter(name, nil, total)
-	}
+	o.addNode(sample)
+	o.addDirectory(sample)
 	for _, status := range sample.Roles {
 		labels := prometheus.Labels{"role": formatRole(status.Role), "group": status.Group}
 		for name, total := range status.Counters {
@@ -41,7 +40,7 @@ func (o output) addSample(sample *Sample) {
 			}
 		}
 		o.addFlag("role_info", "The node's roles.", prometheus.Labels{"role": labels["role"], "node": status.Node, "region": status.Region}, true)
-		o.addFlag("ready", "Whether the role passes the readiness check.", labels, checkRole(status) == nil)
+		o.addFlag("ready", "Whether the role passes the readiness check.", labels, sample.checkRole(status) == nil)
 		o.addGauge("directory_index", "Global log index of the role's directory.", labels, float64(status.DirectoryIndex))
 		if status.Consensus != nil {
 			o.addConsensus(status.Consensus, labels)
@@ -87,7 +86,7 @@ func (o output) addLeases(status *meridianv1.NodeStatus) {
 func (o output) addNamespaces(status *meridianv1.NodeStatus) {
 	for _, namespace := range status.Namespaces {
 		labels := prometheus.Labels{"group": status.Group, "namespace": namespace.Name}
-		o.addFlag("namespace_serving", "Whether the namespace has a running lease and is not frozen.", labels, namespace.Serving)
+		o.addServing(labels, namespace.Serving)
 		o.addGauge("namespace_sessions", "Sessions attached to the namespace.", labels, float64(namespace.SessionCount))
 		o.addGauge("namespace_locks", "Locks that are held or awaited.", labels, float64(namespace.LockCount))
 		o.addGauge("namespace_waiters", "Entries in the namespace's wait queues.", labels, float64(namespace.WaiterCount))
@@ -99,6 +98,7 @@ func (o output) addRoutes(status *meridianv1.NodeStatus) {
 	for _, route := range status.Routes {
 		labels := prometheus.Labels{"group": route.Group, "from_region": status.Region, "to_region": route.Region}
 		o.addFlag("route_reachable", "Whether the gateway reaches the group's leader.", labels, route.Reachable)
+		o.addFlag("route_relayed", "Whether that route goes through a third region.", labels, route.Relay != "")
 		if route.Reachable {
 			o.addGauge("route_round_trip_seconds", "Round trip from the gateway to the group's leader.", labels, float64(route.RoundTripUs)/1e6)
 		}

@@ -10,8 +10,10 @@ import (
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/gateway/routing"
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // Sample is the state of one node. Its receiver may modify it.
@@ -21,6 +23,18 @@ type Sample struct {
 	Counters map[string]uint64
 	// Latencies is empty unless the node is a gateway.
 	Latencies []routing.LatencyHistogram
+	// Directory is that of the node's voter, or else of its gateway. It may be nil, and must not be modified.
+	Directory *meridianv1.Directory
+	// IsClusterRecovering is true while a global recovery leaves every namespace without an owner.
+	IsClusterRecovering bool
+	// Certificates is empty without TLS.
+	Certificates []pki.CertificateExpiry
+}
+
+// SetDirectory sets Directory and IsClusterRecovering.
+func (s *Sample) SetDirectory(current *meridianv1.Directory) {
+	hasOwner := func(namespace *meridianv1.Namespace) bool { return namespace.Group != "" }
+	s.Directory, s.IsClusterRecovering = current, current.GetRecovery() != nil && !slices.ContainsFunc(current.Namespaces, hasOwner)
 }
 
 // Sampler returns a new Sample, or an error if a role does not answer in time.
@@ -29,18 +43,21 @@ type Sampler func(context.Context) (*Sample, error)
 // CheckReadiness returns an error for each role that cannot serve.
 func (s *Sample) CheckReadiness() (err error) {
 	for _, status := range s.Roles {
-		err = errors.Join(err, checkRole(status))
+		err = errors.Join(err, s.checkRole(status))
 	}
 	return err
 }
 
 // checkRole does not require a voter to have a leader: in a partition, a node
 // that is also a gateway must keep serving its region.
-func checkRole(status *meridianv1.NodeStatus) error {
+func (s *Sample) checkRole(status *meridianv1.NodeStatus) error {
 	switch state := status.Consensus.GetState(); {
 	case status.Role == meridianv1.Role_ROLE_GATEWAY:
 		if !slices.ContainsFunc(status.Routes, (*meridianv1.RouteStatus).GetReachable) {
 			return errors.New("the gateway reaches no group's leader")
+		}
+		if s.IsClusterRecovering {
+			return errors.New(directory.DescribeRecovery(s.Directory.GetRecovery()))
 		}
 	case !clusterstatus.Member{State: state}.IsVoting():
 		return fmt.Errorf("the %s does not vote yet (%s)", formatRole(status.Role), state)

@@ -72,9 +72,9 @@ func (p *page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		header.Set("Content-Type", "text/html; charset=utf-8")
 		_, _ = body.WriteTo(writer) // It fails only if the browser has disconnected.
 	case connect.CodeOf(err) == connect.CodePermissionDenied:
-		http.Error(writer, err.Error(), http.StatusForbidden)
+		http.Error(writer, removeErrorCode(err).Error(), http.StatusForbidden)
 	default:
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		http.Error(writer, removeErrorCode(err).Error(), http.StatusServiceUnavailable)
 	}
 }
 
@@ -84,6 +84,7 @@ func (p *page) buildView(ctx context.Context, lockPath string) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
+	lockPath = lockSource{p.source}.resolvePath(ctx, lockPath)
 	report, diagnosis, err := clusterstatus.BuildReportWithLock(ctx, lockSource{p.source}, lockPath)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,8 @@ type keyMaterial struct {
 	authorities  *x509.CertPool
 	certificate  tls.Certificate
 	clients      clientVerifier
+	// authorityExpiry is when the first of authorities expires.
+	authorityExpiry time.Time
 }
 
 // LoadCredentials reads PEM files. caFile may hold several authorities.
@@ -162,6 +164,7 @@ func (c *Credentials) readKeyMaterial() error {
 		return err
 	}
 	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities)}
+	material.authorityExpiry = slices.MinFunc(authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	material.clients.authorities = material.authorities
 	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {
 		return fmt.Errorf("load %s with key %s: %w", c.certFile, c.keyFile, err)

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,7 +16,8 @@ type trustedPeer struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// authorities is the pool with which RecheckPeers last verified chain.
-	authorities *x509.CertPool
+	authorities     *x509.CertPool
+	connectionCount atomic.Int64
 }
 
 // WatchPeer makes RecheckPeers call closeConnection, on another goroutine, once a
@@ -25,7 +28,13 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 	peer.lifetime, peer.cancel = context.WithCancel(context.Background())
 	// The key is the signed part, so the entries are bounded by the certificates issued.
 	stored, _ := c.peers.LoadOrStore(string(peer.chain[0].RawTBSCertificate), peer)
-	return context.AfterFunc(stored.(*trustedPeer).lifetime, closeConnection)
+	peer = stored.(*trustedPeer)
+	peer.connectionCount.Add(1)
+	stopWatching, removeConnection := context.AfterFunc(peer.lifetime, closeConnection), sync.OnceFunc(func() { peer.connectionCount.Add(-1) })
+	return func() bool {
+		removeConnection()
+		return stopWatching()
+	}
 }
 
 // RecheckPeers closes the watched connections whose certificate is revoked, has

@@ -92,7 +92,7 @@ func TestJSON(t *testing.T) {
 		{"Acquire", acquire(`"lock": "orders/book", "wait_ms": 3600001`), 400, `wait_ms \(3600001\)`},
 		{"Acquire", acquire(`"lock": "payroll/book"`), 400, `session's namespace`},
 		{"Acquire", acquire(`"lock": "orders/a", "acquire_id": 3, "value": "` + strings.Repeat("A", 8000) + `"`), 400, `value`},
-		{"Acquire", acquire(`"lock": "` + strings.Repeat("A", protocol.MaxFrameSize) + `"`), 429, `larger than`},
+		{"Acquire", acquire(`"lock": "` + strings.Repeat("A", protocol.MaxFrameSize) + `"`), 400, `larger than`},
 		{"Cancel", acquire(`"lock": "orders/book"`), 400, `acquire_id`},
 		{"CloseSession", `{"session": "` + session[:len(session)-2] + `"}`, 400, `handle from OpenSession`},
 		{"RenewSessions", `{}`, 400, `number of sessions \(0\)`},

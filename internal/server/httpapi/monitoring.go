@@ -40,32 +40,9 @@ func (s *Server) serveMetrics(writer http.ResponseWriter, request *http.Request)
 	for _, status := range sample.Roles {
 		rights.FilterAdminResponse(&meridianv1.AdminResponse{NodeStatus: status})
 	}
+	sample.Directory = sample.Directory.CloneVT()
+	rights.FilterAdminResponse(&meridianv1.AdminResponse{Directory: sample.Directory})
 	metrics.NewHandler(sample).ServeHTTP(writer, request)
-}
-
-func (s *Server) serveLiveness(writer http.ResponseWriter, request *http.Request) {
-	_, err := s.options.TakeSample(request.Context())
-	writeProbeResult(writer, err)
-}
-
-func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	writeProbeResult(writer, s.checkReadiness(request.Context()))
-}
-
-func writeProbeResult(writer http.ResponseWriter, err error) {
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = fmt.Fprintln(writer, "ok")
-}
-
-func (s *Server) checkReadiness(ctx context.Context) error {
-	sample, err := s.options.TakeSample(ctx)
-	if err != nil {
-		return err
-	}
-	return sample.CheckReadiness()
 }
 
 // healthChecker reports readiness over the gRPC health protocol.
@@ -76,7 +53,7 @@ func (c healthChecker) Check(ctx context.Context, request *grpchealth.CheckReque
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this node has no service %.128q", request.Service))
 	}
 	response := &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}
-	if c.server.checkReadiness(ctx) == nil {
+	if checkReadiness(ctx, c.server.options.TakeSample) == nil {
 		response.Status = grpchealth.StatusServing
 	}
 	return response, nil

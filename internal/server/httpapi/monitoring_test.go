@@ -1,15 +1,18 @@
 package httpapi_test
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
@@ -17,12 +20,21 @@ func TestMetricsCoverAlertRulesAndDocumentation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.connect("worker", 0).holdLock()
+	connection, err := client.Connect(t.Context(), client.Config{Endpoints: []string{c.config.Nodes[0].ClientAddress}, TLS: c.loadCredentials("operator").DialConfig("")})
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.StartElector(t.Context(), client.ElectorConfig{Set: "orders/books", Label: "a", Lead: func(context.Context, string, *client.Leadership) {}})
+	require.NoError(t, err)
 	var scrapes string
-	for index := range c.servers {
-		status, body := c.connect("worker", index).sendRequest("/metrics", "")
-		require.Equal(t, http.StatusOK, status, body)
-		scrapes += body
-	}
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		scrapes = ""
+		for index := range c.servers {
+			status, body := c.connect("worker", index).sendRequest("/metrics", "")
+			require.Equal(t, http.StatusOK, status, body)
+			scrapes += body
+		}
+		return strings.Contains(scrapes, "meridian_election_set_members")
+	})
 	require.Contains(t, scrapes, `meridian_namespace_locks{group="east",namespace="orders"} 1`)
 	require.Regexp(t, `meridian_request_duration_seconds_count\{group="east",kind="write",locality="local"\} [1-9]`, scrapes)
 	require.NotContains(t, scrapes, "payroll")

@@ -39,7 +39,7 @@ func TestPageEscapesTextAndAppliesRights(t *testing.T) {
 func TestPageShowsRatesAndLatency(t *testing.T) {
 	t.Parallel()
 	worker := startCluster(t).connect("worker", 0)
-	traffic := regexp.MustCompile(`>[1-9]\d*</td><td class="number">\d+</td>\s+<td class="number">≤ [\d.]+ ms`)
+	traffic := regexp.MustCompile(`>[1-9]\d*</td><td[^>]+>\d+</td>\s+<td[^>]+>≤ [\d.]+ ms`)
 	polltest.WaitUntil(t, testTimeout, func() bool {
 		worker.releaseLock(worker.holdLock())
 		_, body := worker.sendRequest("/", "")

@@ -24,8 +24,7 @@ func (s *Server) buildRoutes() http.Handler {
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /healthz", s.serveLiveness)
-	routes.HandleFunc("GET /readyz", s.serveReadiness)
+	addProbeRoutes(routes, s.options.TakeSample)
 	routes.HandleFunc("GET /metrics", s.serveMetrics)
 	routes.Handle(grpchealth.NewHandler(healthChecker{s}, options))
 	services := []string{grpchealth.HealthV1ServiceName}

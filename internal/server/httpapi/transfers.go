@@ -1,20 +1,36 @@
 package httpapi
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxBodySize exceeds the limit on one message, whose error is more specific.
-const maxBodySize = 2 * protocol.MaxFrameSize
+// sizeLimitedBody reports an oversized request as invalid. Connect would report
+// RESOURCE_EXHAUSTED, which tells the caller to try again.
+type sizeLimitedBody struct{ io.ReadCloser }
+
+func (b sizeLimitedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request's body must not be larger than %d bytes", tooLarge.Limit))
+	}
+	return count, err
+}
 
 // limitTransfers bounds the size of a request and the duration of each transfer.
 // The timeouts of http.Server would also bound waits and watches.
 func limitTransfers(next http.Handler, timeout time.Duration) http.Handler {
-	return http.MaxBytesHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request = new(*request) // net/http inspects the Body of the original.
+		request.Body = sizeLimitedBody{http.MaxBytesReader(writer, request.Body, protocol.MaxFrameSize)}
 		controller, isLazy := http.NewResponseController(writer), request.ProtoMajor == 2
 		if request.ContentLength != 0 {
 			// The deadline has no effect once the whole body has been read.
@@ -29,7 +45,7 @@ func limitTransfers(next http.Handler, timeout time.Duration) http.Handler {
 		// net/http writes unflushed data after the handler has returned.
 		defer limited.deadline.applyNow()
 		next.ServeHTTP(limited, request)
-	}), maxBodySize)
+	})
 }
 
 // deadline limits the transfers of one request in one direction. Only the

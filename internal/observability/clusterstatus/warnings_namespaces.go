@@ -1,0 +1,51 @@
+package clusterstatus
+
+import "fmt"
+
+func (b *builder) checkNamespace(namespace Namespace) {
+	lease := namespace.Group + "/" + namespace.Policy
+	switch namespace.State {
+	case StateNoOwner:
+		b.addWarning(SeverityCritical, "no_owner", namespace.Name, namespace.DescribeState(),
+			fmt.Sprintf("restore one of those regions, or run `meridian namespace move %s --to REGION`", namespace.Name))
+	case StateUnregistered:
+		b.addWarning(SeverityCritical, "group_reinitialized", namespace.Group,
+			fmt.Sprintf("group %s was initialized again, and serves nothing until other groups have taken over all of its namespaces", namespace.Group),
+			"keep a group in their failover regions running; for a pinned namespace or a cluster of one group, stop the group and "+attestationAdvice)
+	case StateFrozen:
+		b.addWarning(SeverityCritical, "move_undecided", namespace.Name, namespace.DescribeState(),
+			fmt.Sprintf("reconnect group %s to a majority of the voters, which completes or aborts the move", namespace.Group))
+	case StateNoLease:
+		action := "wait if the group's machines have just restarted; otherwise "
+		if len(b.report.Regions) == 1 {
+			action += "check that a majority of the voters and of each group's replicas run"
+		} else {
+			action += "restore its links to the other regions, one of which may take the namespaces over meanwhile"
+		}
+		b.addWarning(SeverityCritical, "lease_lapsed", lease,
+			fmt.Sprintf("the %s lease of group %s has lapsed, so that group serves no namespace with that policy", namespace.Policy, namespace.Group), action)
+	}
+	if b.leaders[namespace.Group].GetDominantNamespace() == namespace.Name {
+		b.addWarning(SeverityWarning, "namespace_too_busy", namespace.Name,
+			fmt.Sprintf("namespace %s alone saturates group %s, with %d requests/s", namespace.Name, namespace.Group, namespace.RequestsPerSecond),
+			"spread its locks over several namespaces, which several groups can then serve")
+	}
+	if takeover := namespace.Takeover; takeover != nil && takeover.Blocker != "" && len(b.report.Groups) > 1 {
+		b.addWarning(SeverityCritical, "takeover_blocked", lease+"/"+string(takeover.Blocker),
+			fmt.Sprintf("%s namespaces of group %s, such as %s, cannot be taken over, because %s", namespace.Policy, namespace.Group, namespace.Name, takeover.describeBlocker()),
+			blockerTexts[takeover.Blocker].action)
+	}
+}
+
+func (b *builder) checkElectionSet(set ElectionSet) {
+	path := set.Namespace + "/" + set.Name
+	action := fmt.Sprintf("find the instances at fault with `meridian election-set show %s`", path)
+	if set.LeaderlessCount > 0 {
+		b.addWarning(SeverityWarning, "elections_leaderless", path,
+			fmt.Sprintf("election set %s has no leader for %d of %s", path, set.LeaderlessCount, formatCount(int(set.ElectionCount), "election")), action)
+	}
+	if set.FailingMemberCount > 0 {
+		b.addWarning(SeverityWarning, "election_members_failing", path,
+			fmt.Sprintf("election set %s has recent failures in %d of %s", path, set.FailingMemberCount, formatCount(int(set.MemberCount), "instance")), action)
+	}
+}

@@ -1,0 +1,107 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func (b *builder) checkGroup(group Group) {
+	b.checkMembers(group.Consensus, "replica")
+	b.checkStateSize(group.Name)
+	ownedCount := b.countNamespaces(func(namespace Namespace) bool { return namespace.Group == group.Name })
+	switch {
+	case group.Destroyed:
+		b.addWarning(SeverityWarning, "attested_destroyed", group.Name, fmt.Sprintf("group %s is attested as destroyed", group.Name),
+			fmt.Sprintf("once it owns no namespace, run `meridian group remove %s`", group.Name))
+	case group.Leader == "" && b.isReachable[group.Region]:
+		effect := ", which stops " + formatCount(ownedCount, "namespace")
+		if ownedCount == 0 {
+			effect = "; it owns no namespace now"
+		}
+		b.addWarning(SeverityCritical, "no_leader", group.Name, fmt.Sprintf("group %s has no leader%s", group.Name, effect), "start or reconnect its replicas")
+	}
+}
+
+func (b *builder) checkGlobalGroup() {
+	b.checkMembers(b.report.Global, "voter")
+	for _, member := range b.report.Global.Members {
+		if member.State == MemberDestroyed {
+			b.addWarning(SeverityWarning, "attested_destroyed", member.Node,
+				fmt.Sprintf("voter %s is attested as destroyed, and still counts as a member of the global group", member.Node),
+				fmt.Sprintf("run `meridian member remove %s --global`", member.Node))
+		}
+	}
+	if b.report.Global.Leader == "" {
+		b.addWarning(SeverityCritical, "no_global_leader", "global",
+			"no global leader is reachable, so this side cannot create, move or take over a namespace",
+			"start or reconnect a majority of the voters; owners keep serving while they can renew their leases")
+	}
+}
+
+func (b *builder) checkMembers(consensus Consensus, role string) {
+	for _, member := range consensus.Members {
+		switch {
+		case member.Attested && member.State != MemberDestroyed:
+			b.addWarning(SeverityCritical, "attested_node_running", member.Node,
+				fmt.Sprintf("%s %s is attested as destroyed, but answers", role, member.Node),
+				"stop it and empty its data directory; a group must also be removed and added again")
+		case member.IsVoting(), member.State == MemberDestroyed:
+		case member.State == MemberUnreachable:
+			b.reportSilentNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
+		case len(member.AwaitedNodes) > 0 && consensus.Leader == "":
+			b.addWarning(SeverityCritical, "recovery_blocked", member.Node,
+				fmt.Sprintf("%s %s cannot vote until it hears from %s", role, member.Node, strings.Join(member.AwaitedNodes, ", ")),
+				fmt.Sprintf("start those nodes; if they are lost, see `meridian attest disk-current %s --role %s --help`", member.Node, role))
+		case consensus.Leader != "":
+			b.addWarning(SeverityWarning, "node_not_voting", member.Node,
+				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),
+				"let it catch up before stopping another member")
+		}
+	}
+}
+
+func (b *builder) reportSilentNode(node, region, action string) {
+	if b.isReachable[region] {
+		b.addWarning(SeverityWarning, "node_unreachable", node, fmt.Sprintf("node %s does not answer", node), action)
+		return
+	}
+	b.addWarning(SeverityCritical, "region_unreachable", region, fmt.Sprintf("no node of %s answers gateway %s", region, b.report.Gateway),
+		"check its network links and servers, and compare with `meridian status` from another region; if it is destroyed, "+attestationAdvice)
+}
+
+// checkGateways leaves a silent node that has other roles to checkMembers.
+func (b *builder) checkGateways() {
+	for _, node := range b.gateway.GetTopology() {
+		status := b.getGatewayStatus(node.Node)
+		if cause := status.GetSteering().GetDegradation(); cause != "" {
+			b.addWarning(SeverityWarning, "gateway_degraded", node.Node,
+				fmt.Sprintf("gateway %s sends its clients to the other gateways: %s", node.Node, cause), "check its machine's load and network")
+		} else if status == nil && slices.Equal(node.Roles, []meridianv1.Role{meridianv1.Role_ROLE_GATEWAY}) {
+			b.reportSilentNode(node.Node, node.Region, "restart it, or delete it from the configuration file")
+		}
+	}
+}
+
+func (b *builder) checkUnaddedGroups() {
+	for _, group := range b.report.UnaddedGroups {
+		b.addWarning(SeverityWarning, "group_not_added", group.Name, fmt.Sprintf("group %s is running, but is not part of the cluster", group.Name),
+			fmt.Sprintf("run `meridian group add %s --region %s`, or stop its replicas if it was removed", group.Name, group.Region))
+	}
+}
+
+// isNearlyFull is true from 70%, before any identity reaches its share.
+func isNearlyFull(size *meridianv1.StateSize) bool { return size.GetBytes() > size.GetMaxBytes()/10*7 }
+
+func (b *builder) checkStateSize(group string) {
+	if size := b.leaders[group].GetStateSize(); isNearlyFull(size) {
+		identity := cmp.Or(b.identityNames[size.LargestIdentityName], size.LargestIdentityName)
+		b.addWarning(SeverityWarning, "state_nearly_full", group,
+			fmt.Sprintf("group %s has %d of at most %d MiB of sessions, locks and waiters; identity %s has %d MiB, and an identity with %d MiB can add no more",
+				group, size.Bytes>>20, size.MaxBytes>>20, identity, size.LargestIdentityBytes>>20, size.IdentityShareBytes>>20),
+			"make that identity release locks, or move namespaces to another group")
+	}
+}
