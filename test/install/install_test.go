@@ -3,9 +3,11 @@
 package install_test
 
 import (
+	"debug/elf"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -80,11 +82,26 @@ func TestReleaseArchiveGrantsLocks(t *testing.T) {
 	}
 
 	binary := filepath.Join(s.directory, name, "meridian")
+	checkImageContext(t, filepath.Dir(binary))
 	require.Contains(t, s.runProgram(binary, "version"), "meridian v1.2.3 ")
 	s.startCluster(binary)
 	arguments := []string{"lock", lockPath, "--", "printenv", "MERIDIAN_TOKEN"}
 	firstToken := s.readToken(binary, arguments...)
 	require.Greater(t, s.readToken(binary, arguments...), firstToken)
+}
+
+// checkImageContext checks what a build of the container image needs from the unpacked archive.
+func checkImageContext(t *testing.T, directory string) {
+	definition, err := os.ReadFile(filepath.Join(directory, "deploy/Dockerfile"))
+	require.NoError(t, err)
+	for _, instruction := range regexp.MustCompile(`(?m)^COPY (\S+)`).FindAllSubmatch(definition, -1) {
+		_, err := os.Stat(filepath.Join(directory, string(instruction[1])))
+		require.NoError(t, err)
+	}
+	binary, err := elf.Open(filepath.Join(directory, "meridian"))
+	require.NoError(t, err)
+	defer binary.Close()
+	require.Nil(t, binary.Section(".interp"), "the image has no dynamic loader")
 }
 
 func TestAnotherModuleLinksNoServerCode(t *testing.T) {

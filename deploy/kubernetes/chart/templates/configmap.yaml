@@ -1,0 +1,21 @@
+{{- if and .Values.backup (eq .Values.initialize "group") }}{{ fail "backup needs initialize=cluster" }}{{ end -}}
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "meridian.serverLabels" . | nindent 4 }}
+data:
+  meridian.toml: {{ toJson .Values.config }}
+---
+# The input of the init jobs. As a hook, it is emptied by an upgrade and not restored by a
+# rollback, so the jobs that a rollback to the first revision creates cannot format a volume.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-init
+  annotations: {helm.sh/hook: "pre-install,pre-upgrade"}
+{{- if .Values.initialize }}
+data:
+  meridian.toml: {{ toJson .Values.config }}
+  directory.backup: {{ toJson .Values.backup }}
+{{- end }}

@@ -1,0 +1,63 @@
+{{- /*
+An empty volume may be new, or may replace a lost one, and a pod cannot tell which. So no server pod
+runs init. A release either initializes or serves, and it initializes only volumes that it creates.
+*/ -}}
+{{- if .Values.initialize }}
+{{- $advice := "A node that lost its disk rejoins without init. To start the servers, pass --set initialize=" }}
+{{- if or .Release.IsUpgrade (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) }}
+{{- fail (printf "initialize (%q) is only for the first installation of %s. %s" .Values.initialize .Release.Name $advice) }}
+{{- end }}
+{{- range include "meridian.nodes" . | fromJsonArray }}
+{{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .name) }}
+{{- fail (printf "initialize (%q) is refused, because the volume claim data-%s exists. %s" $.Values.initialize .name $advice) }}
+{{- end }}
+{{- if or (eq $.Values.initialize "cluster") .group .additional_groups }}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: data-{{ .name }}
+  labels: {{- include "meridian.serverLabels" $ | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
+spec: {{- include "meridian.claimFields" $ | nindent 2 }}
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .name }}-init
+spec:
+  backoffLimit: 0
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: meridian
+        app.kubernetes.io/instance: {{ quote $.Release.Name }}
+        app.kubernetes.io/component: init
+    spec:
+      {{- include "meridian.nodePodFields" $ | nindent 6 }}
+      restartPolicy: Never
+      containers:
+        - name: init
+          {{- include "meridian.nodeContainerFields" $ | nindent 10 }}
+          args:
+            - init
+            - --config=/etc/meridian/meridian.toml
+            - --node={{ .name }}
+            {{- if eq $.Values.initialize "group" }}
+            - --replica-only
+            {{- else if $.Values.backup }}
+            - --from-backup=/etc/meridian/directory.backup
+            {{- end }}
+          volumeMounts:
+            - {name: config, mountPath: /etc/meridian, readOnly: true}
+            - {name: data, mountPath: /var/lib/meridian}
+      volumes:
+        - name: config
+          projected:
+            sources:
+              - configMap: {name: {{ $.Release.Name }}-init}
+        - name: data
+          persistentVolumeClaim: {claimName: data-{{ .name }}}
+{{- end }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,97 @@
+{{- if not .Values.initialize }}
+{{- $nodes := include "meridian.nodes" . | fromJsonArray }}
+{{- $secret := default (print .Release.Name "-certs") .Values.certificateSecret }}
+{{- range $nodes }}
+{{- $job := lookup "batch/v1" "Job" $.Release.Namespace (print .name "-init") }}
+{{- if and $job (not (dig "status" "succeeded" 0 $job)) }}
+{{- fail (printf "the job %[1]s-init has not succeeded: wait for it, or see `kubectl logs job/%[1]s-init`" .name) }}
+{{- end }}
+{{- end }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "meridian.serverLabels" . | nindent 4 }}
+spec:
+  serviceName: {{ .Release.Name }}
+  replicas: {{ len $nodes }}
+  # A pod's name is its node's name.
+  ordinals: {start: 1}
+  # No pod is ready before a majority runs. Updates still replace one pod at a time.
+  podManagementPolicy: Parallel
+  # Lets DNS caches learn a pod's new address before the next pod stops.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {{- include "meridian.serverLabels" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "meridian.serverLabels" . | nindent 8 }}
+      annotations: {{ merge (dict "checksum/config" (include "meridian.restartHash" .)) .Values.podAnnotations | toJson }}
+    spec:
+      {{- include "meridian.nodePodFields" . | nindent 6 }}
+      containers:
+        - name: server
+          {{- include "meridian.nodeContainerFields" . | nindent 10 }}
+          args:
+            - server
+            - --config=/etc/meridian/meridian.toml
+            - --node=$(POD_NAME)
+            - --probe-address=:7403
+            - --watch-config
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: RUNTIME_DIRECTORY, value: /run/meridian}
+          ports:
+            - {name: peer, containerPort: 7400}
+            - {name: peer-udp, containerPort: 7400, protocol: UDP}
+            - {name: client, containerPort: 7401}
+            - {name: https, containerPort: 7402}
+            - {name: probe, containerPort: 7403}
+          # A node answers once it has loaded its log.
+          startupProbe:
+            httpGet: {path: /healthz, port: 7403}
+            periodSeconds: 1
+            timeoutSeconds: 5
+            failureThreshold: 600
+          livenessProbe:
+            httpGet: {path: /healthz, port: 7403}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: 7403}
+            periodSeconds: 2
+            timeoutSeconds: 5
+          volumeMounts:
+            - {name: config, mountPath: /etc/meridian, readOnly: true}
+            - {name: data, mountPath: /var/lib/meridian}
+            - {name: markers, mountPath: /run/meridian}
+      volumes:
+        - name: config
+          projected:
+            defaultMode: 0440
+            sources:
+              - configMap: {name: {{ .Release.Name }}}
+              - secret:
+                  name: {{ quote $secret }}
+                  items:
+                    - {key: ca.crt, path: certs/ca.crt}
+                    {{- range $nodes }}
+                    - {key: {{ .name }}.crt, path: certs/{{ .name }}.crt}
+                    - {key: {{ .name }}.key, path: certs/{{ .name }}.key}
+                    {{- end }}
+              - secret:
+                  name: {{ quote $secret }}
+                  optional: true
+                  items:
+                    - {key: revoked.txt, path: certs/revoked.txt}
+        - name: markers
+          {{- with .Values.markerHostPath }}
+          hostPath: {path: {{ quote . }}, type: Directory}
+          {{- else }}
+          emptyDir: {medium: Memory}
+          {{- end }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {{- include "meridian.claimFields" . | nindent 8 }}
+{{- end }}

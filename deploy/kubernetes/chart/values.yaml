@@ -1,0 +1,50 @@
+# Required. The image that you built from deploy/Dockerfile.
+image: ""
+imagePullSecrets: []
+
+# Required. The text of the cluster's configuration: --set-file config=meridian.toml
+# The release runs the nodes called RELEASE-1, RELEASE-2 and so on.
+config: ""
+
+# The Secret with ca.crt, each node's NODE.crt and NODE.key, and optionally revoked.txt.
+# The default is RELEASE-certs.
+certificateSecret: ""
+
+# Formats new volumes instead of running the servers. Only `helm install` accepts it.
+#   cluster: the nodes found a new cluster, or restore one.
+#   group:   the nodes are a new regional group of a running cluster.
+initialize: ""
+# For a restore, with initialize=cluster: --set-file backup=directory.backup
+backup: ""
+
+storage:
+  # Empty selects the default class. Every acquire waits for a sync, so prefer local SSDs.
+  className: ""
+  size: 20Gi
+
+# There is no CPU limit, because throttling delays every request and can depose a leader.
+resources:
+  requests: {cpu: "4", memory: 4Gi}
+
+zoneLabel: topology.kubernetes.io/zone
+nodeSelector: {}
+tolerations: []
+priorityClassName: ""
+podAnnotations: {}
+serviceAnnotations: {}
+
+# A directory in the host's memory that every user may write to, such as /dev/shm. With it,
+# a majority of the pods can be recreated at once without losing locks. It is off because
+# the baseline Pod Security Standard forbids host paths: see journal/kubernetes.md.
+markerHostPath: ""
+
+# One DaemonSet of host agents for each client identity:
+#   agents:
+#     settlement:                  # The identity. Its socket is /run/meridian-agent/settlement/agent.sock.
+#       secret: settlement-certs   # Has ca.crt, settlement.crt and settlement.key.
+#       groupID: 7400              # The group that may open the socket.
+#       nodeSelector: {}
+#       tolerations: []
+agents: {}
+agentResources:
+  requests: {cpu: 200m, memory: 128Mi}

@@ -1,0 +1,162 @@
+package deploy
+
+// This file replaces the kubelet and the container engine. It runs a pod's command as a process,
+// with a directory for each volume and a loopback port for each of the pod's ports.
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/config"
+)
+
+type pod struct {
+	Metadata struct{ Name, UID string }
+	Spec     struct {
+		NodeName                   string
+		Containers, InitContainers []container
+		Volumes                    []volume
+	}
+}
+
+type container struct {
+	Args                                        []string
+	Env                                         []struct{ Name, Value string }
+	VolumeMounts                                []struct{ Name, MountPath string }
+	StartupProbe, LivenessProbe, ReadinessProbe probe
+}
+
+type probe struct {
+	Exec    struct{ Command []string }
+	HTTPGet struct {
+		Path string
+		Port int
+	}
+}
+
+type volume struct {
+	Name                  string
+	PersistentVolumeClaim struct{ ClaimName string }
+	Projected             struct {
+		Sources []struct{ ConfigMap, Secret *projection }
+	}
+}
+
+type projection struct {
+	Name     string
+	Optional bool
+	Items    []struct{ Key, Path string }
+}
+
+type podRunner struct {
+	*controlPlane
+	// addresses is indexed by POD:PORT.
+	addresses map[string]string
+}
+
+func (r *podRunner) getAddress(podAndPort string) string {
+	if r.addresses[podAndPort] == "" {
+		r.addresses[podAndPort] = allocateAddress(r.t)
+	}
+	return r.addresses[podAndPort]
+}
+
+// listGateways returns what the name of the headless Service stands for.
+func (r *podRunner) listGateways() string {
+	var gateways []string
+	for _, podAndPort := range slices.Sorted(maps.Keys(r.addresses)) {
+		if strings.HasSuffix(podAndPort, ":7401") {
+			gateways = append(gateways, r.addresses[podAndPort])
+		}
+	}
+	return strings.Join(gateways, ",")
+}
+
+// mountVolumes writes the current contents of the pod's volumes, and returns their directories by name.
+func (r *podRunner) mountVolumes(target pod) map[string]string {
+	directories := map[string]string{}
+	for _, mounted := range target.Spec.Volumes {
+		directory := filepath.Join(r.directory, target.Metadata.UID[:8], mounted.Name)
+		if claim := mounted.PersistentVolumeClaim.ClaimName; claim != "" {
+			directory = filepath.Join(r.directory, claim)
+		}
+		require.NoError(r.t, os.MkdirAll(directory, 0o700))
+		directories[mounted.Name] = directory
+		for _, source := range mounted.Projected.Sources {
+			if source.Secret != nil {
+				r.projectSecret(source.Secret, directory)
+			} else {
+				r.projectConfig(source.ConfigMap, directory)
+			}
+		}
+	}
+	return directories
+}
+
+func (r *podRunner) projectSecret(source *projection, directory string) {
+	var secret struct{ Data map[string][]byte }
+	r.getObject(r.t, "secret "+source.Name, &secret)
+	for _, item := range source.Items {
+		if data, found := secret.Data[item.Key]; found {
+			writeFile(r.t, filepath.Join(directory, item.Path), string(data))
+		} else {
+			require.True(r.t, source.Optional, "secret %s has no key %s", source.Name, item.Key)
+		}
+	}
+}
+
+func (r *podRunner) projectConfig(source *projection, directory string) {
+	var configMap struct{ Data map[string]string }
+	r.getObject(r.t, "configmap "+source.Name, &configMap)
+	if len(configMap.Data) == 0 {
+		return
+	}
+	cfg, err := config.Parse([]byte(configMap.Data["meridian.toml"]))
+	require.NoError(r.t, err)
+	for index := range cfg.Nodes {
+		node := &cfg.Nodes[index]
+		for _, address := range []*string{&node.PeerListenAddress, &node.ClientAddress, &node.HTTPAddress} {
+			*address = r.getAddress(node.Name + *address)
+		}
+		node.PeerAddress, node.DataDirectory = node.PeerListenAddress, "../root"+node.DataDirectory
+	}
+	encoded, err := cfg.Marshal()
+	require.NoError(r.t, err)
+	writeFile(r.t, filepath.Join(directory, "meridian.toml"), string(encoded))
+}
+
+// newPodCommand returns the image's program with arguments, as it would run in the pod's container.
+func (r *podRunner) newPodCommand(target pod, arguments []string, environment ...string) *exec.Cmd {
+	require.Empty(r.t, target.Spec.InitContainers)
+	require.Len(r.t, target.Spec.Containers, 1)
+	directories := r.mountVolumes(target)
+	replacements := []string{
+		"$(POD_NAME)", target.Metadata.Name, ":7403", r.getAddress(target.Metadata.Name + ":7403"), "us-east.meridian.svc:7401", r.listGateways(),
+	}
+	for _, mount := range target.Spec.Containers[0].VolumeMounts {
+		replacements = append(replacements, mount.MountPath, directories[mount.Name])
+		// The configuration file finds its data directory through this link.
+		link := filepath.Join(r.directory, target.Metadata.UID[:8], "root", mount.MountPath)
+		require.NoError(r.t, errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.RemoveAll(link), os.Symlink(directories[mount.Name], link)))
+	}
+	replacer := strings.NewReplacer(replacements...)
+	for _, variable := range target.Spec.Containers[0].Env {
+		environment = append(environment, variable.Name+"="+replacer.Replace(variable.Value))
+	}
+	command := newCommand(r.t, environment, meridianBinary)
+	for _, argument := range arguments {
+		command.Args = append(command.Args, replacer.Replace(argument))
+	}
+	return command
+}
+
+func (r *podRunner) startPod(target pod) *process {
+	return startProcess(r.t, r.newPodCommand(target, target.Spec.Containers[0].Args))
+}
