@@ -13,6 +13,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
@@ -76,4 +78,15 @@ func TestReplicaWithoutQuorumIsLiveButNotReady(t *testing.T) {
 	require.Equal(t, http.StatusOK, status)
 	status, _ = c.connect("unlisted", voterIndex).sendRequest("/readyz", "")
 	require.Equal(t, http.StatusOK, status)
+}
+
+func TestGatewayNamesAnIdentityThatNoRuleNames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(c *config.Config) { c.Access[1].Identity = config.Wildcard })
+	query := &meridianv1.GetNodeStatus{IdentityId: uint64(protocol.HashIdentity("worker"))}
+	response, err := c.connect("worker", 0).Admin(t.Context(), &meridianv1.AdminRequest{
+		Role: meridianv1.Role_ROLE_GATEWAY, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: query},
+	})
+	require.NoError(t, err)
+	require.Equal(t, "worker", response.NodeStatus.IdentityName)
 }
