@@ -4,6 +4,9 @@ package regional
 // all of those machines, and one machine's failure pauses only a share of the traffic.
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -16,9 +19,11 @@ const (
 	spreadInterval = 500 * time.Millisecond
 	// maxLeaderClaimAge ends the claim of a leader that has stopped, or whose group was removed.
 	maxLeaderClaimAge = 4 * spreadInterval
-	// A leader hands over once the same successor was selected this many times in a row. That
-	// outlasts the claims from before the previous handover, and a successor that restarts at once.
+	// A leader hands over after finding a successor this many times in a row, which outlasts
+	// a member that restarts at once.
 	requiredSelectionCount = 6
+	// settlingCount is the number of intervals in which the claims reflect another group's handover.
+	settlingCount = 3
 	// spreadRetryDelay follows a handover, in case it fails or the leadership returns.
 	spreadRetryDelay = 30 * time.Second
 )
@@ -27,10 +32,18 @@ const (
 type leaderSpread struct {
 	// claims is indexed by group.
 	claims         map[string]leaderClaim
-	successor      string
+	selection      spreadSelection
 	selectionCount int
 
 	nextCheckAt, nextHandoverAt clock.Instant
+}
+
+// spreadSelection is a handover that would make the leaders more even.
+type spreadSelection struct {
+	// successor is empty if there is none.
+	successor string
+	// rank counts the groups that hand over first, so that not all choose one successor at once.
+	rank int
 }
 
 type leaderClaim struct {
@@ -45,36 +58,43 @@ func (s *leaderSpread) recordClaim(group, node string, now clock.Instant) {
 	s.claims[group] = leaderClaim{node, now}
 }
 
-// selectSuccessor returns the candidate to which node should hand the leadership of group, or "",
-// and how many groups that node leads have a later name. Those hand over first.
-func (s *leaderSpread) selectSuccessor(group, node string, candidates []string, now clock.Instant) (successor string, rank int) {
+// selectSuccessor chooses among candidates for node, which leads group.
+func (s *leaderSpread) selectSuccessor(group, node string, candidates []string, now clock.Instant) (selection spreadSelection) {
+	s.recordClaim(group, node, now)
+	maps.DeleteFunc(s.claims, func(_ string, claim leaderClaim) bool { return now.Sub(claim.receivedAt) > maxLeaderClaimAge })
 	counts := map[string]int{}
-	for other, claim := range s.claims {
-		if other == group || now.Sub(claim.receivedAt) > maxLeaderClaimAge {
-			continue
-		}
-		if counts[claim.node]++; claim.node == node && other > group {
-			rank++
-		}
+	for _, claim := range s.claims {
+		counts[claim.node]++
 	}
-	lowestCount := counts[node]
+	lowestCount := counts[node] - 1
 	for _, candidate := range candidates {
 		if counts[candidate] < lowestCount {
-			successor, lowestCount = candidate, counts[candidate]
+			selection.successor, lowestCount = candidate, counts[candidate]
 		}
 	}
-	return successor, rank
+	for other, claim := range s.claims {
+		isRival := claim.node == node || slices.Contains(candidates, claim.node)
+		if isRival && cmp.Or(cmp.Compare(counts[claim.node], counts[node]), cmp.Compare(other, group)) > 0 {
+			selection.rank++
+		}
+	}
+	return selection
 }
 
-// confirmSuccessor reports whether the handover to successor is due.
-func (s *leaderSpread) confirmSuccessor(successor string, rank int, now clock.Instant) bool {
-	if successor != s.successor {
-		s.successor, s.selectionCount = successor, 0
+// confirmSelection reports whether the handover is due.
+func (s *leaderSpread) confirmSelection(selection spreadSelection, now clock.Instant) bool {
+	switch {
+	case selection.successor == "":
+		s.selectionCount = 0
+	case selection != s.selection:
+		s.selectionCount = min(s.selectionCount, requiredSelectionCount-settlingCount)
+	default:
+		s.selectionCount++
 	}
-	if s.selectionCount++; successor == "" || s.selectionCount < requiredSelectionCount+2*rank || now < s.nextHandoverAt {
+	if s.selection = selection; s.selectionCount < requiredSelectionCount+settlingCount*selection.rank || now < s.nextHandoverAt {
 		return false
 	}
-	s.successor, s.nextHandoverAt = "", now.Add(spreadRetryDelay)
+	s.selectionCount, s.nextHandoverAt = 0, now.Add(spreadRetryDelay)
 	return true
 }
 
@@ -90,8 +110,8 @@ func (r *Replica) spreadLeaders(now clock.Instant) {
 			candidates = append(candidates, member)
 		}
 	}
-	if successor, rank := r.spread.selectSuccessor(r.group, r.environment.Node().Name, candidates, now); r.spread.confirmSuccessor(successor, rank, now) {
-		r.member.TransferLeadership(func(member string) bool { return member == successor })
+	if selection := r.spread.selectSuccessor(r.group, r.environment.Node().Name, candidates, now); r.spread.confirmSelection(selection, now) {
+		r.member.TransferLeadership(func(member string) bool { return member == selection.successor })
 	}
 }
 

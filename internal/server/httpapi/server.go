@@ -32,7 +32,7 @@ const (
 	// probeCount more, which ends its waits and watches.
 	probeInterval = 5 * time.Second
 	probeCount    = 2
-	// shutdownTimeout is how long Close lets failed waits cancel their acquisitions.
+	// shutdownTimeout is how long Close lets the failed calls write their responses.
 	shutdownTimeout = 2 * time.Second
 
 	maxHeaderSize           = 16 << 10
@@ -114,7 +114,6 @@ func (s *Server) serveConnections(listener net.Listener) {
 }
 
 // Close fails the calls in progress with UNAVAILABLE and closes the connections.
-// The node's roles should still be running, so that waits can be canceled.
 func (s *Server) Close() {
 	s.cancelRequests(gateway.ErrClosed)
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
