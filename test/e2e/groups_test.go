@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -24,6 +26,19 @@ func (c *testCluster) waitForDistinctLeaders(groups []string) {
 		}
 		require.Len(t, leaders, len(groups))
 	})
+}
+
+func (c *testCluster) readMetrics(t require.TestingT, node string) string {
+	clientConfig, err := c.GetClientConfig(node)
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "https://"+c.getNode(node).HTTPAddress+"/metrics", nil)
+	require.NoError(t, err)
+	response, err := (&http.Transport{TLSClientConfig: clientConfig.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(body)
 }
 
 func TestGroupsAreAddedToRunningServersAndShareTheLoad(t *testing.T) {
@@ -60,6 +75,7 @@ func TestGroupsAreAddedToRunningServersAndShareTheLoad(t *testing.T) {
 		owners := map[string]bool{}
 		for _, namespace := range cli.getStatus().Namespaces {
 			owners[namespace.Group] = true
+			require.Positive(t, namespace.RequestsPerSecond)
 			require.Equal(t, namespace.Group, namespace.HomeGroup)
 		}
 		require.ElementsMatch(t, groups, slices.Collect(maps.Keys(owners)))
@@ -76,12 +92,16 @@ func TestGroupsAreAddedToRunningServersAndShareTheLoad(t *testing.T) {
 	require.NoError(t, c.Kill(servers[1]))
 	requireNoLockLost()
 	c.recoverNodes(servers[1])
+	cli.waitUntilHealthy()
 }
 
 func TestGroupIsRemovedFromRunningServers(t *testing.T) {
 	const removed = usEast + "-b"
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, GroupsPerNode: 2})
 	cli, load := c.newCLI(usEast), c.startLoad(removed, usEast)
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Regexp(t, `meridian_namespace_requests_per_second\{group="us-east-b",namespace="us-east-b"\} [1-9]`, c.readMetrics(t, c.findLeader(removed)))
+	})
 	cli.runCommand("namespace", "move", removed, "--to-group", usEast)
 	cli.runCommand("group", "remove", removed)
 	require.NoError(t, c.SetAdditionalGroups(c.ctx, usEast))
@@ -93,4 +113,5 @@ func TestGroupIsRemovedFromRunningServers(t *testing.T) {
 		}
 	})
 	load.requireNoLockLost()
+	cli.waitUntilHealthy()
 }

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -31,7 +32,7 @@ type output chan<- prometheus.Metric
 func (o output) addSample(sample *Sample) {
 	o.addNode(sample)
 	o.addDirectory(sample)
-	for _, status := range sample.Roles {
+	for index, status := range sample.Roles {
 		labels := prometheus.Labels{"role": formatRole(status.Role), "group": status.Group}
 		for name, total := range status.Counters {
 			// A gateway's status repeats the node's counters.
@@ -39,7 +40,9 @@ func (o output) addSample(sample *Sample) {
 				o.addCounter(name, labels, total)
 			}
 		}
-		o.addFlag("role_info", "The node's roles.", prometheus.Labels{"role": labels["role"], "node": status.Node, "region": status.Region}, true)
+		if !slices.ContainsFunc(sample.Roles[:index], func(earlier *meridianv1.NodeStatus) bool { return earlier.Role == status.Role }) {
+			o.addFlag("role_info", "The node's roles.", prometheus.Labels{"role": labels["role"], "node": status.Node, "region": status.Region}, true)
+		}
 		o.addFlag("ready", "Whether the role passes the readiness check.", labels, sample.checkRole(status) == nil)
 		o.addGauge("directory_index", "Global log index of the role's directory.", labels, float64(status.DirectoryIndex))
 		if status.Consensus != nil {
@@ -49,6 +52,7 @@ func (o output) addSample(sample *Sample) {
 			o.addStateSize(status.StateSize, prometheus.Labels{"group": status.Group})
 		}
 		o.addLeases(status)
+		o.addLoad(status)
 		o.addNamespaces(status)
 		if status.Role == meridianv1.Role_ROLE_GATEWAY {
 			o.addRoutes(status)
