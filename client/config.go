@@ -29,6 +29,13 @@ type Config struct {
 	// LookupHost returns the IP addresses of a host name. Nil selects the system's
 	// resolver, unless DialContext is set, which then receives the name itself.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
+	// HostID is the same for all clients of one machine, which then prefer the same
+	// gateway. The default is MERIDIAN_HOST_ID, or else the kernel's boot ID.
+	HostID string
+	// OnlyListedEndpoints keeps the client from being sent to a gateway that Endpoints does
+	// not list. It then leaves a slow or cut-off gateway, but never moves to even out the
+	// load (journal/steering.md). Set it where a firewall blocks the other gateways.
+	OnlyListedEndpoints bool
 }
 
 // LoadTLS returns a configuration for mutual TLS from PEM files. It accepts only

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,10 @@ type client struct {
 	gateway  *Gateway
 	identity *access.Identity
 	address  string
-	route    *routing.Connection
-	output   outputQueue
+	// localAddress is invalid for a LocalConnection.
+	localAddress netip.AddrPort
+	route        *routing.Connection
+	output       outputQueue
 
 	// intake is that of the current call of addFrame.
 	intake *intake
@@ -69,6 +72,7 @@ func (c *client) open(identity string, notifyWriter func()) error {
 	}
 	options := routing.ConnectionOptions{
 		Identity:      c.identity.ID,
+		LocalAddress:  c.localAddress,
 		Deliver:       deliver,
 		AddStream:     c.addStream,
 		RemoveStream:  c.identity.RemoveConnection,

@@ -39,7 +39,7 @@ type connection struct {
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
-	c := &connection{client: client{gateway: g, address: conn.RemoteAddr().String()}}
+	c := &connection{client: client{gateway: g, address: conn.RemoteAddr().String(), localAddress: conn.LocalAddr().(*net.TCPAddr).AddrPort()}}
 	c.socket.TCPConn = conn
 	unregister := context.AfterFunc(g.lifetime, func() { _ = conn.Close() })
 	identity, err := c.performHandshake()

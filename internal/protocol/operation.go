@@ -72,6 +72,7 @@ var operations = [...]OperationInfo{
 	meridianv1.Operation_OPERATION_UNWATCH:        {hasPriority: true},
 	meridianv1.Operation_OPERATION_PING:           {},
 	meridianv1.Operation_OPERATION_SELECT_STREAM:  {},
+	meridianv1.Operation_OPERATION_DESCRIBE_HOST:  {fields: fieldHost},
 	meridianv1.Operation_OPERATION_BIND_SESSION:   {Right: RightLock, fields: fieldNamespace | fieldAttach | fieldProcess},
 	// A query needs only RightRead.
 	meridianv1.Operation_OPERATION_ADMIN: {Right: RightAdmin, fields: fieldAdmin},

@@ -26,6 +26,7 @@ const (
 	fieldValue
 	fieldAttach
 	fieldProcess
+	fieldHost
 	fieldAdditionalNames
 	fieldSessions
 	fieldSuccessor
@@ -39,7 +40,7 @@ const (
 )
 
 var fieldNames = [...]string{
-	"namespace", "name", "value", "attach", "process", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
+	"namespace", "name", "value", "attach", "process", "host", "additional_names", "session_ids or incarnations", "successor", "list", "admin", "election_set",
 	"election_move", "prefix_poll",
 }
 
@@ -84,6 +85,7 @@ func getPresentFields(request *meridianv1.Request) fieldSet {
 		selectField(fieldValue, len(request.Value) > 0) |
 		selectField(fieldAttach, request.Attach != nil) |
 		selectField(fieldProcess, request.Process != nil) |
+		selectField(fieldHost, request.Host != nil) |
 		selectField(fieldAdditionalNames, len(request.AdditionalNames) > 0) |
 		selectField(fieldSessions, len(request.SessionIds)+len(request.Incarnations) > 0) |
 		selectField(fieldSuccessor, request.Successor != "") |
@@ -160,6 +162,8 @@ func validateOperands(request *meridianv1.Request) error {
 		if request.StreamId == 0 || uint32(request.StreamAction) > uint32(meridianv1.StreamAction_STREAM_ACTION_CLOSE) {
 			return fmt.Errorf("stream_id (%d) must be positive, and stream_action (%d) must be known", request.StreamId, request.StreamAction)
 		}
+	case meridianv1.Operation_OPERATION_DESCRIBE_HOST:
+		return ValidateHostID(request.Host.GetId())
 	case meridianv1.Operation_OPERATION_BIND_SESSION:
 		return fmt.Errorf("%s must be sent to a host agent", request.Operation)
 	case meridianv1.Operation_OPERATION_DISCONNECT:
@@ -179,6 +183,14 @@ func validateOperands(request *meridianv1.Request) error {
 	default:
 	}
 	return nil
+}
+
+// ValidateHostID checks Host.id.
+func ValidateHostID(id string) error {
+	if id == "" {
+		return errors.New("host.id must be set")
+	}
+	return validateText("host.id", id, MaxLabelLength)
 }
 
 func validateToken(token, minimum int64) error {

@@ -30,6 +30,7 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	if !r.screenBatch(batch) {
 		return
 	}
+	r.placement.countBatch(batch)
 	queue := &leader.reads
 	if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
 		queue = &leader.renewals

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -34,6 +35,9 @@ type Multiplexer struct {
 	now clock.Instant
 	// disconnectCause is nil while there is a gateway connection.
 	disconnectCause error
+	// redirectAddress is that of an EVENT_REDIRECT, if isRedirected.
+	redirectAddress string
+	isRedirected    bool
 	// streams has the open streams, and those with unacknowledged blocks. It is empty without a connection.
 	streams      map[uint64]*Stream
 	lastStreamID uint64
@@ -123,6 +127,10 @@ func (m *Multiplexer) handleResponse(message, item []byte) error {
 	if response.Id == 0 && response.Status != meridianv1.Status_STATUS_OK && response.StreamId <= ownStreamID {
 		return fmt.Errorf("the gateway ended the connection: %s", response.Message)
 	}
+	if response.Event == meridianv1.Event_EVENT_REDIRECT { // It is for the connection, not for a stream.
+		m.redirectAddress, m.isRedirected = strings.Clone(response.GatewayAddress), true
+		return nil
+	}
 	if response.StreamId != 0 {
 		m.responseStreamID = response.StreamId
 	}
@@ -136,6 +144,12 @@ func (m *Multiplexer) handleResponse(message, item []byte) error {
 		stream.deliver(item)
 	}
 	return nil
+}
+
+// TakeRedirect returns the gateway's advice to move, once.
+func (m *Multiplexer) TakeRedirect() (address string, isRedirected bool) {
+	isRedirected, m.isRedirected = m.isRedirected, false
+	return m.redirectAddress, isRedirected
 }
 
 // HasOutput reports whether TakeOutput would return requests.

@@ -33,6 +33,9 @@ type Core struct {
 	disconnectCause error
 	// process is nil unless the connection is to a host agent.
 	process *meridianv1.ProcessName
+	// redirectAddress is that of an EVENT_REDIRECT, if isRedirected.
+	redirectAddress string
+	isRedirected    bool
 
 	lastRequestID uint64
 	lastAcquireID uint64

@@ -1,6 +1,9 @@
 package clientcore
 
-import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
 
 func (c *Core) handleEvent(event *meridianv1.Response) {
 	switch event.Event {
@@ -25,8 +28,26 @@ func (c *Core) handleEvent(event *meridianv1.Response) {
 				elector.poll.sendWithin(0)
 			}
 		}
+	case meridianv1.Event_EVENT_REDIRECT:
+		c.redirectAddress, c.isRedirected = event.GatewayAddress, !c.hasOperatorCall()
 	default: // Events of later protocol revisions are ignored.
 	}
+}
+
+// TakeRedirect returns the gateway's advice to move, once. An empty address stands for any other gateway.
+func (c *Core) TakeRedirect() (address string, isRedirected bool) {
+	isRedirected, c.isRedirected = c.isRedirected, false
+	return c.redirectAddress, isRedirected
+}
+
+// hasOperatorCall reports whether a call is unanswered whose repetition could get another answer.
+func (c *Core) hasOperatorCall() bool {
+	for call := c.awaiting.head; call != nil; call = call.links[coreLink].next {
+		if query, ok := call.operation.(*Query); ok && protocol.DescribeOperation(query.Request.Operation).Right == protocol.RightAdmin {
+			return true
+		}
+	}
+	return false
 }
 
 // handleWaiterEvent takes a grant, or answers a probe.

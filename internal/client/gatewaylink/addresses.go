@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -40,7 +39,8 @@ func (a gatewayAddress) String() string {
 type addressResolver struct {
 	config Config
 	// endpoints is in the order of config.Endpoints.
-	endpoints     []endpointResolver
+	endpoints []endpointResolver
+	// lastConnected is set, under the link's mutex, by the goroutine that owns the dialer.
 	lastConnected gatewayAddress
 }
 
@@ -48,7 +48,7 @@ func newAddressResolver(config Config) addressResolver {
 	return addressResolver{config: config, endpoints: make([]endpointResolver, len(config.Endpoints))}
 }
 
-// listAddresses returns all addresses in random order, and the errors of failed
+// listAddresses returns all addresses in the order of the host's affinity, and the errors of failed
 // lookups. lastConnected comes last, because its connection has just failed. It
 // is still listed, because a load balancer may choose another gateway this time.
 // Host agents precede all gateways, because only they release locks on exit.
@@ -68,11 +68,18 @@ func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, 
 	for _, endpoint := range r.endpoints {
 		addresses = append(addresses, endpoint.addresses...)
 	}
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	sortByAffinity(addresses, r.config.HostID)
 	if index := slices.Index(addresses, r.lastConnected); index >= 0 {
 		addresses = append(slices.Delete(addresses, index, index+1), r.lastConnected)
 	}
 	return append(agents, addresses...), errors.Join(errs...)
+}
+
+// resolveEndpoint returns the addresses of an endpoint that need not be configured.
+func (r *addressResolver) resolveEndpoint(ctx context.Context, endpoint string) ([]gatewayAddress, error) {
+	var resolver endpointResolver
+	err := resolver.refreshAddresses(ctx, &r.config, endpoint)
+	return slices.DeleteFunc(resolver.addresses, gatewayAddress.isLocal), err
 }
 
 // endpointResolver keeps the last successful lookup of one endpoint, so that an

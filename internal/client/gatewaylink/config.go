@@ -7,19 +7,25 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const defaultDialTimeout = 5 * time.Second
 
 // Config has the fields of client.Config, which documents them.
 type Config struct {
-	Endpoints   []string
-	TLS         *tls.Config
-	DialTimeout time.Duration
-	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	LookupHost  func(ctx context.Context, host string) ([]string, error)
+	Endpoints           []string
+	TLS                 *tls.Config
+	DialTimeout         time.Duration
+	DialContext         func(ctx context.Context, network, address string) (net.Conn, error)
+	LookupHost          func(ctx context.Context, host string) ([]string, error)
+	HostID              string
+	OnlyListedEndpoints bool
 }
 
 // normalize validates c and returns an independent copy with defaults applied.
@@ -34,6 +40,10 @@ func (c Config) normalize() (Config, error) {
 	}
 	if c.DialTimeout < 0 {
 		return c, fmt.Errorf("Config.DialTimeout (%s) must not be negative", c.DialTimeout)
+	}
+	c.HostID = cmp.Or(c.HostID, os.Getenv("MERIDIAN_HOST_ID"), hostprocess.GetHostID())
+	if len(c.HostID) > maxHostIDLength || protocol.ValidateHostID(c.HostID) != nil {
+		return c, fmt.Errorf("Config.HostID or MERIDIAN_HOST_ID (%.130q) must be at most %d bytes of UTF-8 without control characters", c.HostID, maxHostIDLength)
 	}
 	c.DialTimeout = cmp.Or(c.DialTimeout, defaultDialTimeout)
 	if c.DialContext == nil && c.LookupHost == nil {

@@ -1,6 +1,7 @@
 package gatewaylink
 
 import (
+	"context"
 	"net"
 	"sync"
 	"time"
@@ -16,12 +17,17 @@ const (
 	// After delayedAcknowledgementTimeout without a write, Linux may have gone back
 	// to acknowledging each response in a packet of its own.
 	delayedAcknowledgementTimeout = 40 * time.Millisecond
+	// overlapDuration is how long a replaced connection stays open. Its waiters must have
+	// queued on the new one before its gateway reports them as disconnected.
+	overlapDuration = time.Second
 )
 
 // connection is one connection to a gateway, with a reader and a writer goroutine.
 type connection struct {
 	region  string
-	isLocal bool
+	address gatewayAddress
+	// isDegraded is what the gateway said of itself in the handshake.
+	isDegraded bool
 	// socket is what is closed: closing a TLS stream can block.
 	socket net.Conn
 	// direct is the layer beneath TLS, or nil if socket is not a plain TCP or Unix socket.
@@ -35,15 +41,24 @@ type connection struct {
 	// While isWriting, the writer goroutine owns stream's output and both buffers.
 	isWriting               bool
 	itemBuffer, frameBuffer []byte
+	// firstFrame precedes the core's first output.
+	firstFrame []byte
 }
 
 // adoptConnection makes next the client's connection. The caller holds the mutex.
 func (l *Link) adoptConnection(next *connection) {
-	l.closeConnection()
-	l.connection = next
-	l.hooks.PrepareConnection(next.isLocal)
+	if previous := l.detachConnection(); previous != nil {
+		ctx, cancel := context.WithTimeout(l.lifetime, overlapDuration)
+		context.AfterFunc(ctx, func() {
+			cancel()
+			previous.closeSocket()
+		})
+	}
+	l.connection, l.dialer.resolver.lastConnected = next, next.address
+	l.hooks.PrepareConnection(next.address.isLocal())
 	l.core.SetConnected(clock.Now())
 	next.outputReady.L, next.liveness.lastSentAt = l.mutex, l.core.Now()
+	next.firstFrame = l.dialer.encodeHostDescription(next)
 	go l.readResponses(next)
 	go l.writeRequests(next)
 }
@@ -51,16 +66,23 @@ func (l *Link) adoptConnection(next *connection) {
 // dropConnection closes the connection and dials a new one, unless the client is
 // closed. The caller holds the mutex.
 func (l *Link) dropConnection(cause error) {
-	l.closeConnection()
+	l.detachConnection().closeSocket()
 	l.core.SetDisconnected(cause)
 	l.startDialing()
 }
 
-func (l *Link) closeConnection() {
-	if l.connection != nil {
-		l.connection.socket.Close()
-		l.connection.outputReady.Signal()
-		l.connection = nil
+// detachConnection returns the connection, or nil, for the caller to close.
+func (l *Link) detachConnection() (previous *connection) {
+	if previous, l.connection = l.connection, nil; previous != nil {
+		previous.outputReady.Signal()
+	}
+	return previous
+}
+
+// closeSocket does nothing for a nil connection.
+func (c *connection) closeSocket() {
+	if c != nil {
+		c.socket.Close()
 	}
 }
 
@@ -81,6 +103,9 @@ func (l *Link) readResponses(connection *connection) {
 			return
 		}
 		connection.liveness.recordReceive(l.core.Now(), l.core.IsAwaitingResponse())
+		if address, isRedirected := l.core.TakeRedirect(); isRedirected {
+			l.startRedirect(address)
+		}
 		l.hooks.FinishReceive()
 		l.mutex.Unlock()
 	}
@@ -93,7 +118,7 @@ func (l *Link) readResponses(connection *connection) {
 func (l *Link) startWrite(connection *connection) {
 	now := l.core.Now()
 	if connection.direct != nil && connection.liveness.state == livenessIdle && !connection.isWriting {
-		if !connection.isLocal && now.Sub(connection.liveness.lastSentAt) >= delayedAcknowledgementTimeout {
+		if !connection.address.isLocal() && now.Sub(connection.liveness.lastSentAt) >= delayedAcknowledgementTimeout {
 			connection.direct.DelayAcknowledgements() // A release then acknowledges its grant.
 		}
 		frames := connection.encodeFrames(l.core.TakeOutput(connection.itemBuffer))
@@ -134,8 +159,8 @@ func (l *Link) writeRequests(connection *connection) {
 // encodeFrames returns frames that are valid until the next call, and keeps items
 // as the core's next buffer.
 func (c *connection) encodeFrames(items []byte) []byte {
-	frames := protocol.AppendItemFrames(c.frameBuffer[:0], items)
-	c.itemBuffer, c.frameBuffer = items, frames
+	frames := protocol.AppendItemFrames(append(c.frameBuffer[:0], c.firstFrame...), items)
+	c.itemBuffer, c.frameBuffer, c.firstFrame = items, frames, nil
 	if cap(items) > maxRetainedBufferSize {
 		c.itemBuffer, c.frameBuffer = nil, nil
 	}

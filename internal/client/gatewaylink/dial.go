@@ -36,33 +36,48 @@ type dialer struct {
 	requiredCapability string
 }
 
-// dialAnyAddress returns the first connection that answers. It tries every address
-// once. Until DialTimeout has passed it then repeats the silent ones, with twice
-// the timeout in each round, in case the network is slow.
+// dialAnyAddress makes one pass over the configured addresses.
 func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
 	addresses, lookupErr := d.resolver.listAddresses(ctx)
-	errs := make([]error, len(addresses))
-	repeatUntil := time.Now().Add(d.config.DialTimeout)
-	needsAttempt := func(err error) bool {
-		return err == nil || errors.Is(err, errSilentAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
-	}
-	for silenceTimeout := initialSilenceTimeout; slices.ContainsFunc(errs, needsAttempt); silenceTimeout *= 2 {
-		for index, address := range addresses {
-			if !needsAttempt(errs[index]) {
-				continue
-			}
-			connection, err := d.dialAddress(ctx, address, silenceTimeout)
-			if err == nil {
-				d.resolver.lastConnected = address
-				return connection, nil
-			}
-			errs[index] = fmt.Errorf("%s: %w", address, err)
-		}
+	connection, errs := d.dialAddresses(ctx, addresses)
+	if connection != nil {
+		return connection, nil
 	}
 	if lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) }) {
 		errs = append(errs, ErrCertificateRejected)
 	}
 	return nil, errors.Join(append(errs, lookupErr)...)
+}
+
+// dialAddresses returns the first connection to a gateway that is not degraded, or else to
+// one that is, or else the error of each address. It tries every address once. While none has
+// answered and DialTimeout has not passed, it then repeats the silent ones, with twice the
+// timeout in each round, in case the network is slow.
+func (d *dialer) dialAddresses(ctx context.Context, addresses []gatewayAddress) (degraded *connection, errs []error) {
+	errs = make([]error, len(addresses))
+	repeatUntil := time.Now().Add(d.config.DialTimeout)
+	needsAttempt := func(err error) bool {
+		return err == nil || errors.Is(err, errSilentAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
+	}
+	for silenceTimeout := initialSilenceTimeout; degraded == nil && slices.ContainsFunc(errs, needsAttempt); silenceTimeout *= 2 {
+		for index, address := range addresses {
+			if !needsAttempt(errs[index]) {
+				continue
+			}
+			switch connection, err := d.dialAddress(ctx, address, silenceTimeout); {
+			case err != nil:
+				errs[index] = fmt.Errorf("%s: %w", address, err)
+			case !connection.isDegraded:
+				degraded.closeSocket()
+				return connection, nil
+			case degraded == nil:
+				degraded = connection
+			default:
+				connection.closeSocket()
+			}
+		}
+	}
+	return degraded, errs
 }
 
 // isAuthenticationFailure reports that one side has rejected the other's certificate.
@@ -83,7 +98,7 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenc
 		return nil, err
 	}
 	wrapped := netio.WrapConn(socket)
-	connection := &connection{socket: socket, isLocal: address.isLocal(), stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
+	connection := &connection{socket: socket, address: address, stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
 	connection.direct, _ = wrapped.(*netio.Conn)
 	if d.config.TLS != nil && !address.isLocal() {
 		tlsConfig := d.config.TLS.Clone()
@@ -177,7 +192,7 @@ func (c *connection) performHandshake(requiredCapability string) error {
 				if ping.ListCapabilities && !slices.Contains(response.Capabilities, requiredCapability) {
 					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
 				}
-				c.region = response.Message
+				c.region, c.isDegraded = response.Message, response.GatewayDegraded && !c.address.isLocal()
 				return nil
 			}
 		}

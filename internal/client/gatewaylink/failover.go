@@ -49,6 +49,9 @@ func (d *dialer) redialUntilConnected(ctx context.Context, cause error) (*connec
 // startDialing starts the search for a new connection, unless it is running or
 // the client is closed. The caller holds the mutex.
 func (l *Link) startDialing() {
+	if l.cancelRedirect != nil {
+		l.cancelRedirect() // Its address may be unreachable. followRedirect then starts the search.
+	}
 	if !l.isDialing && l.lifetime.Err() == nil {
 		l.isDialing = true
 		go l.replaceConnection()

@@ -21,6 +21,7 @@ type Core interface {
 	TakeOutput(spare []byte) []byte
 	IsAwaitingResponse() bool
 	SendPing()
+	TakeRedirect() (address string, isRedirected bool)
 }
 
 // Hooks are a Link's calls to its owner. All are required, and run with the mutex held.
@@ -51,6 +52,8 @@ type Link struct {
 	connection *connection
 	isDialing  bool
 	nextDialAt time.Time
+	// cancelRedirect is nil unless the dial in progress follows a redirect.
+	cancelRedirect context.CancelFunc
 }
 
 // New returns a link without a connection. It fails only if config is invalid.
@@ -59,8 +62,11 @@ func New(config Config, mutex *sync.Mutex, core Core, hooks Hooks) (*Link, error
 	if err != nil {
 		return nil, err
 	}
+	hostID, releaseHostID := reserveHostID(config.HostID)
+	config.HostID = hostID
 	l := &Link{hooks: hooks, dialer: &dialer{config: config, resolver: newAddressResolver(config)}, mutex: mutex, core: core}
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
+	context.AfterFunc(l.lifetime, releaseHostID)
 	return l, nil
 }
 
@@ -72,6 +78,7 @@ func (l *Link) Connect(ctx context.Context, shouldRetry bool) error {
 		connection, err = l.dialer.redialUntilConnected(ctx, err)
 	}
 	if err != nil {
+		l.endLifetime()
 		return err
 	}
 	l.mutex.Lock()

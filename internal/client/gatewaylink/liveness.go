@@ -11,11 +11,11 @@ const (
 	// idlePingInterval keeps a connection from reaching the gateway's idle timeout.
 	idlePingInterval = 2 * time.Second
 	// probeDelay is the silence, while a response is expected, that causes a PING.
-	probeDelay = 150 * time.Millisecond
+	probeDelay = 100 * time.Millisecond
 	// minProbeTimeout is how long that PING may be unanswered before a new connection
 	// is dialed. A gateway that has answered one slowly is busy: for busyDuration,
 	// it gets twice that delay, up to maxProbeTimeout.
-	minProbeTimeout = 300 * time.Millisecond
+	minProbeTimeout = 150 * time.Millisecond
 	maxProbeTimeout = 2 * time.Second
 	busyDuration    = 5 * time.Second
 	// disconnectTimeout is the further silence after which the connection is

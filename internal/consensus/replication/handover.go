@@ -8,8 +8,12 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// diskStallTimeout is how long a write may take before a leader hands over.
-const diskStallTimeout = time.Second
+const (
+	// diskStallTimeout is how long a write may take before a leader hands over.
+	diskStallTimeout = time.Second
+	// maxSuccessorLag is in entries. A leader accepts no proposal while its successor catches up.
+	maxSuccessorLag = 32
+)
 
 // TransferLeadership starts a handover to the responsive voter with the longest
 // log among the eligible nodes, or among all if isEligible is nil. It reports
@@ -30,6 +34,15 @@ func (m *Member) TransferLeadership(isEligible func(node string) bool) bool {
 		}
 		return successor.MemberID
 	})
+}
+
+// IsCaughtUp reports whether node is a responsive voter to which this leader could hand over at once.
+func (m *Member) IsCaughtUp(node string) (isCaughtUp bool) {
+	m.node.VisitProgress(func(progress raftadapter.Progress) {
+		isCaughtUp = isCaughtUp || m.peers[progress.MemberID].node == node && !progress.IsLearner &&
+			m.isResponsive(progress.MemberID, m.environment.Now()) && progress.Match+maxSuccessorLag >= m.node.Applied().Index
+	})
+	return isCaughtUp
 }
 
 // isResponsive reports whether a leader has heard from the member id recently.

@@ -3,11 +3,13 @@ package routing
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/gateway/steering"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -26,6 +28,8 @@ var Deferred = &meridianv1.Response{}
 // must neither block nor call the router.
 type ConnectionOptions struct {
 	Identity protocol.IdentityID
+	// LocalAddress is the gateway's end of the client's socket.
+	LocalAddress netip.AddrPort
 	// Deliver receives response items, which are valid only during the call. A
 	// request that was sent to two leaders may be answered twice.
 	Deliver func(items []byte)
@@ -48,9 +52,9 @@ type ConnectionOptions struct {
 
 // Connection is the router's state for one client connection.
 type Connection struct {
-	options        ConnectionOptions
-	region         string
-	clusterVersion *atomic.Uint32
+	options ConnectionOptions
+	// router is used only for what any goroutine may read.
+	router *Router
 	// localCost is that of the requests that the gateway has rejected or handled itself.
 	localCost atomic.Int64
 	// carrier is nil, and streamID is 0, unless this is a stream of that connection.
@@ -69,6 +73,8 @@ type Connection struct {
 	watches map[uint64]*watch
 
 	meter flowcontrol.Meter
+	// steeringClient is unused in a stream.
+	steeringClient steering.Client
 }
 
 type attachment struct {
@@ -78,7 +84,7 @@ type attachment struct {
 
 // NewConnection returns an open connection. Any goroutine may call it.
 func (r *Router) NewConnection(options ConnectionOptions) *Connection {
-	return &Connection{options: options, region: r.region, clusterVersion: &r.clusterVersion}
+	return &Connection{options: options, router: r}
 }
 
 // Deliver passes response items to the client. It must run on the router's thread.
@@ -106,6 +112,7 @@ func (r *Router) Disconnect(connection *Connection) {
 		r.Disconnect(stream)
 	}
 	connection.isClosed = true
+	connection.steeringClient.Close()
 	delete(r.connections, connection.id)
 	for _, watch := range listByKey(connection.watches) {
 		r.watches.removeWatch(watch)
@@ -141,7 +148,7 @@ func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *m
 	if err == nil {
 		err = cmp.Or(protocol.ValidateRequestFields(request), validatePadding(request, itemSize))
 	}
-	version := protocol.ClusterVersion(c.clusterVersion.Load())
+	version := protocol.ClusterVersion(c.router.clusterVersion.Load())
 	switch unsupported := protocol.CheckCapabilities(request, version); {
 	case err != nil:
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: err.Error()}
@@ -149,10 +156,14 @@ func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *m
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the gateway has not yet learned the cluster's version"}
 	case unsupported != nil:
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: unsupported.Error()}
-	case request.Operation == meridianv1.Operation_OPERATION_PING && request.ListCapabilities:
-		return &meridianv1.Response{Message: c.region, Capabilities: protocol.ListCapabilities(version)}
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
-		return &meridianv1.Response{Message: c.region}
+		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: c.router.balancer.IsDegraded()}
+		if request.ListCapabilities {
+			response.Capabilities = protocol.ListCapabilities(version)
+		}
+		return response
+	case request.Operation == meridianv1.Operation_OPERATION_DESCRIBE_HOST:
+		return nil // Like a PING, it needs no right, and is limited by its local cost.
 	case c.options.Admit != nil:
 		return c.options.Admit(c, request)
 	}

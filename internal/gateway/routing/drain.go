@@ -1,37 +1,60 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 const (
-	// minDrainCountPerTick is 1,000 handshakes per second at the other gateways.
+	// A drain first redirects clients, for up to maxRedirectDuration. The last of them has
+	// reconnectDuration to open its new connection.
+	maxRedirectDuration = 4 * time.Second
+	reconnectDuration   = 200 * time.Millisecond
+	// It then ends the other connections. minDrainCountPerTick is 1,000 handshakes per second
+	// at the other gateways, and maxClosingDuration raises that rate if there are many.
 	minDrainCountPerTick = 20
-	// MaxDrainDuration raises that rate for a gateway with many connections.
-	MaxDrainDuration = 5 * time.Second
+	maxClosingDuration   = 4 * time.Second
+	// MaxDrainDuration bounds all of that.
+	MaxDrainDuration = maxRedirectDuration + reconnectDuration + maxClosingDuration
 )
 
-// drain holds the connections that have yet to be told to reconnect.
 type drain struct {
+	startedAt clock.Instant
+	// closesAt is when the remaining connections are listed, or 0 once they have been.
+	closesAt clock.Instant
+	// remaining holds the connections that have yet to be told to reconnect.
 	remaining    []*Connection
 	countPerTick int
 	// done is nil unless a drain is in progress.
 	done func()
 }
 
-// StartDrain tells the current clients to reconnect, a few in each tick, so that
+// StartDrain moves the current clients to other gateways, a few in each tick, so that
 // none waits behind thousands of handshakes. It calls done a tick after the last.
 func (r *Router) StartDrain(done func()) {
-	countPerTick := max(minDrainCountPerTick, len(r.connections)/int(MaxDrainDuration/actor.TickInterval)+1)
-	r.drain = drain{listByKey(r.connections), countPerTick, done}
+	r.balancer.StartDrain()
+	r.drain = drain{startedAt: r.now, closesAt: r.now.Add(1), done: done}
+	r.postponeClosing()
+}
+
+func (r *Router) postponeClosing() {
+	if r.balancer.HasPendingRedirects() && r.now.Sub(r.drain.startedAt) < maxRedirectDuration {
+		r.drain.closesAt = r.now.Add(reconnectDuration)
+	}
 }
 
 func (r *Router) tickDrain() {
 	switch d := &r.drain; {
 	case d.done == nil:
+	case d.closesAt != 0:
+		if r.postponeClosing(); r.now >= d.closesAt {
+			d.remaining = slices.DeleteFunc(listByKey(r.connections), func(c *Connection) bool { return c.getSteeringClient().IsLeaving(r.now) })
+			d.closesAt, d.countPerTick = 0, max(minDrainCountPerTick, len(d.remaining)/int(maxClosingDuration/actor.TickInterval)+1)
+		}
 	case len(d.remaining) == 0:
 		d.done()
 		d.done = nil

@@ -14,6 +14,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/gateway/steering"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -46,6 +47,7 @@ type Router struct {
 	batches      map[uint64]*batch
 	watches      *watchTable
 	admin        *adminRelay
+	balancer     *steering.Balancer
 	drain        drain
 	counters     counters
 	statusSource StatusSource
@@ -65,6 +67,7 @@ func NewRouter(environment actor.Environment) *Router {
 		now:         environment.Now(),
 		lastID:      environment.Random().Uint64() >> 1,
 		follower:    directory.NewFollower(environment),
+		balancer:    steering.NewBalancer(environment),
 		connections: map[protocol.ConnectionID]*Connection{},
 		batches:     map[uint64]*batch{},
 	}
@@ -104,6 +107,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 		connection.id = protocol.ConnectionID(r.allocateID())
 		r.connections[connection.id] = connection
 	}
+	r.balancer.AddRun(connection.getSteeringClient())
 	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
 		connection.addLocalCost(flowcontrol.GetLocalCost(len(items), run.requestCount))
@@ -134,6 +138,8 @@ func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.
 		if watch := connection.watches[request.WatchId]; watch != nil {
 			r.watches.removeWatch(watch)
 		}
+	case meridianv1.Operation_OPERATION_DESCRIBE_HOST:
+		connection.describeHost(request.Host)
 	case meridianv1.Operation_OPERATION_SELECT_STREAM: // Only STREAM_ACTION_CLOSE is submitted.
 		r.Disconnect(connection)
 	default:
@@ -153,6 +159,8 @@ func (r *Router) Receive(envelope *peerpb.Envelope) {
 		if group := r.findGroup(body.LeaderInfo.GetGroup()); group != nil {
 			group.handleLeaderInfo(envelope.From, body.LeaderInfo)
 		}
+	case *peerpb.Envelope_GatewayReport:
+		r.balancer.ReceiveReport(envelope.From, body.GatewayReport)
 	case *peerpb.Envelope_Directory:
 		r.acceptDirectory(body.Directory)
 	case *peerpb.Envelope_DirectoryConfirmation:
@@ -180,6 +188,7 @@ func (r *Router) Tick() {
 	}
 	r.watches.tick()
 	r.admin.tick()
+	r.balancer.Tick(r.now, r.describeRoutes())
 	r.tickDrain()
 }
 

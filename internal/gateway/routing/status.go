@@ -41,10 +41,12 @@ func (r *Router) answerStatusQuery(query *meridianv1.GetNodeStatus) *meridianv1.
 		Region:         r.region,
 		Role:           meridianv1.Role_ROLE_GATEWAY,
 		DirectoryIndex: r.follower.Current().GetIndex(),
+		Steering:       r.balancer.GetStatus(),
 		Counters: map[string]uint64{
 			"gateway_batches":               r.counters.batchCount,
 			"gateway_batch_retransmissions": r.counters.retransmissionCount,
 			"gateway_leader_changes":        r.counters.leaderChangeCount,
+			"gateway_redirects":             r.balancer.RedirectCount(),
 			"gateway_requests_overloaded":   r.counters.overloadedCount,
 			"gateway_requests_unavailable":  r.counters.unavailableCount,
 		},

@@ -56,6 +56,7 @@ func (o output) addSample(sample *Sample) {
 		o.addNamespaces(status)
 		if status.Role == meridianv1.Role_ROLE_GATEWAY {
 			o.addRoutes(status)
+			o.addSteering(status.Steering)
 			o.addLatencies(sample.Latencies, status.Region)
 		}
 	}
@@ -96,6 +97,12 @@ func (o output) addNamespaces(status *meridianv1.NodeStatus) {
 		o.addGauge("namespace_waiters", "Entries in the namespace's wait queues.", labels, float64(namespace.WaiterCount))
 		o.addElectionSets(namespace)
 	}
+}
+
+func (o output) addSteering(status *meridianv1.SteeringStatus) {
+	o.addFlag("gateway_degraded", "Whether the gateway sends its clients to the others.", nil, status.GetDegradation() != "")
+	o.addGauge("gateway_round_trip_seconds", "Median round trip from the region's other gateways.", nil, float64(status.GetRoundTripUs())/1e6)
+	o.addGauge("gateway_load", "Requests per second, of which those that arrive together count as one.", nil, float64(status.GetLoad()))
 }
 
 func (o output) addRoutes(status *meridianv1.NodeStatus) {

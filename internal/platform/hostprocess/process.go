@@ -2,7 +2,9 @@
 package hostprocess
 
 import (
+	"cmp"
 	"os"
+	"sync"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -16,3 +18,9 @@ type Process struct {
 
 // Close releases the pidfd, and makes WaitForExit return.
 func (p *Process) Close() { _ = p.pidfd.Close() }
+
+// GetHostID returns a text that all processes of this machine share, also in containers.
+var GetHostID = sync.OnceValue(func() string {
+	hostName, _ := os.Hostname()
+	return cmp.Or(GetOwnName().GetBootId(), hostName, "localhost")
+})

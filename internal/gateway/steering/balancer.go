@@ -1,0 +1,191 @@
+// Package steering decides which of a gateway's clients should use another gateway of its region.
+//
+// The gateways exchange their load and their round trips. Each then decides only for its own
+// clients, so there is no coordinator. Once per window it applies the first rule that fits:
+//
+//  1. A gateway that is slow, cut off or stopping sends all of its clients away (health.go).
+//  2. A machine whose connections are divided moves to the gateway that has most of them, and
+//     a gateway with more than its share of the load passes on whole machines (plan.go).
+//
+// A redirect is only advice. The client keeps its connection until the new one works, and no
+// guarantee depends on where it is connected. docs/steering.md describes the rules for operators.
+package steering
+
+import (
+	"net"
+	"sync/atomic"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/peerdelay"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+// Routes is what the gateway's router knows about the groups.
+type Routes struct {
+	// SilentGroupCount counts the groups whose leader has not answered for peerdelay.SilenceTimeout.
+	SilentGroupCount uint32
+	// LeaderShare is the fraction of the region's groups that this node leads.
+	LeaderShare float32
+}
+
+// Balancer is one gateway's part in steering. Except for IsDegraded, its methods must run on
+// the actor's thread.
+type Balancer struct {
+	environment actor.Environment
+	now         clock.Instant
+	routes      Routes
+	meter       peerdelay.Meter[*peerpb.GatewayReport]
+	// peers is derived from peerConfig.
+	peers      map[string]*peer
+	peerConfig *config.Config
+	health     health
+	isDegraded atomic.Bool
+
+	clients clientSet
+	// hosts is the list that this gateway reports.
+	hosts *peerpb.HostList
+	moves moveQueue
+}
+
+// peer is another gateway of the region.
+type peer struct {
+	clientAddress string
+	// hosts is the peer's latest list, and sentHosts the latest that it was sent.
+	hosts, sentHosts *peerpb.HostList
+}
+
+// NewBalancer returns a balancer that has no clients.
+func NewBalancer(environment actor.Environment) *Balancer {
+	return &Balancer{environment: environment, now: environment.Now()}
+}
+
+// AddRun counts consecutive requests of one frame, which cost a gateway little more than one.
+// The balancer retains client until Client.Close.
+func (b *Balancer) AddRun(client *Client) {
+	if !client.isAdded {
+		b.clients.addClient(client, b.now)
+	}
+	client.runCount++
+}
+
+// IsDegraded reports that new clients should prefer another gateway. Any goroutine may call it.
+func (b *Balancer) IsDegraded() bool { return b.isDegraded.Load() }
+
+// StartDrain sends all clients away, because the gateway is stopping.
+func (b *Balancer) StartDrain() {
+	b.health.isStopping = true
+	b.updateDegradation()
+}
+
+// HasPendingRedirects reports whether some clients have yet to be told of their move.
+func (b *Balancer) HasPendingRedirects() bool { return len(b.moves.pending) > 0 }
+
+// ReceiveReport handles a message from the gateway called from.
+func (b *Balancer) ReceiveReport(from string, report *peerpb.GatewayReport) {
+	if reply := b.meter.ReceiveReport(from, report, b.environment.Now()); reply != nil {
+		b.sendReport(from, &peerpb.GatewayReport{Probe: reply})
+		if hosts := report.Hosts; hosts != nil && len(hosts.HostHashes) == len(hosts.ConnectionCounts) {
+			b.peers[from].hosts = hosts
+		}
+	}
+}
+
+// Tick sends the probes and redirects that are due, and plans moves at the end of a window.
+func (b *Balancer) Tick(now clock.Instant, routes Routes) {
+	b.now, b.routes = now, routes
+	b.updatePeers()
+	isWindowFinished := b.meter.FinishWindow(now)
+	if isWindowFinished {
+		b.clients.updateLoads(now)
+		b.checkSlowness()
+	}
+	b.checkReachability()
+	if !b.updateDegradation() && isWindowFinished {
+		b.planMoves()
+	}
+	b.meter.SendProbes(now, b.sendProbe)
+	b.moves.sendRedirects(now, b.meter.PeerCount())
+}
+
+// updateDegradation reports whether IsDegraded has changed. If so, it replaces the planned moves.
+func (b *Balancer) updateDegradation() bool {
+	cause := b.health.describeDegradation()
+	if b.isDegraded.Swap(cause != "") == (cause != "") {
+		return false
+	}
+	if logger := b.environment.Logger(); cause == "" {
+		logger.Info("the gateway takes clients again")
+	} else if !b.health.isStopping {
+		logger.Warn("sending clients to other gateways", "cause", cause, "round_trip", b.meter.RoundTrip())
+	}
+	b.moves.cancelMoves()
+	b.planMoves()
+	return true
+}
+
+func (b *Balancer) updatePeers() {
+	current, self := b.environment.Config(), b.environment.Node()
+	if current == b.peerConfig {
+		return
+	}
+	names := current.SelectNodes(func(node *config.Node) bool {
+		return node.IsGateway() && node.Region == self.Region && node.Name != self.Name
+	})
+	b.meter.SetPeers(names, b.now, b.environment.Random())
+	b.peerConfig, b.peers = current, map[string]*peer{}
+	for _, name := range names {
+		b.peers[name] = &peer{clientAddress: GetClientAddress(current.FindNode(name))}
+	}
+}
+
+// GetClientAddress returns the address to which clients are redirected for node. A gateway that
+// listens on all interfaces is reached at the host of its peer_address.
+func GetClientAddress(node *config.Node) string {
+	host, port, _ := net.SplitHostPort(node.ClientAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(node.PeerAddress)
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (b *Balancer) buildReport() *peerpb.GatewayReport {
+	return &peerpb.GatewayReport{
+		Load: uint32(b.clients.load), LeaderShare: b.routes.LeaderShare, SilentGroupCount: b.routes.SilentGroupCount,
+		SmoothedRoundTripUs: peerdelay.ToMicroseconds(b.health.smoothedRoundTrip), IsDegraded: b.IsDegraded(),
+	}
+}
+
+func (b *Balancer) sendProbe(name string, probe *peerpb.DelayProbe) {
+	report, recipient := b.buildReport(), b.peers[name]
+	if report.Probe = probe; recipient.sentHosts != b.hosts {
+		report.Hosts, recipient.sentHosts = b.hosts, b.hosts
+	}
+	b.sendReport(name, report)
+}
+
+func (b *Balancer) sendReport(name string, report *peerpb.GatewayReport) {
+	b.environment.Send(&peerpb.Envelope{To: name, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_GatewayReport{GatewayReport: report}})
+}
+
+// countReports counts the peers that are not silent, and whose report matches.
+func (b *Balancer) countReports(matches func(name string, report *peerpb.GatewayReport) bool) (count int) {
+	for name, report := range b.meter.ListReports(b.now) {
+		if matches(name, report) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetStatus describes the gateway to an operator.
+func (b *Balancer) GetStatus() *meridianv1.SteeringStatus {
+	return &meridianv1.SteeringStatus{
+		Degradation: b.health.describeDegradation(), RoundTripUs: peerdelay.ToMicroseconds(b.meter.RoundTrip()), Load: uint32(b.clients.load),
+	}
+}
+
+// RedirectCount returns the number of redirects that have been sent.
+func (b *Balancer) RedirectCount() uint64 { return b.moves.redirectCount }

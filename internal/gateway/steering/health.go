@@ -1,0 +1,110 @@
+package steering
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/peerdelay"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+const (
+	// A gateway is slow if its round trip exceeds slowFactor times the region's median, plus slowMargin.
+	slowFactor = 2
+	slowMargin = 10 * time.Millisecond
+	// At most one in ejectionDivisor gateways sends its clients away for being slow, so that
+	// the others can carry them.
+	ejectionDivisor = 3
+	// A slow gateway takes no clients for a hold-down, which doubles if it is slow again
+	// within maxHoldDown. Its load may have been the cause.
+	minHoldDown = 10 * time.Second
+	maxHoldDown = 5 * time.Minute
+	// cutOffDelay exceeds the time by which two gateways differ in noticing a failed group.
+	cutOffDelay = time.Second
+	// A window moves smoothedRoundTrip by 1/roundTripSmoothing of their difference.
+	roundTripSmoothing = 8
+)
+
+// health is a gateway's judgment of itself.
+type health struct {
+	smoothedRoundTrip time.Duration
+	slowWindowCount   int
+	holdDown          time.Duration
+	slowUntil         clock.Instant
+	// cutOffAt is when the gateway counts as cut off, or 0 while it reaches what the others do.
+	cutOffAt clock.Instant
+
+	isSlow, isCutOff, isStopping bool
+}
+
+// describeDegradation returns "" if the gateway takes clients.
+func (h *health) describeDegradation() string {
+	switch {
+	case h.isStopping:
+		return "it is stopping"
+	case h.isCutOff:
+		return "it is cut off from a group's leader"
+	case h.isSlow:
+		return "its machine is slow"
+	default:
+		return ""
+	}
+}
+
+// checkSlowness runs at the end of each window.
+func (b *Balancer) checkSlowness() {
+	h, own := &b.health, b.meter.RoundTrip()
+	if own > 0 {
+		h.smoothedRoundTrip = cmp.Or(h.smoothedRoundTrip, own)
+		h.smoothedRoundTrip += (own - h.smoothedRoundTrip) / roundTripSmoothing
+	}
+	roundTrips := []time.Duration{own}
+	for _, report := range b.meter.ListReports(b.now) {
+		if report.Probe.RoundTripUs > 0 {
+			roundTrips = append(roundTrips, peerdelay.FromMicroseconds(report.Probe.RoundTripUs))
+		}
+	}
+	h.recordWindow(own > slowFactor*peerdelay.FindMedian(roundTrips)+slowMargin, b.now)
+
+	// Gateways that are degraded already have precedence. If too many are, the fastest takes clients again.
+	precedingCount := b.countReports(func(name string, report *peerpb.GatewayReport) bool {
+		return report.IsDegraded && (!h.isSlow || cmp.Or(
+			cmp.Compare(report.SilentGroupCount, b.routes.SilentGroupCount),
+			cmp.Compare(report.SmoothedRoundTripUs, peerdelay.ToMicroseconds(h.smoothedRoundTrip)),
+			cmp.Compare(name, b.environment.Node().Name)) > 0)
+	})
+	h.isSlow = b.now < h.slowUntil && precedingCount < len(roundTrips)/ejectionDivisor
+}
+
+func (h *health) recordWindow(isSlow bool, now clock.Instant) {
+	if h.slowWindowCount++; !isSlow {
+		h.slowWindowCount = 0
+	}
+	if h.slowWindowCount < peerdelay.SustainedWindowCount {
+		return
+	}
+	switch {
+	case h.holdDown == 0 || now.Sub(h.slowUntil) > maxHoldDown:
+		h.holdDown = minHoldDown
+	case now > h.slowUntil:
+		h.holdDown = min(2*h.holdDown, maxHoldDown)
+	}
+	h.slowUntil = now.Add(h.holdDown)
+}
+
+// checkReachability finds a gateway that still answers its clients, but cannot serve them. A
+// group that is silent for all gateways is no reason to move. A gateway that hears no majority
+// of them cannot tell; its clients then stay unless they find one that is not degraded.
+func (b *Balancer) checkReachability() {
+	h, own := &b.health, b.routes.SilentGroupCount
+	isSuspect := own > 0 && b.meter.PeerCount() > 0 &&
+		(b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return report.SilentGroupCount < own }) > 0 ||
+			b.countReports(func(string, *peerpb.GatewayReport) bool { return true }) < (b.meter.PeerCount()+1)/2)
+	if !isSuspect {
+		h.cutOffAt = 0
+	} else if h.cutOffAt == 0 {
+		h.cutOffAt = b.now.Add(cutOffDelay)
+	}
+	h.isCutOff = isSuspect && b.now >= h.cutOffAt
+}

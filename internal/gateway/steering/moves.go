@@ -1,0 +1,71 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	// Each redirect costs a TLS handshake at both ends. These bounds per tick allow 100 per second
+	// on a client's machine, and on average 500 per second at each other gateway.
+	redirectsPerHost    = 2
+	redirectsPerGateway = 10
+	// leavingDuration is the time in which a client connects elsewhere and closes its old connection.
+	leavingDuration = 2 * time.Second
+	// A client that has stayed is redirected again after a delay that doubles maxRetryDoublings times.
+	maxRetryDoublings = 7
+)
+
+// move sends clients to address, or to any other gateway if that is empty.
+type move struct {
+	clients []*Client
+	address string
+}
+
+// moveQueue spreads redirects over time.
+type moveQueue struct {
+	pending       []move
+	redirectCount uint64
+}
+
+func (q *moveQueue) addMove(clients []*Client, address string) {
+	for _, c := range clients {
+		c.leavingUntil = clock.Never
+	}
+	q.pending = append(q.pending, move{clients, address})
+}
+
+func (q *moveQueue) cancelMoves() {
+	for _, m := range q.pending {
+		for _, c := range m.clients {
+			c.leavingUntil = 0
+		}
+	}
+	q.pending = nil
+}
+
+// sendRedirects runs once per tick.
+func (q *moveQueue) sendRedirects(now clock.Instant, gatewayCount int) {
+	budget := redirectsPerGateway * max(gatewayCount, 1)
+	for index := 0; index < len(q.pending) && budget > 0; index++ {
+		m := &q.pending[index]
+		count := min(len(m.clients), redirectsPerHost, budget)
+		for _, c := range m.clients[:count] {
+			q.sendRedirect(c, m.address, now)
+		}
+		m.clients, budget = m.clients[count:], budget-count
+	}
+	q.pending = slices.DeleteFunc(q.pending, func(m move) bool { return len(m.clients) == 0 })
+}
+
+func (q *moveQueue) sendRedirect(c *Client, address string, now clock.Instant) {
+	if c.isClosed {
+		return
+	}
+	q.redirectCount++
+	c.redirectCount++
+	c.leavingUntil, c.retryAt = now.Add(leavingDuration), now.Add(leavingDuration<<min(c.redirectCount, maxRetryDoublings))
+	c.sendRedirect(address)
+}
