@@ -37,6 +37,14 @@ func (c *Client) endUpdate() {
 	c.mutex.Unlock()
 }
 
+// endAsyncUpdate is endUpdate for a caller that has other work to do while its request is written.
+func (c *Client) endAsyncUpdate() {
+	if !c.isDispatching {
+		c.link.HandOffOutput()
+	}
+	c.endUpdate()
+}
+
 func (c *Client) finishUpdate() {
 	if !c.isDispatching { // Otherwise the dispatcher flushes after its batch.
 		c.flushOutput()

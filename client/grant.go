@@ -87,7 +87,7 @@ func (g *Grant) ReleaseAsync(done func(error)) {
 		handler = clientcore.HandlerFunc(done)
 	}
 	g.client.beginUpdate()
-	defer g.client.endUpdate()
+	defer g.client.endAsyncUpdate()
 	g.acquisition.Release("", handler)
 }
 

@@ -92,7 +92,7 @@ func (s *Session) acquireLockAsync(ctx context.Context, path string, wait bool, 
 		err = ctx.Err()
 	}
 	s.client.beginUpdate()
-	defer s.client.endUpdate()
+	defer s.client.endAsyncUpdate()
 	if err != nil {
 		s.client.core.QueueCompletion(clientcore.HandlerFunc(func(err error) { done(nil, err) }), err)
 		return

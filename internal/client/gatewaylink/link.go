@@ -104,6 +104,14 @@ func (l *Link) Flush() clock.Instant {
 	return l.connection.liveness.getNextDeadline()
 }
 
+// HandOffOutput leaves the core's output to the writer goroutine, so that the next Flush
+// costs its caller no system call.
+func (l *Link) HandOffOutput() {
+	if l.connection != nil && l.core.HasOutput() {
+		l.connection.liveness.recordSend(l.core.Now()) // startWrite writes only on an idle connection.
+	}
+}
+
 // Region returns the region of the connected gateway, or "" between connections.
 func (l *Link) Region() string {
 	if l.connection == nil {
