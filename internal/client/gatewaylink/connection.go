@@ -38,11 +38,12 @@ type connection struct {
 	// Link.mutex guards the fields below.
 	liveness    liveness
 	outputReady sync.Cond
-	// While isWriting, the writer goroutine owns stream's output and both buffers.
+	// While isWriting, the writer goroutine owns stream's output and the fields after it.
 	isWriting               bool
 	itemBuffer, frameBuffer []byte
 	// firstFrame precedes the core's first output.
 	firstFrame []byte
+	writtenAt  clock.Instant
 }
 
 // adoptConnection makes next the client's connection. The caller holds the mutex.
@@ -118,9 +119,7 @@ func (l *Link) readResponses(connection *connection) {
 func (l *Link) startWrite(connection *connection) {
 	now := l.core.Now()
 	if connection.direct != nil && connection.liveness.state == livenessIdle && !connection.isWriting {
-		if !connection.address.isLocal() && now.Sub(connection.liveness.lastSentAt) >= delayedAcknowledgementTimeout {
-			connection.direct.DelayAcknowledgements() // A release then acknowledges its grant.
-		}
+		connection.delayAcknowledgements(now)
 		frames := connection.encodeFrames(l.core.TakeOutput(connection.itemBuffer))
 		if !connection.direct.TryWriteThrough(connection.stream, frames) {
 			l.core.SendPing() // The writer sends the rest ahead of it.
@@ -141,11 +140,12 @@ func (l *Link) writeRequests(connection *connection) {
 			connection.outputReady.Wait()
 			continue
 		}
-		items := l.core.TakeOutput(connection.itemBuffer)
-		connection.liveness.recordSend(l.core.Now())
+		items, now := l.core.TakeOutput(connection.itemBuffer), l.core.Now()
+		connection.liveness.recordSend(now)
 		connection.isWriting = true
 		l.mutex.Unlock()
 
+		connection.delayAcknowledgements(now)
 		_, err := connection.stream.Write(connection.encodeFrames(items))
 
 		l.mutex.Lock()
@@ -154,6 +154,14 @@ func (l *Link) writeRequests(connection *connection) {
 			l.dropConnection(err)
 		}
 	}
+}
+
+// delayAcknowledgements precedes each write. A release then carries the acknowledgement of its grant.
+func (c *connection) delayAcknowledgements(now clock.Instant) {
+	if c.direct != nil && !c.address.isLocal() && now.Sub(c.writtenAt) >= delayedAcknowledgementTimeout {
+		c.direct.DelayAcknowledgements()
+	}
+	c.writtenAt = now
 }
 
 // encodeFrames returns frames that are valid until the next call, and keeps items

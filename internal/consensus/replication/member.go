@@ -109,6 +109,7 @@ type Member struct {
 
 type counters struct {
 	logSyncs, logEntries, logBytes, snapshots, rejoins, diskRollbacks, nameConflicts uint64
+	syncDuration                                                                     time.Duration
 }
 
 // Propose appends a copy of data to the log. It reports false if the member does not lead,

@@ -101,6 +101,7 @@ func (m *Member) describeState() string {
 // AddCounters adds the member's totals to counters.
 func (m *Member) AddCounters(counters map[string]uint64) {
 	counters["log_syncs"] = m.counters.logSyncs
+	counters["log_sync_microseconds"] = uint64(m.counters.syncDuration.Microseconds())
 	counters["log_entries"] = m.counters.logEntries
 	counters["log_bytes"] = m.counters.logBytes
 	counters["snapshots"] = m.counters.snapshots

@@ -41,6 +41,7 @@ func (m *Member) startWrite() {
 		}
 		return m.store.Append(hardState, write.Entries)
 	}, func() {
+		m.counters.syncDuration += m.environment.Now().Sub(m.writer.startedAt)
 		m.writer.startedAt, m.writer.durable = 0, last
 		if write.Snapshot != nil {
 			m.receiver.incoming = nil

@@ -47,7 +47,9 @@ type Balancer struct {
 	clients clientSet
 	// hosts is the list that this gateway reports.
 	hosts *peerpb.HostList
-	moves moveQueue
+	// excessWindowCount counts the consecutive windows with too much load.
+	excessWindowCount int
+	moves             moveQueue
 }
 
 // peer is another gateway of the region.

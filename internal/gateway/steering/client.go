@@ -9,7 +9,7 @@ import (
 )
 
 // loadWindowCount is about the number of windows over which a client's load is averaged.
-const loadWindowCount = 4
+const loadWindowCount = 2
 
 // Client is the balancer's state for one connection. The zero value is never redirected.
 type Client struct {

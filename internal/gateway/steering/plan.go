@@ -18,8 +18,9 @@ const (
 	// A host moves for balance only if its gateway has balanceHysteresis times the utilization
 	// that the new one will have.
 	balanceHysteresis = 1.15
-	// balanceGain is the fraction of its excess load that a gateway passes on in one window.
-	balanceGain = 0.3
+	// A gateway that stays above excessTolerance times its fair load passes on balanceGain of the excess.
+	excessTolerance = 1.08
+	balanceGain     = 0.7
 	// Below minBalancedLoad, in runs per second, a gateway is too idle for a move to gain anything.
 	minBalancedLoad = 500
 	// A gateway with overloadedRoundTrip is given no load for balance, so general overload moves nobody.
@@ -159,9 +160,13 @@ func (p *plan) joinHosts(hosts []*host) (remaining []*host) {
 // load is current, so outdated reports cannot make it pass on too much.
 func (p *plan) shedExcessLoad(hosts []*host) {
 	goal := max(p.self.load-balanceGain*max(p.self.load-p.self.fairLoad, 0), minBalancedLoad)
-	if p.self.load <= goal {
+	if p.excessWindowCount++; p.self.load <= max(p.self.fairLoad*excessTolerance, minBalancedLoad) {
+		p.excessWindowCount = 0
+	}
+	if p.excessWindowCount < peerdelay.SustainedWindowCount {
 		return
 	}
+	p.excessWindowCount = 0 // The next decision sees reports that include these moves.
 	for _, index := range p.environment.Random().Perm(len(hosts)) {
 		h := hosts[index]
 		if p.self.load > goal && h.load > 0 && h.load/2 < p.self.load-p.self.fairLoad && h.isMovable(p.now, minBalanceAge) {
