@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	probeInterval = 200 * time.Millisecond
+	// ProbeInterval gives enough samples to find a machine that is several times slower than the others.
+	ProbeInterval = 200 * time.Millisecond
 	// WindowDuration is the time over which samples are averaged.
-	WindowDuration = 4 * probeInterval
+	WindowDuration = 4 * ProbeInterval
 	// SustainedWindowCount consecutive windows cannot all contain one short stall.
 	SustainedWindowCount = 3
 	// SilenceTimeout is the age at which a peer's report is no longer used.
@@ -59,7 +60,7 @@ func (m *Meter[R]) SetPeers(names []string, now clock.Instant, random *rand.Rand
 	for index, name := range names {
 		if peers[index] = m.findPeer(name); peers[index] == nil {
 			// Probes at different times give independent samples.
-			peers[index] = &peer[R]{name: name, probeAt: now.Add(time.Duration(random.Int64N(int64(probeInterval))))}
+			peers[index] = &peer[R]{name: name, probeAt: now.Add(time.Duration(random.Int64N(int64(ProbeInterval))))}
 		}
 	}
 	m.peers = peers
@@ -75,15 +76,15 @@ func (m *Meter[R]) findPeer(name string) *peer[R] {
 	return nil
 }
 
-// SendProbes calls send for each peer whose probe is due.
-func (m *Meter[R]) SendProbes(now clock.Instant, send func(name string, probe *peerpb.DelayProbe)) {
+// SendProbes calls send for each peer whose probe is due, and schedules the next after interval.
+func (m *Meter[R]) SendProbes(now clock.Instant, interval time.Duration, send func(name string, probe *peerpb.DelayProbe)) {
 	for _, p := range m.peers {
 		if now >= p.probeAt {
 			send(p.name, &peerpb.DelayProbe{
 				SentAt: int64(now), SampleUs: ToMicroseconds(p.unsentSample),
 				RoundTripUs: ToMicroseconds(m.roundTrip), MinRoundTripUs: ToMicroseconds(m.minRoundTrip),
 			})
-			p.probeAt, p.unsentSample = now.Add(probeInterval), 0
+			p.probeAt, p.unsentSample = now.Add(interval), 0
 		}
 	}
 }

@@ -12,13 +12,19 @@ import (
 )
 
 const (
-	// A leader is slow if its round trip exceeds slowLeaderFactor times a follower's, plus
-	// slowLeaderMargin. Leading would slow that follower too.
-	slowLeaderFactor = 2
-	slowLeaderMargin = 4 * time.Millisecond
-	// For leaderRecordDuration, a replica that was slow only while it led gets the leadership
-	// back only from one that is half as slow again. Otherwise an overloaded group would pass it around.
-	leaderRecordDuration = 10 * time.Minute
+	// A leader is slow if its round trip exceeds 1.5 times a follower's plus a margin, because
+	// leading would slow that follower too. With busyBatchCount batches in a window, a small gain
+	// is worth the pause of a handover, and more probes resolve it.
+	idleMargin        = 10 * time.Millisecond
+	busyMargin        = 2 * time.Millisecond
+	busyBatchCount    = 400
+	busyProbeInterval = 50 * time.Millisecond
+	// Each window adds the fraction by which the leader is too slow, between -1 and 1, to a sum.
+	// At requiredEvidence it hands over: after three windows if it is very slow, later if slightly.
+	requiredEvidence = peerdelay.SustainedWindowCount - 0.75
+	// For leaderRecordDuration, a replica that was slow only while it led is judged by that
+	// round trip. Otherwise an overloaded group would pass its leadership around.
+	leaderRecordDuration = 5 * time.Minute
 	// handoverRetryDelay follows a handover that did not happen, which has paused the group too.
 	handoverRetryDelay = 10 * time.Second
 )
@@ -33,8 +39,9 @@ type placement struct {
 
 	// The counts of batches cover the current window.
 	batchCount, bulkBatchCount int
-	// slowRoundTrips has the leader's consecutive slow windows.
-	slowRoundTrips []time.Duration
+	// isBusy is set if this replica led in the last window, with mostly sparse traffic.
+	isBusy   bool
+	evidence float64
 	// leaderRoundTrip is the one that made this replica hand over at handedOverAt, or 0.
 	leaderRoundTrip time.Duration
 	handedOverAt    clock.Instant
@@ -53,7 +60,7 @@ func (p *placement) receiveReport(from string, report *peerpb.PlacementReport) {
 }
 
 func (p *placement) sendProbe(node string, probe *peerpb.DelayProbe) {
-	report := &peerpb.PlacementReport{Probe: probe, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip)}
+	report := &peerpb.PlacementReport{Probe: probe, IsBusy: p.isBusy, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip)}
 	p.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_PlacementReport{PlacementReport: report}})
 }
 
@@ -63,54 +70,63 @@ func (p *placement) tick(now clock.Instant) {
 		p.meter.SetPeers(p.member.ListOtherNodes(), now, p.environment.Random())
 	}
 	if p.meter.FinishWindow(now) {
+		p.isBusy = p.batchCount >= busyBatchCount && !p.isMostlyBulk()
 		p.expireLeaderRecord(now)
 		p.checkLeaderSpeed(now)
 		p.batchCount, p.bulkBatchCount = 0, 0
 	}
-	p.meter.SendProbes(now, p.sendProbe)
+	isBusy, interval := p.isBusy, peerdelay.ProbeInterval
+	for _, report := range p.meter.ListReports(now) {
+		isBusy = isBusy || report.IsBusy
+	}
+	if isBusy {
+		interval = busyProbeInterval
+	}
+	p.meter.SendProbes(now, interval, p.sendProbe)
 }
 
 // expireLeaderRecord also ends the record if the machine has stayed slow after the handover.
 // Leading was then not the cause, and its current round trip shows when it has recovered.
 func (p *placement) expireLeaderRecord(now clock.Instant) {
 	age := now.Sub(p.handedOverAt)
-	isStillSlow := age > 2*peerdelay.WindowDuration && !p.member.IsLeader() && p.meter.MinRoundTrip() > p.leaderRoundTrip/2
-	if isStillSlow || age > leaderRecordDuration {
+	isSecondWindow := age/peerdelay.WindowDuration == 2
+	if isSecondWindow && p.meter.RoundTrip() > p.leaderRoundTrip*3/4 || age > leaderRecordDuration {
 		p.leaderRoundTrip = 0
 	}
 }
 
+func (p *placement) isMostlyBulk() bool { return 2*p.bulkBatchCount > p.batchCount }
+
 func (p *placement) checkLeaderSpeed(now clock.Instant) {
-	var successor string
-	if p.member.IsLeader() && (p.handedOverAt == 0 || now.Sub(p.handedOverAt) >= handoverRetryDelay) {
-		successor = p.findFasterReplica(now)
-	}
-	if successor == "" {
-		p.slowRoundTrips = nil
+	if !p.member.IsLeader() || p.handedOverAt != 0 && now.Sub(p.handedOverAt) < handoverRetryDelay {
+		p.evidence = 0
 		return
 	}
-	if p.slowRoundTrips = append(p.slowRoundTrips, p.meter.RoundTrip()); len(p.slowRoundTrips) == peerdelay.SustainedWindowCount {
-		p.leaderRoundTrip, p.handedOverAt, p.slowRoundTrips = peerdelay.FindMedian(p.slowRoundTrips), now, nil
+	successor, slowness := p.findFastestFollower(now)
+	if p.evidence = max(p.evidence+min(slowness-1, 1), 0); p.evidence >= requiredEvidence {
+		p.leaderRoundTrip, p.handedOverAt, p.evidence = p.meter.RoundTrip(), now, 0
 		p.environment.Logger().Warn("the leader's machine is slow", "round_trip", p.leaderRoundTrip)
 		p.member.TransferLeadership(func(node string) bool { return node == successor })
 	}
 }
 
-// findFasterReplica returns the follower that would lead fastest, or "" if the gain would be small.
-func (p *placement) findFasterReplica(now clock.Instant) (fastest string) {
-	own, getRoundTrip := p.meter.RoundTrip(), (*peerpb.DelayProbe).GetRoundTripUs
-	if 2*p.bulkBatchCount > p.batchCount { // Bulk traffic fills the queues of any leader.
+// findFastestFollower also returns the leader's round trip as a multiple of the one that it
+// expects of that follower as leader. That is 0 if no follower could take over.
+func (p *placement) findFastestFollower(now clock.Instant) (fastest string, slowness float64) {
+	own, getRoundTrip, margin := p.meter.RoundTrip(), (*peerpb.DelayProbe).GetRoundTripUs, idleMargin
+	if p.isBusy {
+		margin = busyMargin
+	} else if p.isMostlyBulk() { // Bulk traffic fills the queues of any leader.
 		own, getRoundTrip = p.meter.MinRoundTrip(), (*peerpb.DelayProbe).GetMinRoundTripUs
 	}
-	lowestThreshold := own
 	for node, report := range p.meter.ListReports(now) {
 		roundTrip := peerdelay.FromMicroseconds(getRoundTrip(report.Probe))
-		threshold := max(slowLeaderFactor*roundTrip+slowLeaderMargin, peerdelay.FromMicroseconds(report.LeaderRoundTripUs)*3/2)
-		if roundTrip > 0 && threshold < lowestThreshold && p.member.IsCaughtUp(node) {
-			fastest, lowestThreshold = node, threshold
+		expected := max(roundTrip*3/2+margin, peerdelay.FromMicroseconds(report.LeaderRoundTripUs)*5/4)
+		if ratio := own.Seconds() / expected.Seconds(); roundTrip > 0 && ratio > slowness && p.member.IsCaughtUp(node) {
+			fastest, slowness = node, ratio
 		}
 	}
-	return fastest
+	return fastest, slowness
 }
 
 // isComparable reports whether node has caught up with this leader, and would lead about as fast.
@@ -118,7 +134,7 @@ func (p *placement) isComparable(node string, now clock.Instant) bool {
 	for name, report := range p.meter.ListReports(now) {
 		if name == node && report.Probe.RoundTripUs > 0 {
 			roundTrip := peerdelay.FromMicroseconds(max(report.Probe.RoundTripUs, report.LeaderRoundTripUs))
-			return roundTrip <= p.meter.RoundTrip()+slowLeaderMargin/2 && p.member.IsCaughtUp(node)
+			return roundTrip <= p.meter.RoundTrip()+busyMargin && p.member.IsCaughtUp(node)
 		}
 	}
 	return false

@@ -106,7 +106,7 @@ func (r *Replica) spreadLeaders(now clock.Instant) {
 	r.announceToSharedNodes()
 	var candidates []string
 	for _, member := range r.member.ListOtherNodes() {
-		if r.member.IsHistoryProven() {
+		if r.member.IsHistoryProven() && r.placement.isComparable(member, now) {
 			candidates = append(candidates, member)
 		}
 	}

@@ -8,3 +8,5 @@ type congestionSelector struct{}
 func (*congestionSelector) initializeSocket(net.Conn) {}
 
 func (*congestionSelector) updateSocket(net.Conn) (hasNewLoss bool) { return false }
+
+func shortenRetransmissionTimeout(net.Conn) {}

@@ -68,3 +68,12 @@ func (s *congestionSelector) selectControl(descriptor int, info *unix.TCPInfo) {
 	}
 	s.retransmissionCount, s.packetCount, s.isLossy = info.Total_retrans, info.Data_segs_out, isLossy
 }
+
+// shortenRetransmissionTimeout needs Linux 6.15. With the default of 200 ms, each lost
+// retransmission stalls all of a gateway's requests for that long.
+func shortenRetransmissionTimeout(socket net.Conn) {
+	const microseconds = 20_000
+	controlSocket(socket, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, microseconds)
+	})
+}

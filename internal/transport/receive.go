@@ -28,6 +28,8 @@ func (c *connection) readFrames() error {
 	sendsToOtherRegion := c.signals == diallerSignals && c.link.peer.region != t.region
 	if sendsToOtherRegion {
 		congestion.initializeSocket(c.stream.socket.Conn)
+	} else if c.link.lane == peerpb.Lane_LANE_DATA && c.link.peer.region == t.region {
+		shortenRetransmissionTimeout(c.stream.socket.Conn)
 	}
 	c.stream.afterRead = c.recordProgress
 	c.stream.frames.SetMaxSize(maxMessageSize)

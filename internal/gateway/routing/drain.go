@@ -48,13 +48,15 @@ func (r *Router) postponeClosing() {
 }
 
 func (r *Router) tickDrain() {
-	switch d := &r.drain; {
-	case d.done == nil:
-	case d.closesAt != 0:
+	d := &r.drain
+	if d.closesAt != 0 {
 		if r.postponeClosing(); r.now >= d.closesAt {
 			d.remaining = slices.DeleteFunc(listByKey(r.connections), func(c *Connection) bool { return c.getSteeringClient().IsLeaving(r.now) })
 			d.closesAt, d.countPerTick = 0, max(minDrainCountPerTick, len(d.remaining)/int(maxClosingDuration/actor.TickInterval)+1)
 		}
+	}
+	switch {
+	case d.done == nil || d.closesAt != 0:
 	case len(d.remaining) == 0:
 		d.done()
 		d.done = nil

@@ -108,7 +108,7 @@ func (b *Balancer) Tick(now clock.Instant, routes Routes) {
 	if !b.updateDegradation() && isWindowFinished {
 		b.planMoves()
 	}
-	b.meter.SendProbes(now, b.sendProbe)
+	b.meter.SendProbes(now, peerdelay.ProbeInterval, b.sendProbe)
 	b.moves.sendRedirects(now, b.meter.PeerCount())
 }
 

@@ -262,8 +262,10 @@ type PlacementReport struct {
 	Probe *DelayProbe            `protobuf:"bytes,1,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The round trip at which the sender recently gave up its leadership, or 0.
 	LeaderRoundTripUs uint32 `protobuf:"varint,2,opt,name=leader_round_trip_us,json=leaderRoundTripUs,proto3" json:"leader_round_trip_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender leads, and has enough traffic for all replicas to probe more often.
+	IsBusy        bool `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlacementReport) Reset() {
@@ -310,6 +312,13 @@ func (x *PlacementReport) GetLeaderRoundTripUs() uint32 {
 	return 0
 }
 
+func (x *PlacementReport) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
 var File_internal_protocol_peerpb_steering_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
@@ -334,10 +343,11 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"\bHostList\x12\x1f\n" +
 	"\vhost_hashes\x18\x01 \x03(\x06R\n" +
 	"hostHashes\x12+\n" +
-	"\x11connection_counts\x18\x02 \x03(\rR\x10connectionCounts\"s\n" +
+	"\x11connection_counts\x18\x02 \x03(\rR\x10connectionCounts\"\x8c\x01\n" +
 	"\x0fPlacementReport\x12/\n" +
 	"\x05probe\x18\x01 \x01(\v2\x19.meridian.peer.DelayProbeR\x05probe\x12/\n" +
-	"\x14leader_round_trip_us\x18\x02 \x01(\rR\x11leaderRoundTripUsB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x14leader_round_trip_us\x18\x02 \x01(\rR\x11leaderRoundTripUs\x12\x17\n" +
+	"\ais_busy\x18\x03 \x01(\bR\x06isBusyB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_steering_proto_rawDescOnce sync.Once

@@ -98,6 +98,7 @@ func (m *PlacementReport) CloneVT() *PlacementReport {
 	r := new(PlacementReport)
 	r.Probe = m.Probe.CloneVT()
 	r.LeaderRoundTripUs = m.LeaderRoundTripUs
+	r.IsBusy = m.IsBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -221,6 +222,9 @@ func (this *PlacementReport) EqualVT(that *PlacementReport) bool {
 		return false
 	}
 	if this.LeaderRoundTripUs != that.LeaderRoundTripUs {
+		return false
+	}
+	if this.IsBusy != that.IsBusy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -473,6 +477,16 @@ func (m *PlacementReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LeaderRoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRoundTripUs))
 		i--
@@ -581,6 +595,9 @@ func (m *PlacementReport) SizeVT() (n int) {
 	}
 	if m.LeaderRoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRoundTripUs))
+	}
+	if m.IsBusy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1198,6 +1215,26 @@ func (m *PlacementReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1832,6 +1869,26 @@ func (m *PlacementReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
