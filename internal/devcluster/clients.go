@@ -67,10 +67,11 @@ func (c *Cluster) GetClientSettings(target string) (ClientSettings, error) {
 	return settings, nil
 }
 
-// GetClientConfig returns the Go client's configuration for the gateways of target.
+// GetClientConfig returns the Go client's configuration for the gateways of target. A client
+// of a single node stays there.
 func (c *Cluster) GetClientConfig(target string) (client.Config, error) {
 	settings, err := c.GetClientSettings(target)
-	clientConfig := client.Config{Endpoints: settings.Endpoints}
+	clientConfig := client.Config{Endpoints: settings.Endpoints, OnlyListedEndpoints: len(settings.Endpoints) == 1}
 	if settings.CAFile != "" {
 		clientConfig.TLS, err = client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	}

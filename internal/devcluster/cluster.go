@@ -59,7 +59,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{options: options, paths: paths, lockFile: lockFile, network: wanproxy.NewNetwork(getOneWayDelay), ports: PortAllocator{basePort: options.BasePort}}
+	c := &Cluster{options: options, paths: paths, lockFile: lockFile, network: wanproxy.NewNetwork(options.getOneWayDelay), ports: PortAllocator{basePort: options.BasePort}}
 	err = c.prepareDirectory(ctx)
 	if err == nil {
 		err = c.startNodes(ctx, c.nodes)

@@ -23,7 +23,7 @@ func (c *Cluster) writeConfigs(ctx context.Context) error {
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
-	for _, site := range listSites(c.nodes) {
+	for _, site := range c.listSites() {
 		siteConfig, err := c.routeRemoteNodes(ctx, *cfg, site)
 		if err != nil {
 			return err
@@ -84,7 +84,7 @@ func applyDefaultTiming(timing config.Timing) config.Timing {
 func (c *Cluster) routeRemoteNodes(ctx context.Context, cfg config.Config, site string) (*config.Config, error) {
 	cfg.Nodes = slices.Clone(cfg.Nodes)
 	for _, node := range c.nodes {
-		if node.Region == site {
+		if c.getSite(node.NodeSpec) == site {
 			continue
 		}
 		if node.proxyAddresses[site] == "" {
@@ -92,7 +92,7 @@ func (c *Cluster) routeRemoteNodes(ctx context.Context, cfg config.Config, site 
 			if err != nil {
 				return nil, err
 			}
-			route := wanproxy.Route{From: site, To: node.Region, ListenAddress: address, TargetAddress: node.PeerAddress, HasDatagrams: true}
+			route := wanproxy.Route{From: site, To: c.getSite(node.NodeSpec), ListenAddress: address, TargetAddress: node.PeerAddress, HasDatagrams: true}
 			if node.proxyAddresses[site], err = c.network.AddRoute(route); err != nil {
 				return nil, err
 			}

@@ -75,7 +75,7 @@ func (c *Cluster) Heal() {
 }
 
 func (c *Cluster) setConditions(from, to string, conditions wanproxy.Conditions) {
-	conditions.Delay += getOneWayDelay(from, to)
+	conditions.Delay += c.options.getOneWayDelay(from, to)
 	c.network.Link(from, to).SetConditions(conditions)
 }
 

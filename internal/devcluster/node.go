@@ -82,7 +82,7 @@ func (c *Cluster) GetNode(name string) (NodeInfo, error) {
 func (c *Cluster) ListSites() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return listSites(c.nodes)
+	return c.listSites()
 }
 
 // ListRegions returns the regions, in configuration order.
@@ -90,11 +90,18 @@ func (c *Cluster) ListRegions() []string {
 	return slices.DeleteFunc(c.ListSites(), func(site string) bool { return site == WitnessSite })
 }
 
-func listSites(nodes []*node) []string {
+func (c *Cluster) getSite(node NodeSpec) string {
+	if c.options.SeparateSites[node.Name] != "" {
+		return node.Name
+	}
+	return node.Region
+}
+
+func (c *Cluster) listSites() []string {
 	var sites []string
-	for _, node := range nodes {
-		if !slices.Contains(sites, node.Region) {
-			sites = append(sites, node.Region)
+	for _, node := range c.nodes {
+		if site := c.getSite(node.NodeSpec); !slices.Contains(sites, site) {
+			sites = append(sites, site)
 		}
 	}
 	return sites
@@ -107,7 +114,7 @@ func (c *Cluster) resolveTargets(targets ...string) ([]*node, error) {
 	for _, target := range targets {
 		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.Name == target || n.Region == target }) {
 			return nil, fmt.Errorf("unknown node or region %q: expected one of %s, or a node such as %s",
-				target, strings.Join(listSites(c.nodes), ", "), c.nodes[0].Name)
+				target, strings.Join(c.listSites(), ", "), c.nodes[0].Name)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
@@ -138,7 +145,7 @@ func (c *Cluster) allocateNodes(ctx context.Context, specs []NodeSpec) (nodes []
 			NodeSpec:      spec,
 			State:         StateStopped,
 			DataDirectory: c.paths.diskDirectory(spec.Name),
-			ConfigPath:    c.paths.configPath(spec.Region),
+			ConfigPath:    c.paths.configPath(c.getSite(spec)),
 			LogPath:       c.paths.logPath(spec.Name),
 		}
 		addresses := []*string{&info.HTTPAddress, &info.PeerAddress}

@@ -42,6 +42,9 @@ type Options struct {
 	// for a voter in each of the replicas REGION-1 to REGION-3.
 	VotersPerRegion int
 
+	// SeparateSites maps nodes to their regions. Each forms a site with its own name, so that
+	// network faults can hit one machine.
+	SeparateSites map[string]string
 	// Timing takes its zero fields from config.DefaultTiming.
 	Timing config.Timing
 	// ConfigureProcess, if set, is called before each start of a node's server.

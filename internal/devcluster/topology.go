@@ -37,7 +37,9 @@ func GetRoundTrip(from, to string) time.Duration {
 	return time.Duration(cmp.Or(roundTripMillis[from][to], roundTripMillis[to][from], defaultRoundTripMillis)) * time.Millisecond
 }
 
-func getOneWayDelay(from, to string) time.Duration { return GetRoundTrip(from, to) / 2 }
+func (o Options) getOneWayDelay(from, to string) time.Duration {
+	return GetRoundTrip(cmp.Or(o.SeparateSites[from], from), cmp.Or(o.SeparateSites[to], to)) / 2
+}
 
 // NodeSpec gives a node's name and roles.
 type NodeSpec struct {

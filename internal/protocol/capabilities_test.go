@@ -48,6 +48,6 @@ func TestEveryOperationHasARow(t *testing.T) {
 	for operation, info := range operations {
 		_, isNamed := meridianv1.Operation_name[int32(operation)]
 		require.Equal(t, isNamed && operation > 0, isKnownOperation(meridianv1.Operation(operation)), operation)
-		require.True(t, info.fields == 0 || info.Right > RightNone, "%s needs no right", meridianv1.Operation(operation))
+		require.True(t, info.fields&^fieldHost == 0 || info.Right > RightNone, "%s needs no right", meridianv1.Operation(operation))
 	}
 }

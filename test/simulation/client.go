@@ -105,6 +105,9 @@ func (c *client) flushCore() {
 		}
 	}
 	c.recordDeadlines()
+	if address, isRedirected := c.core.TakeRedirect(); isRedirected {
+		c.followRedirect(address)
+	}
 	if c.core.HasOutput() {
 		c.sendRequests(c.core.TakeOutput(nil))
 	}
@@ -179,15 +182,18 @@ func (c *client) reconnect() {
 	if c.agent != nil && c.agent.acceptClient(c) {
 		return
 	}
-	gateway := drawItem(c.simulation.random, c.gateways...).roles[roleGateway]
-	if gateway == nil {
-		return
+	if gateway := drawItem(c.simulation.random, c.gateways...).roles[roleGateway]; gateway != nil {
+		c.connectToGateway(gateway)
 	}
+}
+
+func (c *client) connectToGateway(gateway *role) {
 	opened := &connection{gateway: gateway}
 	opened.route = gateway.router.NewConnection(routing.ConnectionOptions{
 		Identity: clientIdentity,
 		Deliver:  func(items []byte) { c.deliverResponses(opened, slices.Clone(items)) },
 	})
 	c.connection = opened
+	c.describeHost()
 	c.core.SetConnected(c.clock.read())
 }

@@ -24,6 +24,8 @@ type parameters struct {
 	witnessCount int
 	// Unless these are set, the role runs in the processes of the replicas.
 	hasSeparateVoters, hasSeparateGateways bool
+	// embeddedGatewayCount is the number of a region's replicas that have a gateway, unless those are separate.
+	embeddedGatewayCount int
 	// votersPerRegion applies to voters that run in the processes of the replicas.
 	votersPerRegion int
 	// hasSpares adds a replica and a voter that are not founding members.
@@ -58,20 +60,21 @@ type parameters struct {
 
 func drawParameters(random generator) parameters {
 	p := parameters{
-		witnessCount:        drawItem(random, 0, 1, 1, 2),
-		hasSeparateVoters:   random.drawBool(0.5),
-		hasSeparateGateways: random.drawBool(0.6),
-		hasSpares:           random.drawBool(0.25),
-		spareGroupSize:      drawItem(random, 0, 0, 0, 0, 0, 1, 3),
-		votersPerRegion:     drawItem(random, 1, 1, 3),
-		hasSharedNodes:      random.drawBool(0.25),
-		hasRelays:           random.drawBool(0.7),
-		clusterAge:          drawItem(random, 0, matureClusterAge),
-		clockMode:           clockMode(random.IntN(int(clockModeCount))),
-		lanDelay:            random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),
-		diskDelay:           random.drawLogDuration(100*time.Microsecond, 12*time.Millisecond),
-		stepCost:            random.drawLogDuration(time.Microsecond, 500*time.Microsecond),
-		encodesMessages:     random.drawBool(0.5),
+		witnessCount:         drawItem(random, 0, 1, 1, 2),
+		hasSeparateVoters:    random.drawBool(0.5),
+		hasSeparateGateways:  random.drawBool(0.6),
+		embeddedGatewayCount: 2,
+		hasSpares:            random.drawBool(0.25),
+		spareGroupSize:       drawItem(random, 0, 0, 0, 0, 0, 1, 3),
+		votersPerRegion:      drawItem(random, 1, 1, 3),
+		hasSharedNodes:       random.drawBool(0.25),
+		hasRelays:            random.drawBool(0.7),
+		clusterAge:           drawItem(random, 0, matureClusterAge),
+		clockMode:            clockMode(random.IntN(int(clockModeCount))),
+		lanDelay:             random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),
+		diskDelay:            random.drawLogDuration(100*time.Microsecond, 12*time.Millisecond),
+		stepCost:             random.drawLogDuration(time.Microsecond, 500*time.Microsecond),
+		encodesMessages:      random.drawBool(0.5),
 		tuning: replication.Tuning{
 			SnapshotInterval: drawItem(random, 1, 8<<10, 1<<20),
 			RetainedLogSize:  drawItem(random, 256, 2<<10, 1<<20),
@@ -121,7 +124,7 @@ func (p *parameters) drawProductionSettings(random generator) {
 		func() { p.tuning = replication.Tuning{} },
 		func() { // The layout of docs/deployment.md.
 			p.groupSizes, p.votersPerRegion, p.witnessCount = slices.Repeat([]int{5}, len(p.groupSizes)), 3, 2
-			p.hasSeparateVoters, p.hasRelays = false, true
+			p.hasSeparateVoters, p.hasRelays, p.embeddedGatewayCount = false, true, 5
 		},
 	}, probability) {
 		applySetting()
@@ -153,7 +156,7 @@ func (p *parameters) buildConfig() *config.Config {
 			if p.hasSharedNodes {
 				replica.AdditionalGroups = []string{formatSecondGroup(region)}
 			}
-			addConfigNode(cfg, replica, !p.hasSeparateGateways && i >= size-2)
+			addConfigNode(cfg, replica, !p.hasSeparateGateways && i >= size-p.embeddedGatewayCount)
 		}
 		if p.hasSeparateVoters {
 			addConfigNode(cfg, config.Node{Name: region + "-voter", Region: region, Voter: true}, false)

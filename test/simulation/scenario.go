@@ -64,6 +64,11 @@ var Directed = []Scenario{
 	{"repeated-elections", (*simulation).runRepeatedElections},
 	{"renewal-during-expiry", (*simulation).runRenewalDuringExpiry},
 
+	{"slow-gateway", (*simulation).runSlowGateway},
+	{"isolated-gateway", (*simulation).runIsolatedGateway},
+	{"slow-leader", (*simulation).runSlowLeader},
+	{"all-machines-slow", (*simulation).runAllMachinesSlow},
+
 	{"nearest-failover", (*simulation).runNearestFailover},
 	{"cut-off-owner", (*simulation).runCutOffOwner},
 	{"holder-of-lapsing-owner", (*simulation).runHolderOfLapsingOwner},

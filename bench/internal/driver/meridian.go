@@ -18,7 +18,7 @@ type Meridian struct {
 	// Regions holds the client configuration of each region.
 	Regions map[string]client.Config
 	// PinEndpoints gives each connection one endpoint. That spreads a few
-	// connections evenly, which the client's random choice does not, and
+	// connections evenly, from the start, and
 	// disables failover.
 	PinEndpoints bool
 	// Identities, unless empty, supplies the certificates of the connections in turn.
@@ -31,7 +31,7 @@ type Meridian struct {
 func (d Meridian) Connect(ctx context.Context, region string, index int) (Connection, error) {
 	config := d.Regions[region]
 	if d.PinEndpoints {
-		config.Endpoints = []string{config.Endpoints[index%len(config.Endpoints)]}
+		config.Endpoints, config.OnlyListedEndpoints = []string{config.Endpoints[index%len(config.Endpoints)]}, true
 	}
 	if len(d.Identities) > 0 {
 		config.TLS = d.Identities[index%len(d.Identities)]

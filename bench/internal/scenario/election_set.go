@@ -184,4 +184,3 @@ func (f *electionFleet) measureCommits(ctx context.Context, session *client.Sess
 		f.outcome.RecordValue("plain acquires meanwhile: p99, ms", percentiles.P99)
 	}
 }
-

@@ -70,6 +70,8 @@ func ListScenarios() []Scenario {
 		{Name: "mass-expiry-leader-kill", Description: "T7: the leader is killed while they expire", run: expiryVariant{killsLeader: true}.run},
 		{Name: "mass-expiry-large-holder", Description: "T7: one session with 100,000 locks dies", run: expiryVariant{hasOneHolder: true}.run},
 		{Name: "slow-link", Description: "T8: 3% loss on all of a region's links, then also 2 s spikes, then 2 s of constant delay", loadsAllRegions: true, run: runSlowLink},
+		{Name: "slow-gateway", Description: "T17: a follower and its gateway run for a quarter of the time", run: runSlowGateway},
+		{Name: "slow-leader", Description: "T17: the same for the regional leader", run: runSlowLeader},
 		{Name: "leader-kill", Description: "T9: SIGKILL of the regional leader", run: runLeaderKill},
 		{Name: "leader-freeze", Description: "T9: SIGSTOP of the regional leader", run: runLeaderFreeze},
 		{Name: "follower-kill", Description: "T9: SIGKILL of a follower, whose clients must reconnect", run: runFollowerKill},

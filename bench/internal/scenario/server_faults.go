@@ -17,7 +17,7 @@ import (
 type faultTargets struct{ maxGap, maxLatency time.Duration }
 
 var (
-	failoverTargets = faultTargets{500 * time.Millisecond, time.Second}
+	failoverTargets = faultTargets{500 * time.Millisecond, 500 * time.Millisecond}
 	handoverTargets = faultTargets{50 * time.Millisecond, 100 * time.Millisecond}
 )
 

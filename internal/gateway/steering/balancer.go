@@ -139,13 +139,13 @@ func (b *Balancer) updatePeers() {
 	b.meter.SetPeers(names, b.now, b.environment.Random())
 	b.peerConfig, b.peers = current, map[string]*peer{}
 	for _, name := range names {
-		b.peers[name] = &peer{clientAddress: GetClientAddress(current.FindNode(name))}
+		b.peers[name] = &peer{clientAddress: getClientAddress(current.FindNode(name))}
 	}
 }
 
-// GetClientAddress returns the address to which clients are redirected for node. A gateway that
+// getClientAddress returns the address to which clients are redirected for node. A gateway that
 // listens on all interfaces is reached at the host of its peer_address.
-func GetClientAddress(node *config.Node) string {
+func getClientAddress(node *config.Node) string {
 	host, port, _ := net.SplitHostPort(node.ClientAddress)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(node.PeerAddress)

@@ -57,7 +57,7 @@ func (b *Balancer) checkSlowness() {
 	h, own := &b.health, b.meter.RoundTrip()
 	if own > 0 {
 		h.smoothedRoundTrip = cmp.Or(h.smoothedRoundTrip, own)
-		h.smoothedRoundTrip += (own - h.smoothedRoundTrip) / roundTripSmoothing
+		h.smoothedRoundTrip += min(own-h.smoothedRoundTrip, h.smoothedRoundTrip) / roundTripSmoothing // One stall changes little.
 	}
 	roundTrips := []time.Duration{own}
 	for _, report := range b.meter.ListReports(b.now) {
@@ -67,12 +67,9 @@ func (b *Balancer) checkSlowness() {
 	}
 	h.recordWindow(own > slowFactor*peerdelay.FindMedian(roundTrips)+slowMargin, b.now)
 
-	// Gateways that are degraded already have precedence. If too many are, the fastest takes clients again.
+	// Gateways that are degraded already have precedence. If too many became so at once, their names decide.
 	precedingCount := b.countReports(func(name string, report *peerpb.GatewayReport) bool {
-		return report.IsDegraded && (!h.isSlow || cmp.Or(
-			cmp.Compare(report.SilentGroupCount, b.routes.SilentGroupCount),
-			cmp.Compare(report.SmoothedRoundTripUs, peerdelay.ToMicroseconds(h.smoothedRoundTrip)),
-			cmp.Compare(name, b.environment.Node().Name)) > 0)
+		return report.IsDegraded && (!h.isSlow || cmp.Or(cmp.Compare(report.SilentGroupCount, b.routes.SilentGroupCount), cmp.Compare(name, b.environment.Node().Name)) > 0)
 	})
 	h.isSlow = b.now < h.slowUntil && precedingCount < len(roundTrips)/ejectionDivisor
 }

@@ -41,9 +41,10 @@ const (
 type gateway struct {
 	name string
 	// load includes the work of the node's leaders.
-	load      float64
-	roundTrip time.Duration
-	fairLoad  float64
+	load         float64
+	roundTrip    time.Duration
+	fairLoad     float64
+	isOverloaded bool
 }
 
 func (g *gateway) getCapacity() float64 { return 1 / (g.roundTrip + baseDelay).Seconds() }
@@ -92,7 +93,8 @@ func (b *Balancer) newPlan() *plan {
 	for index, report := range reports {
 		g := &gateway{
 			name: names[index], roundTrip: peerdelay.FromMicroseconds(report.SmoothedRoundTripUs),
-			load: float64(report.Load) + float64(report.LeaderShare)*leaderLoadShare*totalLoad,
+			isOverloaded: peerdelay.FromMicroseconds(max(report.SmoothedRoundTripUs, report.Probe.GetRoundTripUs())) >= overloadedRoundTrip,
+			load:         float64(report.Load) + float64(report.LeaderShare)*leaderLoadShare*totalLoad,
 		}
 		gateways, totalWork, totalCapacity = append(gateways, g), totalWork+g.load, totalCapacity+g.getCapacity()
 	}
@@ -147,7 +149,7 @@ func (p *plan) joinHosts(hosts []*host) (remaining []*host) {
 	}
 	return slices.DeleteFunc(hosts, func(h *host) bool {
 		largest := largestParts[h.clients[0].hostHash]
-		shouldMove := largest.gateway != p.self && largest.gateway.roundTrip < overloadedRoundTrip && h.isMovable(p.now, minJoinAge) &&
+		shouldMove := largest.gateway != p.self && !largest.gateway.isOverloaded && h.isMovable(p.now, minJoinAge) &&
 			largest.connectionCount+len(h.clients) <= maxHostConnections
 		if shouldMove {
 			p.moveHost(h, largest.gateway)
@@ -183,7 +185,7 @@ func (p *plan) drawTarget(h *host) (chosen *gateway) {
 	var totalDeficit float64
 	for _, target := range p.targets {
 		deficit := target.fairLoad - target.load
-		if deficit > 0 && target.roundTrip < overloadedRoundTrip && balanceHysteresis*target.getUtilization(h.load) < p.self.getUtilization(0) {
+		if deficit > 0 && !target.isOverloaded && balanceHysteresis*target.getUtilization(h.load) < p.self.getUtilization(0) {
 			if totalDeficit += deficit; p.environment.Random().Float64()*totalDeficit < deficit {
 				chosen = target
 			}

@@ -1,0 +1,156 @@
+package steering
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/config"
+)
+
+func newBalancedRegion(t *testing.T, gatewayCount int) *region {
+	r := newRegion(gatewayCount)
+	r.addHosts(slices.Repeat([]int{20}, gatewayCount)...)
+	require.Zero(t, r.runFor(10*time.Second))
+	return r
+}
+
+func TestAddedGatewayGetsWholeHostsAndMovesThenStop(t *testing.T) {
+	r := newRegion(5)
+	r.addHosts(35, 25, 25, 15, 0)
+	require.Less(t, r.runFor(30*time.Second), 35*instancesPerHost)
+	total := 0
+	for _, count := range r.countHosts() {
+		require.InDelta(t, 20, count, 4)
+		total += count
+	}
+	require.Equal(t, 100, total, "no host is divided")
+	require.Zero(t, r.runFor(time.Minute))
+}
+
+func TestLoadFollowsCapacityAndLeadership(t *testing.T) {
+	r := newBalancedRegion(t, 10)
+	r.gateways[0].delay, r.gateways[1].routes.LeaderShare = 5*time.Millisecond, 1
+	r.runFor(40 * time.Second)
+	require.InDelta(t, 12, r.countHosts()[0], 2)
+	require.Less(t, r.countHosts()[1], 7)
+}
+
+func TestSlowGatewayLosesItsClientsAndReturnsAfterAGrowingHoldDown(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	slow := r.gateways[0]
+	for _, holdDown := range []time.Duration{minHoldDown, 2 * minHoldDown} {
+		slow.delay = 40 * time.Millisecond
+		r.runFor(4 * time.Second)
+		require.Zero(t, r.countHosts()[0])
+		slow.delay = time.Millisecond
+		r.runFor(holdDown)
+		require.True(t, slow.balancer.IsDegraded())
+		r.runFor(time.Minute)
+		require.InDelta(t, 20, r.countHosts()[0], 4)
+	}
+}
+
+func TestOneStallEjectsNoGateway(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	r.gateways[0].delay = 200 * time.Millisecond
+	r.runFor(400 * time.Millisecond)
+	r.gateways[0].delay = time.Millisecond
+	require.Zero(t, r.runFor(20*time.Second))
+}
+
+func TestAtMostAThirdOfTheGatewaysIsEjected(t *testing.T) {
+	r := newBalancedRegion(t, 9)
+	for _, g := range r.gateways[:4] {
+		g.delay = 80 * time.Millisecond
+	}
+	r.runFor(6 * time.Second)
+	for range 20 {
+		r.runFor(time.Second)
+		require.Len(t, slices.DeleteFunc(slices.Clone(r.gateways), func(g *testGateway) bool { return !g.balancer.IsDegraded() }), 3)
+	}
+}
+
+func TestGeneralOverloadMovesNobody(t *testing.T) {
+	r := newBalancedRegion(t, 10)
+	for index, g := range r.gateways {
+		g.delay, g.jitter = time.Duration(30+5*index)*time.Millisecond, 60*time.Millisecond
+	}
+	require.Zero(t, r.runFor(time.Minute))
+}
+
+func TestGatewayThatAloneMissesALeaderLosesItsClients(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		r := newBalancedRegion(t, 3)
+		r.gateways[0].routes.SilentGroupCount, r.gateways[0].isIsolated = 1, isIsolated
+		r.runFor(3 * time.Second)
+		require.Zero(t, r.countHosts()[0])
+	}
+}
+
+func TestGroupThatIsSilentForAllMovesNobody(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	for _, g := range r.gateways {
+		g.routes.SilentGroupCount = 1
+		require.Zero(t, r.runFor(250*time.Millisecond))
+	}
+	require.Zero(t, r.runFor(10*time.Second))
+}
+
+func TestDividedHostJoinsItsLargerPart(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	r.connectInstance(r.instances[0], r.gateways[2])
+	require.Equal(t, 1, r.runFor(10*time.Second))
+	require.Equal(t, []int{20, 20, 20}, r.countHosts())
+}
+
+func TestLargeHostIsSpread(t *testing.T) {
+	r := newRegion(3)
+	for range 600 {
+		r.instances = append(r.instances, &instance{hostID: "large"})
+		r.connectInstance(r.instances[len(r.instances)-1], r.gateways[0])
+	}
+	r.runFor(40 * time.Second)
+	for _, g := range r.gateways {
+		require.InEpsilon(t, 10_000, g.balancer.GetStatus().Load, 0.2)
+	}
+	require.Zero(t, r.runFor(20*time.Second))
+}
+
+func TestProxiedClientGetsNoAddress(t *testing.T) {
+	r := newRegion(3)
+	r.addHosts(40, 10, 10)
+	proxied := r.instances[0]
+	proxied.isProxied = true
+	r.connectInstance(proxied, r.gateways[0])
+	r.runFor(30 * time.Second)
+	r.gateways[0].balancer.StartDrain()
+	r.runFor(time.Second)
+	require.Equal(t, []string{""}, proxied.addresses)
+}
+
+func TestClientThatCannotReachTheAddressSearchesItsEndpoints(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	r.instances[0].isStuck, r.gateways[0].routes.SilentGroupCount = true, 1
+	r.runFor(5 * time.Second)
+	require.Len(t, r.instances[0].addresses, 2)
+	require.Zero(t, r.countHosts()[0])
+}
+
+func TestRedirectsBackOffWhileNoGatewayIsBetter(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	for _, g := range r.gateways {
+		g.routes.SilentGroupCount, g.isIsolated = 1, true
+	}
+	r.runFor(3 * time.Second)
+	require.Zero(t, r.runFor(time.Minute))
+	require.Less(t, len(r.instances[0].addresses), 12)
+}
+
+func TestClientAddress(t *testing.T) {
+	for listenAddress, expected := range map[string]string{":2": "peer:2", "0.0.0.0:2": "peer:2", "[::]:2": "peer:2", "[::1]:2": "[::1]:2", "front:2": "front:2"} {
+		require.Equal(t, expected, getClientAddress(&config.Node{PeerAddress: "peer:1", ClientAddress: listenAddress}))
+	}
+}
