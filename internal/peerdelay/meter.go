@@ -144,6 +144,16 @@ func (m *Meter[R]) ListReports(now clock.Instant) iter.Seq2[string, R] {
 	}
 }
 
+// ListSilentPeers returns the peers that ListReports omits.
+func (m *Meter[R]) ListSilentPeers(now clock.Instant) (names []string) {
+	for _, p := range m.peers {
+		if now >= p.expiresAt {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
 // FindMedian sorts values and returns their lower median, or 0 if there are none.
 func FindMedian(values []time.Duration) time.Duration {
 	if len(values) == 0 {
