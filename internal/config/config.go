@@ -4,6 +4,7 @@ package config
 
 import (
 	"cmp"
+	"net"
 	"slices"
 	"time"
 
@@ -94,6 +95,16 @@ type Node struct {
 	// HTTPAddress is the optional listener for gRPC, HTTP/JSON and monitoring.
 	HTTPAddress   string `toml:"http_address,omitempty"`
 	DataDirectory string `toml:"data_directory,omitempty"`
+}
+
+// GetRedirectAddress returns where other gateways send clients for this one. A gateway that
+// listens on all interfaces is reached at the host of its PeerAddress.
+func (n *Node) GetRedirectAddress() string {
+	host, port, _ := net.SplitHostPort(n.ClientAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(n.PeerAddress)
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // IsGateway reports whether the node accepts clients.

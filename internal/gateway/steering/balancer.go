@@ -12,7 +12,6 @@
 package steering
 
 import (
-	"net"
 	"sync/atomic"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -139,18 +138,8 @@ func (b *Balancer) updatePeers() {
 	b.meter.SetPeers(names, b.now, b.environment.Random())
 	b.peerConfig, b.peers = current, map[string]*peer{}
 	for _, name := range names {
-		b.peers[name] = &peer{clientAddress: getClientAddress(current.FindNode(name))}
+		b.peers[name] = &peer{clientAddress: current.FindNode(name).GetRedirectAddress()}
 	}
-}
-
-// getClientAddress returns the address to which clients are redirected for node. A gateway that
-// listens on all interfaces is reached at the host of its peer_address.
-func getClientAddress(node *config.Node) string {
-	host, port, _ := net.SplitHostPort(node.ClientAddress)
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(node.PeerAddress)
-	}
-	return net.JoinHostPort(host, port)
 }
 
 func (b *Balancer) buildReport() *peerpb.GatewayReport {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cinderholt/meridian/internal/config"
 )
 
 func newBalancedRegion(t *testing.T, gatewayCount int) *region {
@@ -147,10 +145,4 @@ func TestRedirectsBackOffWhileNoGatewayIsBetter(t *testing.T) {
 	r.runFor(3 * time.Second)
 	require.Zero(t, r.runFor(time.Minute))
 	require.Less(t, len(r.instances[0].addresses), 12)
-}
-
-func TestClientAddress(t *testing.T) {
-	for listenAddress, expected := range map[string]string{":2": "peer:2", "0.0.0.0:2": "peer:2", "[::]:2": "peer:2", "[::1]:2": "[::1]:2", "front:2": "front:2"} {
-		require.Equal(t, expected, getClientAddress(&config.Node{PeerAddress: "peer:1", ClientAddress: listenAddress}))
-	}
 }

@@ -14,8 +14,8 @@ const (
 	redirectsPerGateway = 10
 	// leavingDuration is the time in which a client connects elsewhere and closes its old connection.
 	leavingDuration = 2 * time.Second
-	// repeatedSearchInterval applies once searches keep failing. Each costs a handshake at every gateway.
-	repeatedSearchInterval = 8 * time.Second
+	// repeatedRedirectInterval applies once redirects keep failing. Each can cost a handshake at every gateway.
+	repeatedRedirectInterval = 8 * time.Second
 	// A client that has stayed is moved for balance again after a delay that doubles maxRetryDoublings times.
 	maxRetryDoublings = 7
 )
@@ -69,8 +69,8 @@ func (q *moveQueue) sendRedirect(c *Client, address string, now clock.Instant) {
 	q.redirectCount++
 	c.redirectCount++
 	c.leavingUntil, c.retryAt = now.Add(leavingDuration), now.Add(leavingDuration<<min(c.redirectCount, maxRetryDoublings))
-	if address == "" && c.redirectCount > 2 {
-		c.leavingUntil = now.Add(repeatedSearchInterval)
+	if c.redirectCount > 2 {
+		c.leavingUntil = now.Add(repeatedRedirectInterval)
 	}
 	c.sendRedirect(address)
 }

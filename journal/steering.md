@@ -1,0 +1,87 @@
+# Host affinity, steering and leader placement
+
+## Problem
+
+With about 40 instances on each of 195 one-core machines, ten gateways and three replicas, the acquire p99 at 180,000 operations/s was
+250 to 510 ms. Each client chose a random gateway, so every gateway exchanged packets with every machine. A gateway or leader that was slow but
+still answered kept its work, and a gateway that had lost only its peer connections kept its clients until their locks expired.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| Gateways publish weights, and each client hashes with them | Not built. Four client libraries would each hold the policy, and 195 hosts are too few for hashing to be even |
+| Each client measures its own latency and leaves | Not built. A sparse client has too few samples, and a host's 40 clients would part |
+| The regional leader assigns hosts | Not built. A gateway that is cut off from the leader is the case that matters most, and a region can have several groups |
+| **Each gateway redirects its own clients** | Kept. A client only hashes its first choice and follows an event. All policy is in one deterministic package |
+
+Gateways exchange their lists of hosts, so a new process on a host that has moved joins the others. A table of past moves at the first-choice
+gateway would have needed expiry and chains, and would not join a host that a failover has divided.
+
+A client sends the remote address of its socket. If that is not the gateway's own, a proxy is between them, and the gateway names no address. Without
+that rule, steering would lead clients around a load balancer, and around the proxies of the conformance tests.
+
+## The signal
+
+The latency of batches has many samples, but depends on the leader and vanishes with the last client, so an emptied gateway could never
+show that it has recovered. Probes between the gateways work at any load, and the same code serves the replicas.
+
+- **A machine cannot time its own shortage of CPU**, because it sends probes only while it runs. Its figure is therefore what its peers measure to it.
+- Echoing a probe in the next one, with the holding time subtracted, would halve the messages. With clock rates 10% apart the error would be 20 ms. Probes are answered at once.
+- Solving `round trip = delay(i) + delay(j)` exactly is possible for three or more machines, but needs windows that coincide. The median over the peers needs nothing, and for a leader it is the time to a majority.
+
+## Measurements
+
+One set of 208 virtual machines, 12 s per run, four identities, every answer checked, no error or lost session. The hosts withheld between
+0 and 2 cores from a server, and that changed within a minute.
+
+| Build | p50, ms | p99, ms | New connections after the setup |
+|---|---|---|---|
+| `578a659` | 81 | 514 | 0 |
+| `578a659` through agents | 30 | 70 | |
+| Affinity, steering and placement, first version | 25, 21, 40 | 114, 61, 95 | 10,063; 9,057; 8,105 |
+| The same through agents | 13 | 38 | |
+| A gateway acts only on an excess that has lasted three windows | 18 | 71 | 2,919 |
+| The same for 68 s, with a leader that was well placed from the start | 18 | 45 | 5,234 |
+
+**The first version oscillated.** A moved host leaves its sender's load at once, and reaches the receiver's report about two windows later. Meanwhile all
+senders kept choosing that receiver. Loads were also averaged over four windows, except for new connections, so at the start of a run each receiver looked
+overloaded. Now a gateway waits three windows between moves, and averages over two.
+
+**The leader's machine decides the median.** In one run the leader started on a host that withheld 0.3 to 0.6 cores. Batches took 16 to 18 ms
+there, and 10 to 13 ms after the handover, and the p99 of each second fell to between 35 and 41 ms. The first rule, twice a follower's round trip plus 4 ms in three
+consecutive windows of eight samples, needed 8 s for a leader with a quarter of its CPU, and over a minute for that host. The rule now sums the evidence
+instead of requiring consecutive windows, and a busy group probes four times as often with a margin of 2 ms.
+
+The model region of the unit tests found three more faults: one stall of 200 ms halved a gateway's capacity for ten seconds; four gateways that became
+slow together each saw themselves as the slowest, and all stayed ejected; and the guard against general overload lagged by its own average. The test on real processes
+found that an isolated gateway named no address, so a client that listed only that gateway stayed.
+
+## Variants that gained nothing
+
+All servers switched together every 2 s within the run of 68 s. Figures are medians over each variant's eight seconds; the reference's p99 ranged from 31 to 55 ms.
+Commit EXPERIMENT has the switches.
+
+| Variant | p50, ms | p99, ms | Gateway packets/s, in and out | Gateway process, cores |
+|---|---|---|---|---|
+| Reference | 18.4 | 43 | 24,400; 21,100 | 0.60 |
+| The gateway leaves one byte in each socket | 18.4 | 39 | 24,500; 18,200 | 0.63 |
+| CUBIC instead of BBR | 19.4 | 41 | 24,400; 21,300 | 0.61 |
+| Up to 5 ms between gateway batches | 18.9 | 41 | 24,400; 21,100 | 0.60 |
+| Up to 3 ms between log entries | 18.4 | 42 | 24,400; 21,200 | 0.60 |
+| Gateways with `GOMAXPROCS=1` | 18.9 | 43 | 24,200; 21,000 | 0.46 |
+| All servers with `GOMAXPROCS=2` | 18.9 | 42 | 24,500; 21,200 | 0.54 |
+| The byte, CUBIC, 5 ms and one processor | 17.9 | 40 | 24,200; 17,900 | 0.48 |
+
+Linux acknowledges at once when a read empties a socket that has two unacknowledged segments. Reading with `MSG_PEEK` and discarding all but one byte
+prevents that, and removes nearly all of a gateway's bare acknowledgements. That is about 40% of what datagrams could save, and it did not move the latency
+beyond the noise, at the price of two more system calls per read.
+
+The gateway's process used 0.6 cores of its machine's 2.3. The tunnel's two processes used 0.75 and 0.63, and the round trip between gateways was 7 to 11 ms
+against 3 ms when idle. An acquire passes a gateway's tunnel four times, so that is about half of its median.
+
+## Asynchronous calls
+
+Writing on the caller's goroutine saves a wake-up for a blocking call, whose caller would wait anyway. An asynchronous caller has other work, and with
+thousands of clients it waited for each socket in turn. Those methods now leave the write to the connection's writer. Delayed acknowledgements
+had been requested only on the inline path, and are now requested before every write.
