@@ -1,7 +1,6 @@
 package flowcontrol
 
 import (
-	"github.com/cinderholt/meridian/internal/platform/experiment"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -38,9 +37,6 @@ type Pacing struct {
 // GetGatewayPacing returns the pacing of requests from one of gatewayCount gateways
 // to a leader in their region.
 func GetGatewayPacing(gatewayCount int) Pacing {
-	if experiment.PacesGateway.Load() {
-		return Pacing{19, 3, 5 * time.Millisecond}
-	}
 	return Pacing{
 		UnpacedItems: max(regionUnpacedRequests/gatewayCount, minPipelineDepth),
 		Depth:        min(max(regionPipelineDepth/gatewayCount, minPipelineDepth), maxPipelineDepth),
@@ -50,9 +46,6 @@ func GetGatewayPacing(gatewayCount int) Pacing {
 
 // GetLeaderPacing returns the pacing of a leader's commands into log entries.
 func GetLeaderPacing() Pacing {
-	if experiment.PacesLeader.Load() {
-		return Pacing{2, 2, 3 * time.Millisecond}
-	}
 	return Pacing{UnpacedItems: leaderUnpacedCommands, Depth: maxPipelineDepth, MaxInterval: maxEntryInterval}
 }
 

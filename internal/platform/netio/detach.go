@@ -2,7 +2,6 @@ package netio
 
 import (
 	"errors"
-	"github.com/cinderholt/meridian/internal/platform/experiment"
 	"io"
 	"net"
 	"os"
@@ -20,7 +19,6 @@ type DetachedSocket struct {
 	descriptor int
 	// unread is part of the buffer that was passed to Receive.
 	unread []byte
-	held   int
 	// mutex keeps Close from releasing the descriptor while it is in use.
 	mutex  sync.Mutex
 	isOpen bool
@@ -51,9 +49,6 @@ func (s *DetachedSocket) Descriptor() int { return s.descriptor }
 // Receive fills buffer with one system call. Unless it fails, the caller must Read
 // until ErrWouldBlock before it uses buffer again.
 func (s *DetachedSocket) Receive(buffer []byte) error {
-	if s.held > 0 || experiment.HoldsByte.Load() {
-		return s.receiveHolding(buffer)
-	}
 	count, err := receiveBytes(uintptr(s.descriptor), buffer)
 	switch {
 	case err == nil && count == 0:
