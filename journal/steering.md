@@ -60,7 +60,7 @@ found that an isolated gateway named no address, so a client that listed only th
 ## Variants that gained nothing
 
 All servers switched together every 2 s within the run of 68 s. Figures are medians over each variant's eight seconds; the reference's p99 ranged from 31 to 55 ms.
-Commit EXPERIMENT has the switches.
+The commit "Add switches that alternate packet and scheduling variants by the wall clock" has the code.
 
 | Variant | p50, ms | p99, ms | Gateway packets/s, in and out | Gateway process, cores |
 |---|---|---|---|---|

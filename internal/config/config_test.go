@@ -155,6 +155,6 @@ func FuzzParse(f *testing.F) {
 
 func TestRedirectAddress(t *testing.T) {
 	for listenAddress, expected := range map[string]string{":2": "peer:2", "0.0.0.0:2": "peer:2", "[::]:2": "peer:2", "[::1]:2": "[::1]:2", "front:2": "front:2"} {
-		require.Equal(t, expected, (&Node{PeerAddress: "peer:1", ClientAddress: listenAddress}).GetRedirectAddress())
+		require.Equal(t, expected, (&config.Node{PeerAddress: "peer:1", ClientAddress: listenAddress}).GetRedirectAddress())
 	}
 }
