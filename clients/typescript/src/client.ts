@@ -3,6 +3,7 @@ import type { CallOptions } from "./call.js";
 import { Channel } from "./channel.js";
 import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { parseEndpoint, readConfigFromEnvironment } from "./config.js";
+import { Elector, type ElectorOptions } from "./elector.js";
 import { MeridianError } from "./errors.js";
 import { Query, type Reply } from "./query.js";
 import { Renewer } from "./renewer.js";
@@ -20,6 +21,7 @@ export class Client {
   readonly #watchMonitor: WatchMonitor;
   readonly #activeSessions = new Set<Session>();
   readonly #activeQueries = new Set<Query>();
+  readonly #electors = new Set<Elector>();
   readonly #lifetime = new AbortController();
 
   private constructor(private readonly channel: Channel) {
@@ -38,12 +40,18 @@ export class Client {
 
   /** Returns a session, which sends nothing until its first acquisition. */
   createSession(options: SessionOptions = {}): Session {
-    const closed = this.#lifetime.signal;
-    closed.throwIfAborted();
-    return new Session(
-      { channel: this.channel, renewer: this.#renewer, activeSessions: this.#activeSessions, closed },
-      options,
-    );
+    return this.#createSession(options, this.#activeSessions);
+  }
+
+  /** Joins an election set, and leads the elections that the service gives this instance until Elector.close. */
+  startElector(options: ElectorOptions): Elector {
+    const session = this.#createSession({ ttlMs: options.ttlMs, label: options.label }, new Set());
+    const getRegion = async () =>
+      (await this.#runRead({ operation: Operation.PING }, { waitForAvailability: true })).response.message;
+    const onEnd = () => void this.#electors.delete(elector);
+    const elector: Elector = new Elector({ channel: this.channel, getRegion, onEnd }, session, { ...options });
+    this.#electors.add(elector);
+    return elector;
   }
 
   /** Returns the state of the lock or election at path. The read is linearizable. */
@@ -112,13 +120,18 @@ export class Client {
     const cause = new MeridianError("CLOSED", "the client is closed");
     this.#lifetime.abort(cause);
     for (const query of [...this.#activeQueries, ...this.#watchMonitor.watches]) query.fail(cause);
+    // An elector closes its own session, once its work has stopped.
+    const closures = [
+      ...[...this.#activeSessions].map((session) => session.close()),
+      ...[...this.#electors].map((elector) => Elector.abort(elector, cause)),
+    ];
     let timer: NodeJS.Timeout | undefined;
     const timeout = new Promise((_, reject) => {
       const error = new MeridianError("UNAVAILABLE", `the close was not acknowledged within ${CLOSE_TIMEOUT_MS} ms`);
       timer = setTimeout(reject, CLOSE_TIMEOUT_MS, error);
     });
     try {
-      await Promise.race([timeout, waitForAll([...this.#activeSessions].map((session) => session.close()))]);
+      await Promise.race([timeout, waitForAll(closures)]);
     } finally {
       clearTimeout(timer);
       for (const attachment of this.#renewer.attachments.values()) attachment.end(cause);
@@ -129,6 +142,12 @@ export class Client {
   #createWatch(buildRequest: (cursor: string) => RequestFields, options: CallOptions): Watch {
     this.#lifetime.signal.throwIfAborted();
     return new Watch(this.#watchMonitor, buildRequest, options);
+  }
+
+  #createSession(options: SessionOptions, activeSessions: Set<Session>): Session {
+    const closed = this.#lifetime.signal;
+    closed.throwIfAborted();
+    return new Session({ channel: this.channel, renewer: this.#renewer, activeSessions, closed }, options);
   }
 
   async #runRead(request: RequestFields, options: CallOptions): Promise<Reply> {

@@ -12,7 +12,8 @@ const STATUS_CODES = [
 ] as const;
 
 /** The class of an error. UNKNOWN is a status from a later protocol revision. */
-export type ErrorCode = (typeof STATUS_CODES)[number] | "LOCK_LOST" | "CLOSED" | "UNKNOWN";
+export type ErrorCode =
+  (typeof STATUS_CODES)[number] | "LOCK_LOST" | "CLOSED" | "HANDOVER" | "SHUTDOWN_TIMEOUT" | "UNKNOWN";
 
 /** Every failure other than an abort, which rejects with the signal's reason. */
 export class MeridianError extends Error {

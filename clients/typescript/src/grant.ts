@@ -30,6 +30,20 @@ export class Grant {
     attachment.dependents.add(this.#dependent);
   }
 
+  /** Ends grant with LOCK_LOST. Its session holds the lock until the returned function releases it. */
+  static revoke(grant: Grant): (successor: string) => Promise<void> {
+    const { attachment, token, names } = grant;
+    // Without a dependent, the attachment could end as idle, and the lock would wait for its expiry.
+    const heldLock: Dependent = { handleAttachmentEnd: () => undefined };
+    attachment.dependents.add(heldLock);
+    grant.#end(new MeridianError("LOCK_LOST", "an operator has revoked the grant"));
+    return async (successor) => {
+      attachment.dependents.delete(heldLock);
+      if (!attachment.endCause)
+        await runCleanup(attachment, { operation: Operation.RELEASE, token, successor, ...names });
+    };
+  }
+
   /** Aborts with LOCK_LOST just before the deadline, NOT_HELD before a release is sent, or CLOSED before a close is. */
   get signal(): AbortSignal {
     this.#checkValidity();

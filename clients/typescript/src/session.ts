@@ -33,6 +33,7 @@ export class Session {
   readonly #attachmentsByNamespace = new Map<string, Attachment>();
   #closeCause: MeridianError | undefined;
   #closure: Promise<unknown> | undefined;
+  #isRenewing = true;
 
   /** Use Client.createSession. activeSessions holds the session while it has attachments. */
   constructor(
@@ -41,6 +42,16 @@ export class Session {
   ) {
     checkRange("ttlMs", ttlMs, MIN_TTL_MS, MAX_TTL_MS);
     this.#options = { ttlMs, label: checkLabel(label), releaseOnExit };
+  }
+
+  /** Returns 0 if session has no attachment to namespace. */
+  static getAttachmentId(session: Session, namespace: string): bigint {
+    return session.#attachmentsByNamespace.get(namespace)?.id ?? 0n;
+  }
+
+  /** Leaves session to expire. */
+  static stopRenewals(session: Session): void {
+    session.#isRenewing = false;
   }
 
   /** Waits in the FIFO queue of "namespace/name". An array takes up to 32 locks of one namespace, all or none. */
@@ -104,7 +115,7 @@ export class Session {
       ...this.#options,
       namespace,
       onRenewalDue: () => {
-        if (!this.#closeCause) renewer.enqueueRenewal(attachment);
+        if (!this.#closeCause && this.#isRenewing) renewer.enqueueRenewal(attachment);
       },
       onEnd: () => {
         renewer.attachments.delete(attachment.id);

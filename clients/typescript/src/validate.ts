@@ -8,6 +8,8 @@ const MAX_NAME_SIZE = 512;
 const MAX_LABEL_SIZE = 128;
 const MAX_VALUE_SIZE = 4096;
 const MAX_LOCKS_PER_ACQUISITION = 32;
+const MAX_ELECTIONS = 16_384;
+const MAX_ELECTION_LIST_SIZE = 768 * 1024;
 
 /** The request fields that name one or more locks. */
 export interface LockNames {
@@ -77,4 +79,19 @@ export function parsePaths(paths: string | readonly string[]): LockNames {
     );
   }
   return { ...first, additionalNames: others.map((other) => other.name) };
+}
+
+/** Returns the distinct elections in byte order. A list that the gateway rejected would end its elector. */
+export function sortElections(setName: string, elections: readonly string[]): string[] {
+  const encoded = [...new Set(elections)].map((election) => {
+    checkText("election", election, MAX_NAME_SIZE - Buffer.byteLength(setName) - 1);
+    if (/^$|\p{Control}/u.test(election)) {
+      const detail = `election ${JSON.stringify(election)} must not be empty or contain control characters`;
+      throw new MeridianError("INVALID_ARGUMENT", detail);
+    }
+    return Buffer.from(election);
+  });
+  checkRange("election count", encoded.length, 0, MAX_ELECTIONS);
+  checkRange("size of the elections in bytes", Buffer.concat(encoded).length, 0, MAX_ELECTION_LIST_SIZE);
+  return encoded.sort((a, b) => a.compare(b)).map(String);
 }

@@ -1,14 +1,16 @@
 // Executes the commands of test/conformance/command, one JSON object per line of standard input.
 
-import { once } from "node:events";
+import { EventEmitter, on, once } from "node:events";
 import { createInterface } from "node:readline";
 import {
   Client,
+  type Elector,
   type Grant,
   type LockState,
   MeridianError,
   readConfigFromEnvironment,
   type Session,
+  type Term,
 } from "../src/index.js";
 
 interface Command {
@@ -21,12 +23,19 @@ interface Command {
   durationMs: number;
 }
 
+type StartedTerm = Term & { finish(): void };
+
 const lookupHost = () => Promise.resolve(process.env.CONFORMANCE_HOST_ADDRESSES?.split(",") ?? []);
 const client = await Client.connect({ ...readConfigFromEnvironment(), lookupHost }, { waitForAvailability: true });
 const controllers = new Map<number, AbortController>();
 /** What each command created, by command ID. */
 const objects = new Map<number, unknown>();
 
+/** The terms that readTerm has returned, by command ID. */
+const terms = new Map<number, StartedTerm>();
+
+const getElector = ({ target }: Command) =>
+  objects.get(target) as { elector: Elector; startedTerms: AsyncIterator<[StartedTerm], never> };
 const getSession = ({ target }: Command) => objects.get(target) as Session;
 const getGrant = ({ target }: Command) => objects.get(target) as Grant;
 const getWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watch"]>;
@@ -58,7 +67,7 @@ const operations = {
   proclaim: (command: Command) => getGrant(command).proclaim(command.text),
   getRemaining: (command: Command) => ({ durationMs: Math.ceil(getGrant(command).getRemainingMs()) }),
   waitForEnd: async (command: Command) => {
-    const { signal } = getGrant(command);
+    const { signal } = terms.get(command.target) ?? getGrant(command);
     if (!signal.aborted) await once(signal, "abort");
     signal.throwIfAborted();
   },
@@ -75,6 +84,22 @@ const operations = {
     const states = locks.map(({ name, token }) => `${name}=${token}`);
     return { text: [restart && "restart", ...states, complete && "complete"].filter(Boolean).join(), stale };
   },
+  startElector: ({ id, paths: [set, ...elections], text, durationMs }: Command) => {
+    const events = new EventEmitter();
+    const lead = (term: Term) => new Promise<void>((finish) => events.emit("term", { ...term, finish }));
+    const options = { set, elections, label: text, ttlMs: durationMs, shutdownTimeoutMs: durationMs, lead };
+    const elector = client.startElector(options);
+    elector.ended.catch(() => undefined); // closeElector reports it.
+    objects.set(id, { elector, startedTerms: on(events, "term") });
+  },
+  setElections: (command: Command) => getElector(command).elector.setElections(command.paths),
+  closeElector: (command: Command) => getElector(command).elector.close(),
+  readTerm: async (command: Command) => {
+    const [term] = (await getElector(command).startedTerms.next()).value;
+    terms.set(command.id, term);
+    return { ...storeGrant(command, term.grant), text: term.election };
+  },
+  finishTerm: ({ target }: Command) => terms.get(target)?.finish(),
 };
 
 async function executeCommand(command: Command): Promise<void> {

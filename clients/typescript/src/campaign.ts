@@ -1,0 +1,97 @@
+import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
+import { MeridianError } from "./errors.js";
+import { Grant } from "./grant.js";
+
+const REVOCATION_CHECK_INTERVAL_MS = 50;
+
+/** One period of leadership of one election. */
+export interface Term {
+  election: string;
+  grant: Grant;
+  /** Aborts when the work must stop. If the reason's code is HANDOVER or CLOSED, grant stays valid until it has. */
+  signal: AbortSignal;
+}
+
+/** Does the work of a term, and settles only once that has stopped. Settling before the signal aborts is a failure. */
+export type Lead = (term: Term) => Promise<void>;
+
+/**
+ * Loads the state of an election that this instance is to lead or stand by for, and returns the function for that one
+ * term. It has no token, so it must not write. signal aborts when the state is no longer needed.
+ */
+export type Prepare = (election: string, signal: AbortSignal) => Promise<Lead>;
+
+/** One election's preparation, acquisition and work. */
+export class Campaign {
+  /** The label that the release names. */
+  successor = "";
+  /** Set once the work has started. */
+  grant: Grant | undefined;
+  readonly #lifetime = new AbortController();
+  readonly #work = new AbortController();
+  #releaseRevoked: (() => void) | undefined;
+
+  constructor(private readonly election: string) {}
+
+  /** Resolves to whether a callback failed, once all have settled. Rejects with the error of acquire. */
+  async run(prepare: Prepare, acquire: (signal: AbortSignal) => Promise<Grant>, onWin: () => void): Promise<boolean> {
+    const { signal } = this.#lifetime;
+    try {
+      const lead = await callSafely(() => prepare(this.election, signal));
+      signal.throwIfAborted();
+      if (!lead) return true;
+      const grant = await acquire(signal);
+      if (!signal.aborted) {
+        this.grant = grant;
+        onWin();
+        await this.#runWork(lead, grant);
+      }
+      const hasFailed = !signal.aborted && !this.#work.signal.aborted && grant.isValid();
+      // A release retries by itself, and a lost grant needs none.
+      grant.release({ successor: this.successor }).catch(() => undefined);
+      this.#releaseRevoked?.();
+      return hasFailed;
+    } catch (error) {
+      if (signal.aborted) return false;
+      throw error;
+    } finally {
+      this.#lifetime.abort();
+    }
+  }
+
+  /** Asks the work to stop, or cancels the campaign if the work has not started. */
+  stop(reason = new MeridianError("HANDOVER", "the election is being handed over")): void {
+    (this.grant ? this.#work : this.#lifetime).abort(reason);
+  }
+
+  /** Ends the grant. The work may rely on any deadline that it has read, so the release waits for the last. */
+  revoke(): void {
+    if (!this.grant?.isValid()) return;
+    const deadline = this.grant.getRemainingMs() + readClock() + CLOCK_RESOLUTION_MS;
+    const sendRelease = Grant.revoke(this.grant);
+    const timer = setInterval(() => {
+      if (readClock() > deadline) this.#releaseRevoked?.();
+    }, REVOCATION_CHECK_INTERVAL_MS).unref();
+    this.#releaseRevoked = () => {
+      this.#releaseRevoked = undefined;
+      clearInterval(timer);
+      sendRelease(this.successor).catch(() => undefined);
+    };
+  }
+
+  async #runWork(lead: Lead, grant: Grant): Promise<void> {
+    const stopWork = () => this.#work.abort(grant.signal.reason);
+    if (grant.signal.aborted) stopWork();
+    else grant.signal.addEventListener("abort", stopWork);
+    await callSafely(() => lead({ election: this.election, grant, signal: this.#work.signal }));
+  }
+}
+
+/** The error of an application's callback only ends its campaign. */
+async function callSafely<Result>(callback: () => Promise<Result>): Promise<Result | undefined> {
+  try {
+    return await callback();
+  } catch {
+    return undefined;
+  }
+}
