@@ -38,6 +38,7 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
 	case isWrite && r.canQueueBatch(batch, leader.pendingSize):
 		r.queueBatch(batch)
+		r.probeSuccessors(batch)
 	case !isWrite && r.canQueueBatch(batch, queue.size):
 		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
 	default:
@@ -50,8 +51,12 @@ func (r *Replica) canQueueBatch(batch *peerpb.Batch, queuedSize int) bool {
 	if queuedSize < flowcontrol.RemoteQueueLimit {
 		return true
 	}
-	gateway := r.environment.Config().FindNode(batch.Gateway)
-	return gateway != nil && gateway.Region == r.environment.Node().Region && queuedSize < flowcontrol.LocalQueueLimit
+	return r.isLocalGateway(batch.Gateway) && queuedSize < flowcontrol.LocalQueueLimit
+}
+
+func (r *Replica) isLocalGateway(name string) bool {
+	gateway := r.environment.Config().FindNode(name)
+	return gateway != nil && gateway.Region == r.environment.Node().Region
 }
 
 func (r *Replica) queueBatch(batch *peerpb.Batch) {

@@ -45,6 +45,9 @@ type leadership struct {
 	links           map[string]*gatewayLink
 	demand          flowcontrol.DemandTracker
 
+	// isAwaitingSuccessor delays the next entry (handoff.go).
+	isAwaitingSuccessor bool
+
 	// encodedEntry is the buffer of the last proposal.
 	encodedEntry        []byte
 	adoption            adoptionState
@@ -89,6 +92,7 @@ func (r *Replica) getLongestSessionWait() time.Duration {
 
 func (r *Replica) tickLeadership(now clock.Instant) {
 	leader := r.leadership
+	leader.isAwaitingSuccessor = false
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
 	r.confirmReads(&leader.renewals, peerpb.Lane_LANE_CONTROL)
@@ -155,7 +159,7 @@ func (r *Replica) isEntryDue() bool {
 	case leader.pendingSize >= fullEntrySize:
 		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		return leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+		return !leader.isAwaitingSuccessor && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
 	default:
 		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
 	}

@@ -17,14 +17,16 @@ const concurrentResignations = 8
 
 func runHandoff(ctx context.Context, t *trial) error {
 	_, err := t.runLoad(ctx, 15*time.Second, nil, func() error {
-		return errors.Join(t.measureResignations(ctx), t.measureCleanClose(ctx))
+		return errors.Join(t.measureResignations(ctx, concurrentResignations), t.measureCleanClose(ctx))
 	})
 	return err
 }
 
+func runIdleHandoff(ctx context.Context, t *trial) error { return t.measureResignations(ctx, 1) }
+
 // measureResignations has each leader resign to its second candidate by name, and
 // that candidate to the next in the queue, which is the first.
-func (t *trial) measureResignations(ctx context.Context) error {
+func (t *trial) measureResignations(ctx context.Context, concurrency int) error {
 	electionCount := t.scaleCount(1000)
 	elections := cohort.NewLocks(hotRegion+"/handoff-", electionCount, electionCount)
 	leaders, err := t.openPool(ctx, electionCount/10, electionCount, "leader")
@@ -46,6 +48,7 @@ func (t *trial) measureResignations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	load.SleepUntil(ctx, time.Now().Add(time.Second)) // A candidate that has just queued needs no probe.
 	for round, step := range []struct {
 		name     string
 		position int
@@ -54,7 +57,7 @@ func (t *trial) measureResignations(ctx context.Context) error {
 		{"resign to a named candidate", 2, func(index int, _ *client.Grant) error { return leaderships[index].ResignTo(ctx, getWaiterLabel(2)) }},
 		{"resign to the next candidate", 1, func(_ int, grant *client.Grant) error { return grant.Release(ctx) }},
 	} {
-		if err := load.RunConcurrently(ctx, electionCount, concurrentResignations, func(_ context.Context, index int) error {
+		if err := load.RunConcurrently(ctx, electionCount, concurrency, func(_ context.Context, index int) error {
 			return step.resign(index, queues.endGrant(index, round))
 		}); err != nil {
 			return err

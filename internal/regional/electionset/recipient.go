@@ -10,6 +10,9 @@ const (
 	untriedOverloadShares = 1.5
 )
 
+// skipsPerComparison is how many unavailable members can be skipped in the time of one comparison.
+const skipsPerComparison = 16
+
 type moveKind int
 
 const (
@@ -57,9 +60,10 @@ func (p *pass) findRecipient(e *election, kind moveKind) (best *member) {
 func (p *pass) findBestMember(c *catalog, kind moveKind) *member {
 	if !c.isBestKnown[kind] {
 		c.best[kind], c.isBestKnown[kind] = nil, true
-		p.comparisonCount += len(c.members)
+		p.comparisonCount += len(c.members) / skipsPerComparison
 		for _, m := range c.members {
 			if m.isAvailable && (kind == forcedMove || m.hasAllowance()) {
+				p.comparisonCount++
 				c.best[kind] = p.chooseRecipient(c.best[kind], m)
 			}
 		}

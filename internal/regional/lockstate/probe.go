@@ -2,7 +2,7 @@ package lockstate
 
 // A probe asks a waiter to send its acquisition again. One that stays silent is
 // disconnected: it is passed over, and queues again if it is alive. The leader probes
-//   - the waiter that gets a tentative grant (tentative.go);
+//   - the waiter that gets a tentative grant (tentative.go), if possible beforehand (probe_early.go);
 //   - the waiters behind it, so that the dead ones time out together, and a busy queue
 //     waits for one round of probes and not for one per grant;
 //   - the waiters of a holder that is about to expire, since they often fail with it.
@@ -33,6 +33,9 @@ const (
 // probeWaiter sends an event that earlier clients answer with a renewal. notificationCount
 // is 0 unless the waiter has a tentative grant.
 func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Context) {
+	if known := &t.presences[key.session]; known.probeDeadline != 0 && known.earlyAcquireID == key.acquireID {
+		key.acquireID = noAcquireID // Another transmission would supersede the answer that is on its way.
+	}
 	t.startProbeTimeout(key.session, context.Now)
 	context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: key.acquireID, NotificationCount: notificationCount}
 	t.sendEvent(key.session, context)
@@ -40,7 +43,7 @@ func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Co
 
 func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 	if known := &t.presences[index]; known.probeDeadline == 0 {
-		known.probeDeadline = now.Add(probeTimeout)
+		known.probeDeadline, known.earlyAcquireID = now.Add(probeTimeout), 0
 		t.scheduleCheck(index, known.probeDeadline)
 	}
 }

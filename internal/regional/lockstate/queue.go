@@ -119,15 +119,22 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale})
 }
 
-// promoteSuccessor moves the first eligible single-lock waiter whose session has
-// label to the front of the queue. It reports whether there is one.
+// promoteSuccessor moves the successor with label to the front of the queue. It reports whether there is one.
 func (t *rules) promoteSuccessor(lockIndex lockSlot, label string) bool {
+	index := t.findNamedSuccessor(lockIndex, label)
+	if index != 0 {
+		t.queueList.moveToFront(&t.editLock(lockIndex).waiters, index)
+	}
+	return index != 0
+}
+
+// findNamedSuccessor returns the first eligible single-lock waiter whose session has label, or 0.
+func (t *rules) findNamedSuccessor(lockIndex lockSlot, label string) waiterSlot {
 	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 		record := t.waiters.get(index)
 		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {
-			t.queueList.moveToFront(&t.editLock(lockIndex).waiters, index)
-			return true
+			return index
 		}
 	}
-	return false
+	return 0
 }
