@@ -42,3 +42,7 @@ second one. It does not emulate the units' mount namespaces.
 
 The helpers execute the binary instead of linking the server. A user's Go module thus gains no dependency, and all languages share one
 implementation. The server ends when its standard input does, which works in every language and also when the test process is killed.
+
+It first skipped the round of reports, and started in 0.44 s. With the bootstrap of `init` it took 1.5 s. The log showed a gap of 1.06 s after the
+round: the global leader had proposed the group's registration while the log was frozen, the log had rejected it, and the leader then suppressed the
+same command for 0.8 s. Not proposing it while frozen gave 0.73 s in the slowest of 30 starts. Most of the rest is two report intervals of 250 ms.

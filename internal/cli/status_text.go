@@ -110,11 +110,12 @@ func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
 			lease = formatMilliseconds(*namespace.LeaseRemainingMs)
 		}
 		state := string(namespace.State)
-		if namespace.Takeover != nil {
+		switch {
+		case namespace.Takeover != nil:
 			state += " (" + namespace.Takeover.Describe() + ")"
-		} else if namespace.DestinationGroup != "" {
+		case namespace.DestinationGroup != "":
 			state += " (destination " + namespace.DestinationGroup + ")"
-		} else if namespace.HomeGroup != namespace.Group {
+		case namespace.HomeGroup != namespace.Group:
 			state += " (home " + namespace.HomeGroup + ")"
 		}
 		return []any{
