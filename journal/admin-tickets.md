@@ -31,3 +31,15 @@ A client of the earlier release still has the third path, and the ticket does no
 
 The simulated operator canceled each call after 2 s, but a gateway probes for 2.5 s before an attestation. So every simulated attestation had
 been a canceled call that took effect later. With tickets none took effect, and three tests failed their liveness check.
+
+## Do random seeds find it?
+
+One fault of the random scenario delays copies of admin calls while the operator deletes a namespace and creates it.
+
+| Source | Seeds with a deleted namespace |
+|---|---|
+| Unchanged | 0 of 300 |
+| A ticket survives its answer | 12 of 400 |
+| The client requests no ticket | 3 of 300 |
+
+The last row was 0 at first, because a simulated gateway saw a connection close directly after its last request. It now notices later.

@@ -46,7 +46,14 @@ func (s *simulation) delayNextAdminCall() {
 		// The stall starts before the request for a ticket, or before the use of the ticket.
 		stallAt := s.now + drawItem(s.random, 0, s.lanDelay)
 		s.operator.runStepAt(stallAt, func() { connection.requestArrivalAt = max(connection.requestArrivalAt, end) })
-		s.operator.runStepAt(min(stallAt+s.random.drawDuration(0, time.Second), end), s.operator.reconnect)
+		s.operator.runStepAt(min(stallAt+s.random.drawDuration(0, time.Second), end), func() {
+			if s.operator.connection == connection { // The gateway notices the close only later.
+				s.operator.connection = nil
+				s.operator.core.SetDisconnected(errConnectionLost)
+				s.operator.reconnect()
+				s.scheduleAt(end+time.Second, connection.close)
+			}
+		})
 	} else {
 		s.addRuleUntil(end, &rule{from: allNodes, to: allNodes, kinds: kindAdmin, effect: effectDuplicate, maxDelay: 20 * time.Second})
 	}
