@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,7 @@ type Agent struct {
 	timerDeadline   clock.Instant
 	nextIdleCheckAt clock.Instant
 	processes       map[processKey]*process
+	coalescing      coalescing
 	// connections is keyed by descriptor.
 	connections map[int]*connection
 	// paused has the connections that are not read. None can continue before resumeAt.
@@ -66,15 +68,21 @@ func New(config gatewaylink.Config, logger *slog.Logger) (*Agent, error) {
 	}
 	var err error
 	a.link, err = gatewaylink.New(config, &a.mutex, a.multiplexer, gatewaylink.Hooks{
-		PrepareConnection: a.announceConnection, FinishUpdate: a.flushOutput, FinishReceive: a.flushOutput,
+		PrepareConnection: a.announceConnection, FinishUpdate: a.flushOutput, FinishReceive: a.finishReceive,
 		ReportDialFailure: func(err error) { a.logWarning("no gateway is reachable", err.Error()) },
 	})
 	return a, err
 }
 
 // Serve accepts clients until ctx ends, and then closes listener. Stopping releases no lock.
-func (a *Agent) Serve(ctx context.Context, listener *Listener) (err error) {
+func (a *Agent) Serve(ctx context.Context, listener *Listener) error {
 	defer listener.Close()
+	sleeper, err := netio.NewSleeper()
+	if err != nil {
+		return fmt.Errorf("create a timer: %w", err)
+	}
+	defer sleeper.Close()
+	a.coalescing.sleeper = sleeper
 	if a.poller, err = netio.NewPoller(); err != nil {
 		return fmt.Errorf("create a socket poller: %w", err)
 	}
@@ -131,11 +139,12 @@ func (a *Agent) flushOutput() {
 		if a.resumeAt <= a.multiplexer.Now() {
 			a.resumeConnections()
 		}
-		for index := 0; index < len(a.unflushed); index++ { // A write can append to the list.
-			a.unflushed[index].startWrite()
+		for len(a.unflushed) > 0 {
+			last := len(a.unflushed) - 1
+			c := a.unflushed[last]
+			a.unflushed = slices.Delete(a.unflushed, last, last+1)
+			c.startWrite()
 		}
-		clear(a.unflushed)
-		a.unflushed = a.unflushed[:0]
 	}
 	deadline := min(a.link.Flush(), a.multiplexer.NextDeadline(), a.resumeAt, a.nextIdleCheckAt)
 	if deadline < a.timerDeadline && !a.link.IsClosed() {

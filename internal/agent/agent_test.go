@@ -35,7 +35,7 @@ type fixture struct {
 }
 
 func newSocketPath(t testing.TB) string {
-	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir can be too long for a socket.
+	directory, err := os.MkdirTemp("", "agent") //nolint:usetesting // The path of t.TempDir can be too long for a socket.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	return filepath.Join(directory, "socket")

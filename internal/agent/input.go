@@ -40,24 +40,31 @@ func (a *Agent) readRequests() {
 			return
 		}
 		a.beginUpdate()
+		totalSize := 0
 		for _, descriptor := range descriptors {
 			if c := a.connections[descriptor]; c != nil && c.input.isPolled {
-				c.readSocket(buffer)
+				totalSize += c.readSocket(buffer)
 			}
 		}
+		timeout := a.startCoalescing(totalSize)
 		a.endUpdate()
+		if timeout > 0 {
+			a.poller.Disarm()
+			a.coalescing.sleeper.Sleep(timeout)
+		}
 	}
 }
 
-func (c *connection) readSocket(buffer []byte) {
+func (c *connection) readSocket(buffer []byte) (size int) {
 	if err := c.socket.Receive(buffer); err != nil {
 		c.stream.Close()
 		c.discardInput()
-		return
+		return 0
 	}
 	count, _ := c.socket.Read(buffer) // It fails only if there was no input.
 	c.input.unread, c.input.idleCheckCount = append(c.input.unread, buffer[:count]...), 0
 	c.processInput()
+	return count
 }
 
 // processInput forwards what it can, and then polls or pauses the connection.

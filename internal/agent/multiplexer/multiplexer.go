@@ -45,6 +45,7 @@ type Multiplexer struct {
 	requestStreamID, responseStreamID uint64
 	output                            []byte
 	closer                            closer
+	latency                           latencySampler
 	// totalSize is the memory of all streams' output and bindings (memory.go).
 	totalSize int
 	// costRefilledAt is when the token bucket that all processes share is full again (window.go).
@@ -92,6 +93,7 @@ func (m *Multiplexer) SetDisconnected(cause error) {
 	}
 	m.output, m.requestStreamID, m.responseStreamID = m.output[:0], 0, 0
 	m.closer.requeueUnanswered()
+	m.latency = latencySampler{}
 }
 
 // Receive distributes the payload of a ResponseFrame, which it does not retain, to the
@@ -107,6 +109,7 @@ func (m *Multiplexer) Receive(now clock.Instant, items []byte) error {
 		item := items[:len(items)-len(rest)]
 		items = rest
 		if stream != nil && len(message) > 0 && message[0] == idTag { // Most responses need no decoding.
+			m.latency.observeResponse(m.now, stream.id, message)
 			stream.deliver(item)
 			continue
 		}

@@ -92,6 +92,10 @@ func (s *Stream) Forward(items []byte) (rest []byte) {
 			return items
 		default:
 			s.sendRequest(item)
+			// No caller waits for a renewal or a PING, and both are faster than a commit.
+			if path := protocol.DescribeOperation(m.request.Operation).Path; path == protocol.PathLog || path == protocol.PathRead {
+				m.latency.observeRequest(m.now, s.id, m.request.Id)
+			}
 		}
 		size, items = size+len(item), items[len(item):]
 	}

@@ -54,3 +54,6 @@ func (p *Poller) Interrupt() { _ = p.queue.file.Close() }
 
 // Close releases the Poller. No other call may be in progress.
 func (p *Poller) Close() { p.Interrupt() }
+
+// Disarm does nothing on Darwin, where input always wakes a thread.
+func (*Poller) Disarm() {}

@@ -10,12 +10,12 @@ import (
 // Poller reports which of many detached sockets have input. One goroutine calls
 // Wait; any may call the other methods.
 type Poller struct {
-	// sockets is an epoll instance. It is a one-shot member of notifier, armed
-	// only in Wait, so input that arrives at other times wakes no thread.
+	// sockets is an epoll instance. It is a member of notifier, and wakes a thread while isArmed.
 	sockets     int
 	notifier    waitable
 	events      [MaxEventCount]unix.EpollEvent
 	descriptors []int
+	isArmed     bool
 }
 
 // NewPoller returns a Poller with no sockets.
@@ -62,6 +62,7 @@ func (p *Poller) Wait() (descriptors []int, err error) {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, 0, 0, 0)
 		if errno != 0 || count == 0 {
 			err = controlEpoll(int(notifier), unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN|unix.EPOLLONESHOT)
+			p.isArmed = true
 			return err != nil
 		}
 		for _, event := range p.events[:count] {
@@ -70,6 +71,16 @@ func (p *Poller) Wait() (descriptors []int, err error) {
 		return true
 	})
 	return p.descriptors, errors.Join(waitErr, err)
+}
+
+// Disarm keeps input from waking a thread until the next Wait, on whose goroutine it must run.
+// EPOLLONESHOT does not do that, because nothing takes the event from notifier.
+func (p *Poller) Disarm() {
+	if p.isArmed {
+		p.isArmed = false
+		// A failure costs only wake-ups.
+		_ = p.notifier.raw.Control(func(notifier uintptr) { _ = controlEpoll(int(notifier), unix.EPOLL_CTL_MOD, p.sockets, 0) })
+	}
 }
 
 // Interrupt makes Wait fail from now on.

@@ -1,0 +1,41 @@
+# Coalescing at the host agent
+
+## Problem
+
+In a fleet, a gateway's cost is packets, and an agent sent 0.8 per operation. The agent also used about 80 µs of its host's one core per
+operation. The goal was one write per 4 ms when answers take 20 ms, and half of that CPU.
+
+## Method
+
+The agent and one process with 41 clients shared one core. They sent 920 operations/s, open loop, over TLS to a dev cluster, through a proxy
+that delayed responses by 18 ms and counted its reads. Each row is three alternating runs of 5 s. Other jobs kept the load average of the
+32-core virtual machine at 40 to 65, so only the counts are precise.
+
+| Design | CPU per operation, µs | Wake-ups per operation | Writes per operation |
+|---|---|---|---|
+| 578a659 | 103, 95, 103 | 1.39 | 0.68 |
+| Sleep after each write, with a Go timer | 98, 105, 94 | 0.91 | 0.25 |
+| The same with a timerfd | 89, 96, 99 | 0.56 | 0.27 |
+| A response ends the sleep, within a quarter of the interval | 90, 86, 86 | 0.48 | 0.25 |
+| **Within a half** | 76, 77, 71 | 0.44 | 0.24 |
+
+A later series, at a quieter moment, gave 63, 78 and 63 µs for 578a659, and 32, 49 and 50 for the last row. The gain is thus a quarter to a
+third, and **the goal of a half is missed**. The remaining profile is flat: 23% in `sendto`, which on loopback includes the receiver's TCP, 12%
+in `recvfrom`, 13% in `epoll_pwait`, and no Go function above 2%. Cold caches after each idle period probably explain it; the machine has no
+hardware counters. One polling goroutine without coalescing gains nothing measurable: 57, 65 and 69 µs against 67, 74 and 62, with no delay.
+
+The price is 3 ms at the median, from 20.7 to 23.7 ms, on a gateway that has nothing to gain from fewer packets.
+
+## Decisions
+
+- Requests wait in the clients' sockets, not in the agent's buffer. A buffer saves the same packets, but no wake-up.
+- The interval runs from the previous write, so an idle host and a sequential client never wait.
+- It follows the minimum of eight samples. A mean would let requests for other regions delay local ones.
+- The gateway needs no timer. It already answers the requests of one packet for one group in one write: there were 1.08 responses per
+  write, and 0.26 per operation instead of 0.65. A host that uses several groups gets one per group, which was not measured.
+
+## What failed
+
+The first version slept and still had 1.3 wake-ups per operation. `netio.Poller` assumed that `EPOLLONESHOT` disarms its inner epoll
+instance, but that happens only when `epoll_wait` returns the event, and Go's poller merely checks readiness. Every client write woke the
+sleeping agent. `Poller.Disarm` removes those wake-ups; the table includes it.
