@@ -1072,9 +1072,11 @@ type Namespace struct {
 	// CreateNamespace.creation_id. From version 2.
 	CreationId uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	// Unset once the namespace changes owner, or an operator moves it to where it is. From version 3.
-	LastAbort     *MoveAbort `protobuf:"bytes,150,opt,name=last_abort,json=lastAbort,proto3" json:"last_abort,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastAbort *MoveAbort `protobuf:"bytes,150,opt,name=last_abort,json=lastAbort,proto3" json:"last_abort,omitempty"`
+	// No policy was ever chosen, so policy follows the number of regions. From version 3.
+	UsesDefaultPolicy bool `protobuf:"varint,151,opt,name=uses_default_policy,json=usesDefaultPolicy,proto3" json:"uses_default_policy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -1203,6 +1205,13 @@ func (x *Namespace) GetLastAbort() *MoveAbort {
 		return x.LastAbort
 	}
 	return nil
+}
+
+func (x *Namespace) GetUsesDefaultPolicy() bool {
+	if x != nil {
+		return x.UsesDefaultPolicy
+	}
+	return false
 }
 
 // MoveAbort describes the latest aborted move of a namespace.
@@ -1434,7 +1443,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\bAcceptor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
-	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\xd5\x03\n" +
+	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\x86\x04\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1455,7 +1464,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\vcreation_id\x18\x14 \x01(\x06R\n" +
 	"creationId\x126\n" +
 	"\n" +
-	"last_abort\x18\x96\x01 \x01(\v2\x16.meridian.v1.MoveAbortR\tlastAbort\"\x96\x01\n" +
+	"last_abort\x18\x96\x01 \x01(\v2\x16.meridian.v1.MoveAbortR\tlastAbort\x12/\n" +
+	"\x13uses_default_policy\x18\x97\x01 \x01(\bR\x11usesDefaultPolicy\"\x96\x01\n" +
 	"\tMoveAbort\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12-\n" +

@@ -336,6 +336,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.TokenLimit = m.TokenLimit
 	r.CreationId = m.CreationId
 	r.LastAbort = m.LastAbort.CloneVT()
+	r.UsesDefaultPolicy = m.UsesDefaultPolicy
 	if rhs := m.FailoverRegions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -927,6 +928,9 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if !this.LastAbort.EqualVT(that.LastAbort) {
+		return false
+	}
+	if this.UsesDefaultPolicy != that.UsesDefaultPolicy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1850,6 +1854,18 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsesDefaultPolicy {
+		i--
+		if m.UsesDefaultPolicy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.LastAbort != nil {
 		size, err := m.LastAbort.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2459,6 +2475,9 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.LastAbort != nil {
 		l = m.LastAbort.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UsesDefaultPolicy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4867,6 +4886,26 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesDefaultPolicy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesDefaultPolicy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7591,6 +7630,26 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesDefaultPolicy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesDefaultPolicy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,6 +109,7 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 		if rejection != nil {
 			return errors.New(rejection.Message)
 		}
+		namespace.UsesDefaultPolicy = saved.UsesDefaultPolicy
 		namespace.HomeGroup = cmp.Or(directory.FindGroup(t.Directory, saved.HomeGroup), directory.FindGroup(t.Directory, saved.Group)).GetName()
 	}
 	return nil

@@ -41,6 +41,7 @@ func (t *transition) moveNamespace(request *meridianv1.MoveNamespace, p *placeme
 		return rejection
 	}
 	destination := LeaseID{namespace.Group, cmp.Or(request.Policy, namespace.Policy)}
+	namespace.UsesDefaultPolicy = namespace.UsesDefaultPolicy && request.Policy == meridianv1.Policy_POLICY_UNSPECIFIED
 	setsHomeGroup := request.Region != "" || request.Group != ""
 	if setsHomeGroup {
 		// A region stands for the group that has or is receiving the namespace, if any.
@@ -100,6 +101,8 @@ func (t *transition) startAutomaticMove(command *StartMoveCommand) *Rejection {
 		return rejectPrecondition("namespace %q has no owner at epoch %d", command.Namespace, command.Epoch)
 	case command.BalancesLoad && acceptsNamespaces(destination) && destination != owner && destination.Region == owner.Region:
 		return t.startBalancingMove(namespace, destination.Name)
+	case destination == owner && hasOutdatedPolicy(namespace, t.getDefaultPolicy()):
+		return t.startMove(namespace, LeaseID{owner.Name, t.getDefaultPolicy()})
 	case !acceptsNamespaces(destination) || destination == owner || !owner.Draining && destination.Name != namespace.HomeGroup:
 		return rejectPrecondition("group %q is not a destination for namespace %q", command.DestinationGroup, command.Namespace)
 	}

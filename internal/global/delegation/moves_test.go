@@ -174,3 +174,20 @@ func TestDrainWithoutBatchesMovesAFewNamespacesAtATime(t *testing.T) {
 	stale := &StartMoveCommand{Namespace: "a", Epoch: f.findNamespace("a").Epoch, DestinationGroup: "b"}
 	require.NotNil(t, f.commitAction(&Command_StartMove{stale}), "the drain has ended")
 }
+
+func TestDefaultPolicyFollowsTheRegionCount(t *testing.T) {
+	f := newStartingFixture(t, "a", "b")
+	f.runFor(2 * promiseDuration)
+	f.requireAdminSuccess(`create_namespace {name: "chosen" region: "a" policy: POLICY_MAJORITY}`)
+	f.requireAdminSuccess(`move_namespace {name: "b" policy: POLICY_MAJORITY}`)
+	f.config, f.members = newTestConfig("a", "b", "c"), append(f.members, "c")
+	f.restartVoter("c")
+	f.runFor(time.Second)
+
+	require.Nil(t, f.findNamespace("chosen").Move)
+	require.Nil(t, f.findNamespace("b").Move)
+	tableID := f.findNamespace("a").TableId
+	f.surrenderNamespace("a")
+	require.Equal(t, policyAnyPeer, f.findNamespace("a").Policy)
+	require.Equal(t, tableID, f.findNamespace("a").TableId)
+}

@@ -6,16 +6,12 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
 	// maxTombstoneCount bounds the deleted namespaces that the directory lists.
 	maxTombstoneCount = 256
-	// minAnyPeerRegionCount is the smallest topology in which an any-peer lease
-	// survives the loss of another region.
-	minAnyPeerRegionCount = 3
 	// creationIDVersion is the first global format version with Namespace.creation_id.
 	creationIDVersion = 2
 )
@@ -88,6 +84,7 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 	}
 	namespace := &meridianv1.Namespace{
 		Name: name, Policy: cmp.Or(policy, t.getDefaultPolicy()), Epoch: t.NamespaceEpochFloor, FailoverRegions: slices.Clone(failoverRegions),
+		UsesDefaultPolicy: policy == meridianv1.Policy_POLICY_UNSPECIFIED && t.Version >= defaultPolicyVersion,
 	}
 	if index, hasTombstone := directory.SearchNamespace(t.Directory, name); hasTombstone {
 		tombstone := t.Directory.Namespaces[index]
@@ -97,13 +94,6 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 		t.Directory.Namespaces = slices.Insert(t.Directory.Namespaces, index, namespace)
 	}
 	return namespace, nil
-}
-
-func (s *State) getDefaultPolicy() meridianv1.Policy {
-	if len(quorum.ListSets(computeTerms(s.Directory, policyAnyPeer))) >= minAnyPeerRegionCount {
-		return policyAnyPeer
-	}
-	return policyMajority
 }
 
 func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *placement) *Rejection {

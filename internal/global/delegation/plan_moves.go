@@ -85,6 +85,7 @@ func (p *planner) planNamespaces() {
 			moveCount++
 		}
 	}
+	p.planPolicyChanges(owners, maxMoveCount-moveCount)
 }
 
 // ObserveCopyProgress restarts the timeout of the moves from sourceGroup.
@@ -123,13 +124,16 @@ func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placeme
 	}
 }
 
+func (p *planner) mayStartMove(namespace *meridianv1.Namespace, owners *placement) bool {
+	attempt, found := p.moveAttempts[namespace.Name]
+	return namespace.Move == nil && owners.isRenewing[getOwnerLease(namespace)] && p.state.checkEpochAvailable(namespace) == nil &&
+		(!found || p.now.Sub(attempt.lastPendingAt) >= computeBackoff(moveRetryDelay, attempt.count))
+}
+
 // selectDestination returns the group that a drain or a failback moves namespace
 // to now, or "".
 func (p *planner) selectDestination(namespace *meridianv1.Namespace, owners *placement) string {
-	if namespace.Move != nil || !owners.isRenewing[getOwnerLease(namespace)] || p.state.checkEpochAvailable(namespace) != nil {
-		return ""
-	}
-	if attempt, found := p.moveAttempts[namespace.Name]; found && p.now.Sub(attempt.lastPendingAt) < computeBackoff(moveRetryDelay, attempt.count) {
+	if !p.mayStartMove(namespace, owners) {
 		return ""
 	}
 	if directory.FindGroup(p.state.Directory, namespace.Group).Draining {

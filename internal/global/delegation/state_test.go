@@ -35,7 +35,7 @@ func TestInitialState(t *testing.T) {
 		require.Equal(t, test.anyPeerQuorum, leases[0].Terms.RenewalQuorum)
 		require.Equal(t, test.majorityQuorum, leases[1].Terms.RenewalQuorum)
 		require.Nil(t, leases[2].Terms)
-		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, Epoch: 1, TableId: state.Directory.Index}
+		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, UsesDefaultPolicy: true, Epoch: 1, TableId: state.Directory.Index}
 		expected.TokenFloor, expected.TokenLimit = minWallClock, minWallClock+tokenLead/2
 		require.True(t, expected.EqualVT(state.Directory.Namespaces[0]))
 

@@ -187,3 +187,15 @@ func TestRevokedLeaseThatIsRenewedIsReinstatedWithItsPreviousTerms(t *testing.T)
 	require.NotNil(t, f.commitAction(staleExpiry))
 	require.Equal(t, tableID, f.findNamespace("a").TableId)
 }
+
+func TestEachOfTwoRegionsRenewsWithoutTheOther(t *testing.T) {
+	f := newStartingFixture(t, "a", "b")
+	f.members = []string{"a", "b"}
+	f.runFor(2 * promiseDuration)
+	f.silentNodes, f.stoppedGroups = []string{"b"}, []string{"b"}
+	f.runFor(2 * promiseDuration)
+	require.True(t, f.coordinator.hasRenewalQuorum(f.findGroup("a"), f.state.findLease(getOwnerLease(f.findNamespace("a"))), f.now))
+	require.Equal(t, "b", f.findNamespace("b").Group, "region b may still be renewing by itself")
+	f.requireAdminSuccess(`attest_destroyed {region: "b"}`)
+	f.requireTakeoverAfterPromise("b")
+}

@@ -10,6 +10,9 @@ import (
 // anyPeerQuorum is the number of regions that renew an any-peer lease.
 const anyPeerQuorum = 2
 
+// twoSetQuorumVersion is the first global format version in which either of two sets renews a majority lease.
+const twoSetQuorumVersion = 3
+
 // computeTerms returns the terms that follow from the directory's groups, voters
 // and duration, or nil for a pinned lease. Each region is one acceptor set. For the
 // majority policy, so is each witness.
@@ -31,9 +34,13 @@ func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meri
 			hasSet[voter.Region] = true
 		}
 	}
-	terms.RenewalQuorum = uint32(len(quorum.ListSets(terms))/2 + 1)
+	setCount := len(quorum.ListSets(terms))
+	terms.RenewalQuorum = uint32(setCount/2 + 1)
 	if policy == policyAnyPeer {
 		terms.RenewalQuorum = min(terms.RenewalQuorum, anyPeerQuorum)
+	} else if setCount == 2 && current.Version >= twoSetQuorumVersion {
+		// With a quorum of both, the loss of one would stop the other, so no takeover could serve either.
+		terms.RenewalQuorum = 1
 	}
 	return terms
 }
