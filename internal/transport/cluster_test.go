@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,7 +31,9 @@ var lastBatchID atomic.Uint64
 // testNode reaches each other node through a proxy of its own.
 type testNode struct {
 	*Transport
-	options Options
+	// datagramProxies maps each peer to the net.PacketConn at the address that this node has for it.
+	datagramProxies sync.Map
+	options         Options
 	// listenAddress is nil while the node is stopped.
 	listenAddress atomic.Pointer[string]
 	// pathTo has the outgoing paths by node name.
@@ -65,14 +68,29 @@ func newCluster(t testing.TB, names ...string) []*testNode {
 	}
 	for _, from := range nodes {
 		for i, to := range nodes {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			require.NoError(t, err)
+			listener, datagramSocket := listenOnFreePort(t)
+			from.datagramProxies.Store(names[i], datagramSocket)
 			go runProxy(t.Context(), listener, to.listenAddress.Load, from.pathTo[names[i]], to.pathTo[from.options.Node])
 			entry := config.Node{Name: names[i], Region: names[i][:1], PeerAddress: listener.Addr().String(), PeerListenAddress: "127.0.0.1:0"}
 			from.options.Config.Nodes = append(from.options.Config.Nodes, entry)
 		}
 	}
 	return nodes
+}
+
+// listenOnFreePort binds TCP and UDP. The kernel selects a port for one of them only.
+func listenOnFreePort(t testing.TB) (net.Listener, net.PacketConn) {
+	for {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		socket, err := net.ListenPacket("udp", listener.Addr().String())
+		if err == nil {
+			t.Cleanup(func() { socket.Close() })
+			return listener, socket
+		}
+		listener.Close()
+		require.ErrorIs(t, err, syscall.EADDRINUSE)
+	}
 }
 
 func startCluster(t testing.TB, names ...string) []*testNode {
@@ -83,9 +101,15 @@ func startCluster(t testing.TB, names ...string) []*testNode {
 
 func startNodes(t testing.TB, nodes ...*testNode) {
 	for _, node := range nodes {
-		var err error
-		node.Transport, err = Start(node.options)
-		require.NoError(t, err)
+		polltest.WaitUntil(t, testTimeout, func() (hasUDPPort bool) {
+			var err error
+			node.Transport, err = Start(node.options)
+			require.NoError(t, err)
+			if node.endpoint == nil {
+				node.Close()
+			}
+			return node.endpoint != nil
+		})
 		node.listenAddress.Store(new(node.listener.Addr().String()))
 		t.Cleanup(node.stopTransport)
 	}

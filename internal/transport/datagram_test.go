@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -27,10 +26,8 @@ func startDatagramCluster(t *testing.T, names ...string) []*testNode {
 	for _, from := range nodes {
 		for _, to := range nodes {
 			if from.region != to.region {
-				socket, err := net.ListenPacket("udp", from.findPeer(to.name).address)
-				require.NoError(t, err)
-				context.AfterFunc(t.Context(), func() { socket.Close() })
-				go forwardDatagrams(t, socket, to, from.pathTo[to.name])
+				socket, _ := from.datagramProxies.Load(to.name)
+				go forwardDatagrams(t, socket.(net.PacketConn), to, from.pathTo[to.name])
 			}
 		}
 	}

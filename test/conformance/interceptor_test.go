@@ -23,6 +23,8 @@ type interceptor struct {
 	// expectedRequests maps an operation to the *interceptedRequest of its next request.
 	expectedRequests sync.Map
 	dropsAcquires    atomic.Bool
+	// dropsGrantsBySocket has a bool for each client socket.
+	dropsGrantsBySocket sync.Map
 }
 
 // interceptedRequest never reaches the gateway. id and socket are set once hasArrived is.
@@ -55,7 +57,8 @@ func (f *fixture) startInterceptor() *interceptor {
 				clientSocket.Close()
 				continue
 			}
-			go relayItems(clientSocket, gatewaySocket, func([]byte) bool { return false })
+			i.dropsGrantsBySocket.Store(clientSocket, false)
+			go relayItems(clientSocket, gatewaySocket, func(item []byte) bool { return i.consumeResponse(clientSocket, item) })
 			go relayItems(gatewaySocket, clientSocket, func(item []byte) bool { return i.consumeRequest(clientSocket, item) })
 		}
 	}()
@@ -82,6 +85,26 @@ func (i *interceptor) consumeRequest(clientSocket net.Conn, item []byte) (isCons
 		intercepted.hasArrived.Store(true)
 	}
 	return found || request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && i.dropsAcquires.Load()
+}
+
+func (i *interceptor) consumeResponse(clientSocket net.Conn, item []byte) (isConsumed bool) {
+	dropsGrants, _ := i.dropsGrantsBySocket.Load(clientSocket)
+	response := &meridianv1.Response{}
+	return dropsGrants.(bool) && response.UnmarshalVT(item) == nil && response.Token != 0
+}
+
+// dropGrants discards every response with a token on the open connections. Probes
+// still pass, because a waiter that answers none would never get a final grant.
+func (i *interceptor) dropGrants() {
+	for socket := range i.dropsGrantsBySocket.Range {
+		i.dropsGrantsBySocket.Store(socket, true)
+	}
+}
+
+func (i *interceptor) dropConnections() {
+	for socket := range i.dropsGrantsBySocket.Range {
+		socket.(net.Conn).Close()
+	}
 }
 
 func (r *interceptedRequest) waitForArrival() {

@@ -2,11 +2,19 @@ package conformance_test
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
+
+// staleWaiterTime makes the next grant to a silent waiter tentative.
+const staleWaiterTime = 600 * time.Millisecond
+
+// queuedTimes covers a grant that is final at once, and one that follows a probe.
+var queuedTimes = []time.Duration{0, staleWaiterTime}
 
 func checkRetryReturnsSameToken(f *fixture) {
 	session := f.createSession(longTTL, "")
@@ -22,12 +30,17 @@ func checkRetryReturnsSameToken(f *fixture) {
 }
 
 func checkLostEventIsRecovered(f *fixture) {
-	holder, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
-	f.stallResponses()
-	f.releaseAsCompetitor(holder)
-	expected := f.waitForTokenAbove(holder.Token())
-	f.dropConnections()
-	require.Equal(f.t, expected, acquisition.requireToken())
+	gateway := f.startInterceptor()
+	for _, queuedTime := range queuedTimes {
+		holder, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
+		time.Sleep(queuedTime)
+		gateway.dropGrants()
+		f.releaseAsCompetitor(holder)
+		expected := f.waitForTokenAbove(holder.Token())
+		gateway.dropConnections()
+		require.Equal(f.t, expected, acquisition.requireToken())
+		acquisition.callMethod(command.Release).requireSuccess()
+	}
 }
 
 func checkRetriedReleaseKeepsNextHolder(f *fixture) {
@@ -35,6 +48,7 @@ func checkRetriedReleaseKeepsNextHolder(f *fixture) {
 	first := session.callMethod(command.Acquire, f.path).requireSuccess()
 	second := session.callMethod(command.Acquire, f.path)
 	f.waitForWaiterCount(1)
+	time.Sleep(staleWaiterTime) // The release is a command of the waiter's session, so the grant needs no probe.
 	f.stallResponses()
 	release := first.callMethod(command.Release)
 	expected := f.waitForTokenAbove(first.requireToken())
@@ -49,18 +63,25 @@ func checkRetriedReleaseKeepsNextHolder(f *fixture) {
 // The server grants the lock, the client cancels without knowing that, and the
 // first CANCEL is lost. The session lives on, so only a CANCEL can free the lock.
 func checkCancelRacesGrant(f *fixture) {
+	gateway := f.startInterceptor()
 	session := f.createSession(longTTL, "")
 	other := session.callMethod(command.Acquire, f.otherPath).requireSuccess()
-	holder, acquisition := f.queueBehindCompetitor(session)
-	f.stallResponses()
-	f.releaseAsCompetitor(holder)
-	token := f.waitForTokenAbove(holder.Token())
-	f.stallRequests()
-	acquisition.callMethod(command.Cancel)
-	acquisition.requireError("CANCELED")
+	for _, queuedTime := range queuedTimes {
+		holder, acquisition := f.queueBehindCompetitor(session)
+		time.Sleep(queuedTime)
+		gateway.dropGrants()
+		f.releaseAsCompetitor(holder)
+		token := f.waitForTokenAbove(holder.Token())
+		cancellation := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_CANCEL)
+		acquisition.callMethod(command.Cancel)
+		acquisition.requireError("CANCELED")
+		cancellation.waitForArrival()
 
-	f.dropConnections()
-	require.Greater(f.t, f.acquireAsCompetitor().Token(), token)
+		gateway.dropConnections()
+		successor := f.acquireAsCompetitor()
+		require.Greater(f.t, successor.Token(), token)
+		f.releaseAsCompetitor(successor)
+	}
 	require.Positive(f.t, other.getRemaining())
 }
 
