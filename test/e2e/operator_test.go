@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,9 @@ func testRebootOfEveryVoterLosesNoLock(t *testing.T, c *testCluster) {
 	load, voters := c.startLoad(usEast, usEast), c.Config().ListVoters()
 	require.NoError(t, c.Kill(voters...))
 	require.NoError(t, c.EmulateReboot(voters...))
+	for _, voter := range voters {
+		require.NoError(t, os.Truncate(c.getNode(voter).LogPath, 0)) // The bootstrap has logged a recovery too.
+	}
 	c.recoverNodes(voters...)
 	c.newCLI(usEast).waitUntilHealthy()
 	load.requireNoLockLost()

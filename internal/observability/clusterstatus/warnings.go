@@ -38,6 +38,7 @@ func (b *builder) addWarnings() {
 		b.checkGroup(group)
 	}
 	b.checkGlobalGroup()
+	b.checkAbortedMoves()
 	b.checkGateways()
 	b.checkUnaddedGroups()
 	b.checkRecovery()
