@@ -142,7 +142,7 @@ func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.
 		connection.describeHost(request.Host)
 	case meridianv1.Operation_OPERATION_SELECT_STREAM: // Only STREAM_ACTION_CLOSE is submitted.
 		r.Disconnect(connection)
-	default:
+	case meridianv1.Operation_OPERATION_ADMIN:
 		// The call outlives item, so it is decoded from a copy.
 		forEachRequest(append([]byte(nil), item...), func(request *meridianv1.Request, _ []byte) {
 			r.admin.startCall(connection, request.Id, request.Admin)
