@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -50,6 +52,7 @@ func LoadTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 
 // ConfigFromEnvironment reads MERIDIAN_ENDPOINTS (comma-separated host:port or unix:PATH) and,
 // for TLS, all of MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE.
+// MERIDIAN_ONLY_LISTED_ENDPOINTS=true sets OnlyListedEndpoints.
 func ConfigFromEnvironment() (Config, error) {
 	var config Config
 	for endpoint := range strings.SplitSeq(os.Getenv("MERIDIAN_ENDPOINTS"), ",") {
@@ -60,6 +63,11 @@ func ConfigFromEnvironment() (Config, error) {
 	if len(config.Endpoints) == 0 {
 		return Config{}, fmt.Errorf("%w: MERIDIAN_ENDPOINTS must list at least one gateway as host:port", ErrInvalidArgument)
 	}
+	var err error
+	onlyListed := cmp.Or(os.Getenv("MERIDIAN_ONLY_LISTED_ENDPOINTS"), "false")
+	if config.OnlyListedEndpoints, err = strconv.ParseBool(onlyListed); err != nil {
+		return Config{}, fmt.Errorf("%w: MERIDIAN_ONLY_LISTED_ENDPOINTS (%q) must be true or false", ErrInvalidArgument, onlyListed)
+	}
 	caFile, certFile, keyFile := os.Getenv("MERIDIAN_CA_FILE"), os.Getenv("MERIDIAN_CERT_FILE"), os.Getenv("MERIDIAN_KEY_FILE")
 	if caFile == "" && certFile == "" && keyFile == "" {
 		return config, nil
@@ -68,7 +76,6 @@ func ConfigFromEnvironment() (Config, error) {
 		return Config{}, fmt.Errorf("%w: MERIDIAN_CA_FILE (%q), MERIDIAN_CERT_FILE (%q) and MERIDIAN_KEY_FILE (%q) must be set together",
 			ErrInvalidArgument, caFile, certFile, keyFile)
 	}
-	var err error
 	config.TLS, err = LoadTLS(caFile, certFile, keyFile)
 	return config, err
 }
