@@ -19,11 +19,6 @@ func newFloorCommand() *cobra.Command {
 			func(ctx context.Context, listener net.Listener, peers []string) error {
 				return floor.ServeGateway(ctx, listener, peers[0], *interval)
 			}),
-		newFloorServerCommand("datagram-gateway LISTEN_ADDRESS LEADER_ADDRESS", "The same for endpoints udp:HOST:PORT", cobra.ExactArgs(2),
-			func(ctx context.Context, listener net.Listener, peers []string) error {
-				_, port, _ := net.SplitHostPort(listener.Addr().String())
-				return floor.ServeDatagramGateway(ctx, ":"+port, peers[0], *interval)
-			}),
 		newFloorServerCommand("leader LISTEN_ADDRESS FOLLOWER_ADDRESS...", "Replicate gateways' batches", cobra.MinimumNArgs(2),
 			func(ctx context.Context, listener net.Listener, peers []string) error {
 				return floor.ServeLeader(ctx, listener, *directory, peers, *interval)

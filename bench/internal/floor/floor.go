@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,9 +69,6 @@ func readFrames(ctx context.Context, connection net.Conn, bufferSize int, handle
 
 // dialUntilConnected lets the pipeline's processes start in any order.
 func dialUntilConnected(ctx context.Context, address string) (net.Conn, error) {
-	if target, isDatagram := strings.CutPrefix(address, "udp:"); isDatagram {
-		return net.Dial("udp", target)
-	}
 	for {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
