@@ -39,3 +39,10 @@ The price is 3 ms at the median, from 20.7 to 23.7 ms, on a gateway that has not
 The first version slept and still had 1.3 wake-ups per operation. `netio.Poller` assumed that `EPOLLONESHOT` disarms its inner epoll
 instance, but that happens only when `epoll_wait` returns the event, and Go's poller merely checks readiness. Every client write woke the
 sleeping agent. `Poller.Disarm` removes those wake-ups; the table includes it.
+
+## A change of gateway
+
+The agent closes its clients' connections once it has the new gateway, and they repeat what is unanswered. In `BenchmarkChangeOfGateway`, 41
+clients each acquire and release a lock in 3.4 ms normally, and in 8.5 ms directly after a redirect (medians of 15; the slowest took 13.9 ms).
+Keeping the local sockets open would need a new event in every client library to save part of those 5 ms, so it was not built. The latency samples
+are discarded at the change, so no handshake waits for a write interval.

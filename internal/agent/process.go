@@ -68,25 +68,23 @@ func (a *Agent) acceptConnection(conn *net.UnixConn) {
 	err := socket.Adopt(conn)
 	a.beginUpdate()
 	defer a.endUpdate()
-	if err != nil {
-		a.logWarning(acceptWarning, err.Error())
-		return
-	}
 	if peerErr != nil {
 		a.logWarning(unboundWarning, peerErr.Error())
 	}
 	owner := a.findOrAddProcess(handle)
-	if owner.connectionCount >= a.connectionLimit {
+	switch owner.connectionCount++; {
+	case err != nil:
+		a.logWarning(acceptWarning, err.Error())
+		a.releaseProcess(owner)
+	case owner.connectionCount > a.connectionLimit:
 		rejectSocket(socket, fmt.Sprintf("a process must not have more than %d connections to the host agent", a.connectionLimit))
-		return
-	}
-	owner.connectionCount++
-	if a.multiplexer.IsConnected() {
+		a.releaseProcess(owner)
+	case a.multiplexer.IsConnected():
 		a.openConnection(socket, owner)
-		return
+	default:
+		connected := a.nextConnection
+		a.goroutines.Go(func() { a.openAfterFailover(socket, owner, connected) })
 	}
-	connected := a.nextConnection
-	a.goroutines.Go(func() { a.openAfterFailover(socket, owner, connected) })
 }
 
 func rejectSocket(socket *netio.DetachedSocket, message string) {
