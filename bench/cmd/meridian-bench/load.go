@@ -14,22 +14,23 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/floor"
+	"github.com/cinderholt/meridian/bench/internal/identities"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/client"
 )
 
 type loadFlags struct {
-	endpoints, regions        []string
-	caFile, certFile, keyFile string
-	options                   load.Options
-	startAt                   int64
-	setupTimeout              time.Duration
-	outputPath, clockAddress  string
-	getWorkload               func(regions []string) load.Workload
-	report                    reportFlags
-	readsStartTime, isFloor   bool
-	cohorts                   cohort.Options
-	agents                    agents.Fleet
+	endpoints, regions       []string
+	credentials              identities.Files
+	options                  load.Options
+	startAt                  int64
+	setupTimeout             time.Duration
+	outputPath, clockAddress string
+	getWorkload              func(regions []string) load.Workload
+	report                   reportFlags
+	readsStartTime, isFloor  bool
+	cohorts                  cohort.Options
+	agents                   agents.Fleet
 }
 
 func newLoadCommand() *cobra.Command {
@@ -44,9 +45,9 @@ func newLoadCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringArrayVar(&f.endpoints, "endpoints", nil, "`REGION=HOST:PORT,...`, once for each region whose clients this worker simulates")
 	flags.StringSliceVar(&f.regions, "regions", nil, "all `REGIONS` of the fleet, the hot one first (default: those of --endpoints)")
-	flags.StringVar(&f.caFile, "ca-file", os.Getenv("MERIDIAN_CA_FILE"), "certificate authority (MERIDIAN_CA_FILE)")
-	flags.StringVar(&f.certFile, "cert-file", os.Getenv("MERIDIAN_CERT_FILE"), "client certificate (MERIDIAN_CERT_FILE)")
-	flags.StringVar(&f.keyFile, "key-file", os.Getenv("MERIDIAN_KEY_FILE"), "client key (MERIDIAN_KEY_FILE)")
+	flags.StringVar(&f.credentials.CAFile, "ca-file", os.Getenv("MERIDIAN_CA_FILE"), "certificate authority (MERIDIAN_CA_FILE)")
+	flags.StringSliceVar(&f.credentials.CertFiles, "cert-file", splitVariable("MERIDIAN_CERT_FILE"), "client certificates, which the connections take in turn (MERIDIAN_CERT_FILE)")
+	flags.StringSliceVar(&f.credentials.KeyFiles, "key-file", splitVariable("MERIDIAN_KEY_FILE"), "their keys (MERIDIAN_KEY_FILE)")
 	flags.IntVar(&f.options.WorkerIndex, "worker-index", 0, "this worker's index, from 0, among those with the same regions in --endpoints")
 	flags.IntVar(&f.options.WorkerCount, "worker-count", 1, "number of workers with the same regions in --endpoints")
 	flags.Int64Var(&f.startAt, "start-at", 0, "the fleet's shared start time, in Unix `SECONDS` (default: after the setup and warm-up)")
@@ -64,6 +65,10 @@ func newLoadCommand() *cobra.Command {
 	return command
 }
 
+func splitVariable(name string) []string {
+	return strings.FieldsFunc(os.Getenv(name), func(character rune) bool { return character == ',' })
+}
+
 // configureDriver sets options.Driver, options.LocalRegions and the cohorts' cluster.
 func (f *loadFlags) configureDriver() (err error) {
 	if len(f.endpoints) == 0 {
@@ -77,10 +82,14 @@ func (f *loadFlags) configureDriver() (err error) {
 		f.cohorts.PopulationDials = new(cohort.DialRecorder)
 		config.DialContext = f.cohorts.PopulationDials.DialContext
 	}
-	if f.caFile+f.certFile+f.keyFile != "" {
-		if config.TLS, err = client.LoadTLS(f.caFile, f.certFile, f.keyFile); err != nil {
-			return err
-		}
+	tlsConfigs, err := f.credentials.LoadTLS()
+	if err != nil {
+		return err
+	}
+	if len(tlsConfigs) > 0 { // The cohorts and agents of one worker share an identity.
+		index := max(f.options.WorkerIndex, 0) % len(tlsConfigs)
+		config.TLS = tlsConfigs[index]
+		f.agents.Flags = []string{"--ca-file", f.credentials.CAFile, "--cert-file", f.credentials.CertFiles[index], "--key-file", f.credentials.KeyFiles[index]}
 	}
 	configs, endpoints := map[string]client.Config{}, map[string][]string{}
 	for _, value := range f.endpoints {
@@ -93,12 +102,12 @@ func (f *loadFlags) configureDriver() (err error) {
 		configs[region], f.options.LocalRegions = config, append(f.options.LocalRegions, region)
 	}
 	f.cohorts.Namespace, f.cohorts.Config = f.options.LocalRegions[0], configs[f.options.LocalRegions[0]]
-	f.options.Driver = driver.Meridian{Regions: configs}
+	f.options.Driver = driver.Meridian{Identities: tlsConfigs, Regions: configs}
 	if f.agents.Binary != "" {
 		if err := load.CheckRange("--instances-per-agent", f.agents.InstancesPerAgent, 1, 1000); err != nil {
 			return err
 		}
-		f.agents.Gateways, f.agents.Flags = endpoints, []string{"--ca-file", f.caFile, "--cert-file", f.certFile, "--key-file", f.keyFile}
+		f.agents.Gateways = endpoints
 		f.options.Driver = &f.agents
 	}
 	if f.isFloor {

@@ -40,6 +40,7 @@ func newPathsCommand() *cobra.Command {
 	flags.Float64Var(&options.Scale, "scale", 1, "factor for the counts of locks, names and watchers; below 1, also of callers")
 	flags.DurationVar(&options.Duration, "duration", 500*time.Millisecond, "length of each latency or throughput phase")
 	flags.IntVar(&options.ServerCores, "server-cores", 4, "GOMAXPROCS of each server")
+	flags.BoolVar(&options.HasBusyNeighbor, "busy-neighbor", false, "the second identity, which holds one lock, also acquires 1,000 per second")
 	flags.BoolVar(&isJSON, "json", false, "print one line of JSON")
 	flags.StringVar(&options.MeridianBinary, "meridian-binary", "bin/meridian", "meridian executable")
 	flags.StringVar(&options.DataDirectory, "data-dir", "/var/tmp", "existing `DIRECTORY` for temporary data; not a tmpfs, where fsync does nothing")

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/bench/internal/compare"
+	"github.com/cinderholt/meridian/bench/internal/identities"
 	"github.com/cinderholt/meridian/bench/internal/scenario"
 )
 
@@ -41,6 +42,7 @@ func newScenarioCommand() *cobra.Command {
 	flags.BoolVar(&options.LoadsAllRegions, "all-regions", false, "run the clients of all regions, also in a scenario that concerns only the hot one")
 	flags.DurationVar(&options.SlowLinkDuration, "slow-link-duration", 3*time.Minute, "slow-link: total time with slow links")
 	flags.StringArrayVar(&options.LoadFlags, "load-flag", nil, "a further `FLAG` for the workers, as in --load-flag=--rate=30000; repeatable")
+	flags.IntVar(&options.IdentityCount, "identities", identities.DefaultCount, "identities of Meridian's clients")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas per region: 3 or 5")
 	flags.IntVar(&options.ServerCores, "server-cores", 4, "GOMAXPROCS of each server")
 	flags.StringVar(&f.hotCPUs, "hot-cpus", "", "`LIST` such as 0-11 for the hot region's servers (default: the workers' CPUs)")

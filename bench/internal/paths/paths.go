@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/identities"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/scenario"
 	"github.com/cinderholt/meridian/internal/config"
@@ -37,6 +38,8 @@ type Options struct {
 	// Duration is the length of each latency or throughput phase of a local request.
 	Duration    time.Duration
 	ServerCores int
+	// HasBusyNeighbor makes a second identity acquire 1,000 locks per second beside each kind of request.
+	HasBusyNeighbor bool
 	// Timing takes its zero fields from config.DefaultTiming.
 	Timing config.Timing
 	// ProfilesServers keeps the data, with a CPU profile of each local replica.
@@ -47,8 +50,9 @@ type Options struct {
 // suite is one run of the selected paths.
 type suite struct {
 	Options
-	cluster *devcluster.Cluster
-	report  *Report
+	cluster  *devcluster.Cluster
+	neighbor identities.Files
+	report   *Report
 	// phaseCount makes the lock names of each phase unique.
 	phaseCount int
 }
@@ -79,11 +83,15 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	s.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: s.MeridianBinary, DataDirectory: filepath.Join(directory, "cluster"), Regions: []string{localRegion, remoteRegion},
 		Timing: s.Timing, ConfigureProcess: scenario.ConfigureServers(s.ServerCores, directory),
+		EditConfig: func(cfg *config.Config) { identities.AddAccessRules(cfg, 1) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer s.cluster.Stop()
+	if s.neighbor, err = identities.IssueCertificates(s.cluster.CertificateDirectory(), 1); err != nil {
+		return nil, err
+	}
 	return s.report, errors.Join(s.toggleProfiles(), s.measurePaths(ctx, selected), s.toggleProfiles(), s.cluster.CheckProcesses())
 }
 
@@ -96,7 +104,9 @@ type path struct {
 func (s *suite) listPaths() []path {
 	paths := []path{{"single-use names", s.measureSingleUseNames}}
 	for _, request := range s.listRequestPaths() {
-		paths = append(paths, path{request.name, func(ctx context.Context) error { return s.measureRequestPath(ctx, request) }})
+		paths = append(paths, path{request.name, func(ctx context.Context) error {
+			return s.runBesideNeighbor(ctx, request.name, func() error { return s.measureRequestPath(ctx, request) })
+		}})
 	}
 	return append(paths, path{"large table", s.measureLargeTable})
 }

@@ -22,6 +22,8 @@ import (
 type Options struct {
 	// BenchBinary is the meridian-bench executable, which runs the workers.
 	MeridianBinary, BenchBinary string
+	// IdentityCount is the number of identities among the workers' connections.
+	IdentityCount int
 	// DataDirectory gets one temporary directory for each run.
 	DataDirectory string
 	// Scale multiplies the counts and rates.
@@ -127,6 +129,7 @@ func SelectScenarios(names []string) (selected []Scenario, err error) {
 func (o Options) Validate() error {
 	return errors.Join(
 		load.CheckRange("scale", o.Scale, 0.001, 100),
+		load.CheckRange("identities", o.IdentityCount, 1, 1000),
 		load.CheckRange("server cores", o.ServerCores, 1, 1024),
 		load.CheckRange("slow link duration", o.SlowLinkDuration, 3*time.Second, 12*time.Hour))
 }

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/identities"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -33,10 +35,11 @@ const (
 // trial is one run of a scenario.
 type trial struct {
 	Options
-	outcome   *Outcome
-	directory string
-	cluster   *devcluster.Cluster
-	pools     []*cohort.Pool
+	outcome     *Outcome
+	directory   string
+	cluster     *devcluster.Cluster
+	credentials identities.Files
+	pools       []*cohort.Pool
 	// finishSetup, if set, is called once the workers of a load run are ready.
 	finishSetup func() error
 	// startTime is when the measurement of the current load run starts.
@@ -55,12 +58,15 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 	t.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount,
 		Timing: scenario.timing, SeparateGateways: scenario.separateGateways,
-		ConfigureProcess: t.configureServer, EditConfig: addFloodIdentity,
+		ConfigureProcess: t.configureServer, EditConfig: t.addIdentities,
 	})
 	if err != nil {
 		return err
 	}
 	defer t.cluster.Stop()
+	if t.credentials, err = identities.IssueCertificates(t.cluster.CertificateDirectory(), t.IdentityCount); err != nil {
+		return err
+	}
 	if err = scenario.run(ctx, t); err == nil && t.outcome.Load != nil {
 		t.recordChecks()
 	}
@@ -68,6 +74,11 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 		pool.Close()
 	}
 	return errors.Join(err, t.cluster.CheckProcesses())
+}
+
+func (t *trial) addIdentities(cfg *config.Config) {
+	addFloodIdentity(cfg)
+	identities.AddAccessRules(cfg, t.IdentityCount)
 }
 
 func (t *trial) configureServer(node devcluster.NodeSpec) devcluster.ProcessOptions {

@@ -79,6 +79,7 @@ func (t *trial) startWorker(ctx context.Context, region string, flags []string) 
 	w := &worker{resultPath: filepath.Join(t.directory, region+".result")}
 	w.command = exec.CommandContext(ctx, t.BenchBinary, slices.Concat([]string{
 		"load", "--read-start-at", "--output=" + w.resultPath, "--endpoints=" + region + "=" + strings.Join(settings.Endpoints, ","),
+		"--cert-file=" + strings.Join(t.credentials.CertFiles, ","), "--key-file=" + strings.Join(t.credentials.KeyFiles, ","),
 	}, flags)...)
 	w.command.Env, w.command.Stderr = append(os.Environ(), settings.FormatEnvironment()...), &w.diagnostics
 	input, inputErr := w.command.StdinPipe()
