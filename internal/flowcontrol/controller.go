@@ -4,9 +4,9 @@
 // Every request has a cost, for the leader's work and for the response. The few requests
 // of an ordinary client are sparse, and all others are bulk. Each class has a window,
 // which bounds its unanswered cost. Requests that do not fit wait in a backlog, which is
-// fair among identities and then among connections. The bulk window is large while one
-// identity has the group to itself, and small while the group is shared. Writes, reads
-// and renewals have separate windows and backlogs, so none can delay another.
+// fair among identities and then among connections. The bulk window is large, unless
+// another identity sends interactive requests. Then a throttle limits what bulk requests add to
+// their latency. Writes, reads and renewals have separate windows and backlogs, so none can delay another.
 //
 // The package does no I/O. A gateway has one Controller for each group, and a leader has
 // one DemandTracker, whose result it sends to the gateways.
@@ -39,9 +39,11 @@ const (
 type Run struct {
 	protocol.Segment
 	Cost, RequestCount int
-	// Controller.Admit sets Class and ArrivedAt.
+	// Controller.Admit sets the other fields.
 	Class     Class
 	ArrivedAt clock.Instant
+	// IsInteractive is set for the writes and reads of a client's connection that sends mostly sparse runs.
+	IsInteractive bool
 }
 
 // getSize returns what r counts against maxBacklogSize. That bounds a backlog's memory,
@@ -52,12 +54,6 @@ func (r *Run) getSize() int {
 
 // Usage is the cost that some requests take from the window of each class.
 type Usage [classCount]int
-
-// Meter sums one connection's cost in the current tick, over all groups.
-type Meter struct {
-	tickedAt clock.Instant
-	cost     int
-}
 
 // Controller schedules one gateway's requests for one group.
 type Controller struct {
@@ -73,8 +69,7 @@ type kindState struct {
 	backlogs [classCount]backlog
 	// identityCosts sums, for this tick, the sparse runs that exceeded connectionAllowance.
 	identityCosts map[protocol.IdentityID]int
-	// pacedUntil is when the bulk runs that were sent are paid for at the shared rate.
-	pacedUntil clock.Instant
+	throttle      throttle
 	// sharedLinkCost is the part of a shared remote group's bulk window that is on the link.
 	sharedLinkCost int
 	// deliveredCost sums the answered batches, with exponential decay.
@@ -87,7 +82,7 @@ type kindState struct {
 func NewController(isRemote bool) *Controller {
 	c := &Controller{Estimator: Estimator{isRemote: isRemote}}
 	for kind := range c.kinds {
-		c.kinds[kind].identityCosts = map[protocol.IdentityID]int{}
+		c.kinds[kind].identityCosts, c.kinds[kind].throttle = map[protocol.IdentityID]int{}, newThrottle()
 	}
 	return c
 }
@@ -98,14 +93,22 @@ func (c *Controller) SetDemand(demand Demand) { c.demand = demand }
 // IsShared reports whether several identities use the group.
 func (c *Controller) IsShared() bool { return c.demand.IsShared }
 
+// isThrottled reports whether bulk runs of kind may delay another identity.
+func (c *Controller) isThrottled(kind peerpb.BatchKind) bool {
+	return c.demand.IsShared && (!c.demand.IsUncontended || kind == peerpb.BatchKind_BATCH_KIND_RENEW)
+}
+
 // Tick must be called every actor.TickInterval.
 func (c *Controller) Tick(now clock.Instant) {
 	c.tickedAt = now
 	c.tick()
-	for kind := range c.kinds {
+	for kind := range KindCount {
 		state := &c.kinds[kind]
 		state.deliveredCost -= state.deliveredCost / int(deliveryPeriod/actor.TickInterval)
 		clear(state.identityCosts)
+		if kind != peerpb.BatchKind_BATCH_KIND_RENEW { // Renewals wait for ticks, which hide any queue.
+			state.throttle.adjustRate(c.demand.BulkGatewayCount > 0, c.isThrottled(kind) && !state.backlogs[Bulk].isEmpty())
+		}
 	}
 }
 
@@ -114,7 +117,8 @@ func (c *Controller) Tick(now clock.Instant) {
 func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 	state := &c.kinds[kind]
 	run.Class, run.ArrivedAt = c.classifyRun(state, run, meter), c.tickedAt
-	isPaced := run.Class == Bulk && c.demand.IsShared
+	run.IsInteractive = kind != peerpb.BatchKind_BATCH_KIND_RENEW && meter.addRun(run) && run.Connection != 0
+	isPaced := run.Class == Bulk && c.isThrottled(kind)
 	if isPaced || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
 		return false
 	}
@@ -123,9 +127,7 @@ func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 }
 
 func (c *Controller) classifyRun(state *kindState, run *Run, meter *Meter) Class {
-	if meter.tickedAt != c.tickedAt {
-		*meter = Meter{tickedAt: c.tickedAt}
-	}
+	meter.startTick(c.tickedAt)
 	switch _, bulkSize := state.backlogs[Bulk].getSizes(&run.Segment); {
 	case bulkSize > 0 || run.Cost > identityAllowance:
 		return Bulk
@@ -186,14 +188,14 @@ func (c *Controller) Enqueue(kind peerpb.BatchKind, run Run, hasPriority bool) b
 func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run, isDue bool) {
 	state := &c.kinds[kind]
 	for class := range classCount {
-		isPaced := class == Bulk && c.demand.IsShared
-		if state.backlogs[class].isEmpty() || c.getFreeCost(kind, class) <= 0 || isPaced && state.pacedUntil > now {
+		isPaced := class == Bulk && c.isThrottled(kind)
+		if state.backlogs[class].isEmpty() || c.getFreeCost(kind, class) <= 0 || isPaced && state.throttle.pacedUntil > now {
 			continue
 		}
 		run = state.backlogs[class].popRun()
 		state.unanswered[class] += run.Cost
 		if isPaced {
-			state.pacedUntil = max(state.pacedUntil, now.Add(-c.getMaxBurst(kind))).Add(time.Second * time.Duration(run.Cost*c.countBulkGateways()) / sharedRate)
+			state.throttle.chargeCost(run.Cost*c.countBulkGateways(), now.Add(-c.getMaxBurst(kind)))
 		}
 		return run, true
 	}
@@ -206,7 +208,7 @@ func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run,
 // leave once per tick in any case.
 func (c *Controller) getMaxBurst(kind peerpb.BatchKind) time.Duration {
 	if c.isRemote && kind != peerpb.BatchKind_BATCH_KIND_RENEW {
-		return time.Second * sharedQueueCost / sharedRate
+		return time.Second * throttledQueueCost / minThrottledRate
 	}
 	return actor.TickInterval
 }
@@ -228,10 +230,15 @@ func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency ti
 	if latency > 0 {
 		state.baseLatency = min(latency, state.baseLatency+latency/baseLatencySampleCount)
 	}
-	c.peak = max(c.peak, latency)
+	c.peak, state.throttle.peakLatency = max(c.peak, latency), max(state.throttle.peakLatency, latency)
 	if usage[Bulk] > 0 && c.probesLink(kind) {
 		c.adjustSharedLinkCost(state, usage[Bulk], latency)
 	}
+}
+
+// RecordRealCost takes what the leader reports for a batch of reads with usage.
+func (c *Controller) RecordRealCost(usage Usage, realCost int) {
+	c.kinds[peerpb.BatchKind_BATCH_KIND_READ].throttle.recordRealCost(max(usage[Sparse]+usage[Bulk], 1), realCost)
 }
 
 // probesLink reports whether the bulk window of kind must stay below the link's capacity,
@@ -287,18 +294,18 @@ func (c *Controller) countBulkGateways() int { return max(c.demand.BulkGatewayCo
 
 // getBulkWindow returns this gateway's part of the leader's queue and of the bandwidth-delay product.
 func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
-	queueCost, rate, maxWindow := exclusiveQueueCost, float64(exclusiveRate), maxBulkWindow
-	if c.demand.IsShared {
-		queueCost, rate = sharedQueueCost, sharedRate
+	delay := c.getPipelineDelay(kind)
+	groupWindow, maxWindow := fullQueueCost+int(fullRate*delay.Seconds()), maxBulkWindow
+	if c.isThrottled(kind) {
+		groupWindow = c.kinds[kind].throttle.getWindow(delay)
 	}
 	if kind == peerpb.BatchKind_BATCH_KIND_READ {
 		maxWindow = maxBulkReadWindow
 	}
 	if c.probesLink(kind) {
-		maxWindow = min(maxWindow, sharedQueueCost+c.kinds[kind].sharedLinkCost)
+		maxWindow = min(maxWindow, throttledQueueCost+c.kinds[kind].sharedLinkCost)
 	}
-	groupWindow := min(queueCost+int(rate*c.getPipelineDelay(kind).Seconds()), maxGroupWindow)
-	return min(groupWindow/c.countBulkGateways(), maxWindow)
+	return min(min(groupWindow, maxGroupWindow)/c.countBulkGateways(), maxWindow)
 }
 
 // getPipelineDelay returns the latency of a batch that waits behind no other.
@@ -306,7 +313,7 @@ func (c *Controller) getPipelineDelay(kind peerpb.BatchKind) time.Duration {
 	switch {
 	case kind == peerpb.BatchKind_BATCH_KIND_RENEW: // It waits for a tick at the gateway and at the leader.
 		return c.minRoundTrip + 2*actor.TickInterval + c.GetControlInterval()
-	case kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.demand.IsShared: // Unlike exclusiveQueueCost, sharedQueueCost does not cover a commit.
+	case kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.isThrottled(kind): // Unlike fullQueueCost, throttledQueueCost does not cover a commit.
 		return min(max(c.kinds[kind].baseLatency, c.minRoundTrip), c.minRoundTrip+maxCommitDelay)
 	default:
 		return c.minRoundTrip

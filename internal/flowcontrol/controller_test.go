@@ -79,7 +79,7 @@ func sumUsage(runs []Run) (usage Usage) {
 func TestFloodWaitsAtTheGatewayWhileOthersPass(t *testing.T) {
 	f := newFixture(0, Demand{IsShared: true})
 	f.submitUntilRejected(newRun(1, 1, Quantum))
-	require.LessOrEqual(t, sumUsage(f.sent)[Bulk], sharedQueueCost+Quantum)
+	require.LessOrEqual(t, sumUsage(f.sent)[Bulk], throttledQueueCost+Quantum)
 	require.LessOrEqual(t, sumUsage(f.sent)[Sparse], identityAllowance+2*Quantum)
 
 	f.sent = nil
@@ -116,7 +116,7 @@ func TestIdentityWithManySparseConnectionsCannotStarveAnother(t *testing.T) {
 	}
 	require.True(t, f.submitRun(newRun(2, 5000, 60)))
 	f.answerRuns(time.Millisecond)
-	require.Contains(t, f.sent[:Quantum/1000+1], Run{Segment: newRun(2, 5000, 60).Segment, Cost: 60, ArrivedAt: f.tickedAt})
+	require.Contains(t, f.sent[:Quantum/1000+1], Run{Segment: newRun(2, 5000, 60).Segment, Cost: 60, ArrivedAt: f.tickedAt, IsInteractive: true})
 }
 
 func TestGatewaysDivideTheBulkWindow(t *testing.T) {
@@ -132,7 +132,7 @@ func TestRemoteFloodOfASharedGroupIsPaced(t *testing.T) {
 	f.kinds[write].sharedLinkCost = maxBulkWindow
 	for elapsed := time.Duration(0); elapsed < 2*roundTrip; elapsed += time.Millisecond {
 		f.submitUntilRejected(newRun(1, 1, Quantum))
-		require.InDelta(t, sharedQueueCost+sharedRate*min(elapsed, roundTrip).Seconds(), sumUsage(f.sent)[Bulk], 2*Quantum)
+		require.InDelta(t, throttledQueueCost+minThrottledRate*min(elapsed, roundTrip).Seconds(), sumUsage(f.sent)[Bulk], 2*Quantum)
 		f.now = f.now.Add(time.Millisecond)
 	}
 }
@@ -198,11 +198,11 @@ func TestDemandFollowsIdentitiesAndBulkGateways(t *testing.T) {
 	var tracker DemandTracker
 	now := clock.Instant(time.Hour)
 	addBatch := func(gateway string, identity protocol.IdentityID, hasBulk bool) Demand {
-		tracker.AddBatch(&peerpb.Batch{Gateway: gateway, HasBulk: hasBulk, Segments: protocol.AppendSegment(nil, protocol.Segment{Identity: identity})}, now)
+		tracker.AddBatch(&peerpb.Batch{Gateway: gateway, HasBulk: hasBulk, Segments: protocol.AppendSegment(nil, protocol.Segment{Identity: identity, Connection: 1})}, now)
 		return tracker.GetDemand(now)
 	}
-	require.Equal(t, Demand{BulkGatewayCount: 1}, addBatch("a", 1, true))
-	require.Equal(t, Demand{BulkGatewayCount: 2}, addBatch("b", 0, true))
+	require.Equal(t, Demand{IsUncontended: true, BulkGatewayCount: 1}, addBatch("a", 1, true))
+	require.Equal(t, Demand{IsUncontended: true, BulkGatewayCount: 2}, addBatch("b", 0, true))
 	require.Equal(t, Demand{IsShared: true, BulkGatewayCount: 2}, addBatch("c", 2, false))
 	now = now.Add(bulkTimeout)
 	require.Equal(t, Demand{IsShared: true, BulkGatewayCount: 1}, addBatch("a", 1, true))
@@ -246,11 +246,11 @@ func TestSharedGroupReachesItsRateWithSlowCommits(t *testing.T) {
 		for range duration / commitDelay {
 			f.submitUntilRejected(newRun(1, 1, Quantum))
 			usage := sumUsage(f.sent)
-			require.LessOrEqual(t, float64(usage[Bulk]), sharedQueueCost+sharedRate*commitDelay.Seconds()+Quantum)
+			require.LessOrEqual(t, float64(usage[Bulk]), throttledQueueCost+minThrottledRate*commitDelay.Seconds()+Quantum)
 			f.RecordAnswer(write, usage, commitDelay)
 			f.answerRuns(commitDelay)
 			deliveredCost += usage[Bulk]
 		}
-		require.InEpsilon(t, sharedRate*duration.Seconds(), deliveredCost, 0.1, "commit delay %s", commitDelay)
+		require.InEpsilon(t, minThrottledRate*duration.Seconds(), deliveredCost, 0.1, "commit delay %s", commitDelay)
 	}
 }

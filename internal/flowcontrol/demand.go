@@ -16,12 +16,16 @@ const (
 	identityTimeout = 5 * time.Second
 	// A gateway counts as having bulk traffic for bulkTimeout after such a batch.
 	bulkTimeout = 500 * time.Millisecond
+	// Bulk requests are throttled for interactiveTimeout after an interactive one.
+	interactiveTimeout = time.Second
 )
 
 // Demand is what a gateway needs to know about the other users of a group.
 type Demand struct {
 	// IsShared is set while several identities use the group, through any gateways.
 	IsShared bool
+	// IsUncontended is set if bulk writes and reads cannot delay another identity's interactive requests.
+	IsUncontended bool
 	// BulkGatewayCount is the number of gateways that send bulk requests.
 	BulkGatewayCount int
 }
@@ -45,8 +49,10 @@ func (t *SharingTracker) IsShared(now clock.Instant) bool { return now < t.share
 
 // DemandTracker derives the Demand from the batches that a leader receives. The zero value is ready.
 type DemandTracker struct {
-	sharing   SharingTracker
-	bulkUntil map[string]clock.Instant
+	// competing omits the identities that only renew sessions or watch.
+	sharing, competing SharingTracker
+	interactiveUntil   clock.Instant
+	bulkUntil          map[string]clock.Instant
 }
 
 // AddBatch takes a batch that arrived at the time now.
@@ -57,9 +63,16 @@ func (t *DemandTracker) AddBatch(batch *peerpb.Batch, now clock.Instant) {
 		}
 		t.bulkUntil[strings.Clone(batch.Gateway)] = now.Add(bulkTimeout)
 	}
+	isRenewal := batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW
+	if !isRenewal && !batch.IsBackground {
+		t.interactiveUntil = now.Add(interactiveTimeout)
+	}
 	for segment, rest, err := protocol.CutSegment(batch.Segments); err == nil; segment, rest, err = protocol.CutSegment(rest) {
 		if segment.Identity != 0 { // A gateway's own requests have no identity.
 			t.sharing.AddIdentity(segment.Identity, now)
+		}
+		if segment.Identity != 0 && !isRenewal && (segment.Connection != 0 || batch.HasBulk) {
+			t.competing.AddIdentity(segment.Identity, now)
 		}
 	}
 }
@@ -67,5 +80,7 @@ func (t *DemandTracker) AddBatch(batch *peerpb.Batch, now clock.Instant) {
 // GetDemand returns the demand at the time now.
 func (t *DemandTracker) GetDemand(now clock.Instant) Demand {
 	maps.DeleteFunc(t.bulkUntil, func(_ string, until clock.Instant) bool { return until <= now })
-	return Demand{IsShared: t.sharing.IsShared(now), BulkGatewayCount: len(t.bulkUntil)}
+	// Before the first bulk request, it is unknown whether that will be of the interactive identity.
+	isContended := now < t.interactiveUntil && (t.competing.IsShared(now) || len(t.bulkUntil) == 0)
+	return Demand{IsShared: t.sharing.IsShared(now), IsUncontended: !isContended, BulkGatewayCount: len(t.bulkUntil)}
 }

@@ -16,7 +16,8 @@ const (
 	// StateCost covers the largest state of a lock.
 	StateCost = protocol.MaxValueSize / responseBytesPerCost
 	// pageCost covers the largest page of a listing, and the scan that fills it.
-	pageCost = protocol.MaxPageBytes/responseBytesPerCost + 3*protocol.MaxScannedRecords
+	pageCost          = protocol.MaxPageBytes/responseBytesPerCost + scannedRecordCost*protocol.MaxScannedRecords
+	scannedRecordCost = 3
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
 	// CongestionCheckCost is its work to find that a watch's client is behind.
@@ -55,15 +56,15 @@ const (
 
 // The limits of one group, for one batch kind. The gateways with bulk traffic divide them equally.
 const (
-	// While one identity uses the group, the bulk window is exclusiveQueueCost, which
-	// saturates the leader, plus what exclusiveRate puts on the link.
-	exclusiveQueueCost = 6 << 20
-	exclusiveRate      = 128 << 20
-	// While several do, it keeps the leader's queue below 1 ms, and bulk traffic is paced
-	// at sharedRate, in cost per second.
-	sharedQueueCost = 24 << 10
-	sharedRate      = 16 << 20
-	maxGroupWindow  = 16 << 20
+	// Unless it is throttled, the bulk window is fullQueueCost, which
+	// saturates the leader, plus what fullRate puts on the link.
+	fullQueueCost = 6 << 20
+	fullRate      = 128 << 20
+	// A throttle keeps the leader's queue below 1 ms, and allows at least
+	// minThrottledRate, in cost per second.
+	throttledQueueCost = 24 << 10
+	minThrottledRate   = 16 << 20
+	maxGroupWindow     = 16 << 20
 
 	// RemoteQueueLimit is the size of a leader's queue, in bytes, from which it rejects the
 	// batches of other regions' gateways. From LocalQueueLimit it rejects all.
@@ -91,7 +92,7 @@ const (
 	RequestTimeout = 10 * time.Second
 )
 
-// GetRequestCost returns the cost of a request of size bytes, with its largest response.
+// GetRequestCost estimates the cost of a request of size bytes, with its largest response.
 func GetRequestCost(request *meridianv1.Request, size int) int {
 	switch request.Operation {
 	case meridianv1.Operation_OPERATION_LIST:
@@ -107,6 +108,11 @@ func GetRequestCost(request *meridianv1.Request, size int) int {
 	default:
 		return size
 	}
+}
+
+// GetRealReadCost returns the cost of reads that a leader has answered.
+func GetRealReadCost(requestCount, requestSize, responseSize, scannedRecordCount int) int {
+	return requestCount*deliveryCost + requestSize + GetResponseCost(responseSize) + scannedRecordCost*scannedRecordCount
 }
 
 // GetLocalCost returns the cost of requestCount requests of size bytes in all, which a gateway answers itself.

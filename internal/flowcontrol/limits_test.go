@@ -34,7 +34,7 @@ func TestLimitsAreConsistent(t *testing.T) {
 		{"the states for full read windows fit in the data lane", readWindows / StateCost * maxStateSize, protocol.MaxDataLaneSize - appendReserve},
 		{"so do the pages", readWindows / pageCost * (protocol.MaxPageBytes + maxStateSize), protocol.MaxDataLaneSize - appendReserve},
 		{"a slow link's backlog takes a run", Quantum, minLinkWindow / slowBacklogDivisor},
-		{"a shared group has the smaller window", sharedQueueCost, exclusiveQueueCost},
+		{"a shared group has the smaller window", throttledQueueCost, fullQueueCost},
 	} {
 		assert.Less(t, relation.lesser, relation.greater, relation.reason)
 	}
@@ -46,7 +46,7 @@ func TestLimitsAreConsistent(t *testing.T) {
 	}{
 		{"a client leaves retransmission to its gateway", RequestTimeout + time.Second, protocol.ResponseTimeout},
 		{"a request from the backlog can be retransmitted", maxBacklogDelay + MinRetransmissionTimeout, RequestTimeout},
-		{"a full backlog drains before it expires", time.Second * maxBacklogSize * costPerBacklogByte / sharedRate, maxBacklogDelay},
+		{"a full backlog drains before it expires", time.Second * maxBacklogSize * costPerBacklogByte / minThrottledRate, maxBacklogDelay},
 		{"the backlog outlasts a search for a leader", timing.UnreachableTimeout, maxBacklogDelay},
 		{"a slow link's window drains before its requests time out", maxBacklogDelay + deliveryPeriod, RequestTimeout},
 		{"a link that has a full window stays slow", slowDelay, deliveryPeriod},

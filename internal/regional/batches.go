@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -100,15 +101,28 @@ func (r *Replica) confirmReads(queue *readQueue, lane peerpb.Lane) bool {
 	return true
 }
 
+// answerReads reports the real cost of bulk reads, of which their gateway has only an upper bound.
+func (r *Replica) answerReads(context *lockstate.Context, batch *peerpb.Batch) {
+	responseSize, before := r.outbox.responseSize, r.state.Counters()
+	if rest := r.state.AnswerReads(context, batch); rest != nil {
+		r.queueBatch(rest)
+	}
+	if batch.HasBulk && batch.Kind == peerpb.BatchKind_BATCH_KIND_READ {
+		after := r.state.Counters()
+		cost := flowcontrol.GetRealReadCost(
+			int(after.Reads-before.Reads), len(batch.Segments), r.outbox.responseSize-responseSize, int(after.ScannedRecords-before.ScannedRecords))
+		reply := r.outbox.getReply(r.outbox.getGatewayID(batch.Gateway))
+		reply.costs = append(reply.costs, &peerpb.BatchCost{BatchId: batch.Id, Cost: uint64(cost)})
+	}
+}
+
 // answerConfirmedReads answers batches for maxReadSlice, and schedules another slice for the rest.
 func (r *Replica) answerConfirmedReads(queue *readQueue, lane peerpb.Lane) {
 	leader, context := r.leadership, r.refreshContext()
 	for isDue := true; isDue; isDue = len(queue.confirmed) > 0 && r.environment.Now().Sub(context.Now) < maxReadSlice {
 		batch := queue.confirmed[0]
 		queue.confirmed[0], queue.confirmed, queue.size = nil, queue.confirmed[1:], queue.size-len(batch.Segments)
-		if rest := r.state.AnswerReads(context, batch); rest != nil {
-			r.queueBatch(rest)
-		}
+		r.answerReads(context, batch)
 	}
 	r.outbox.flush(lane)
 	if len(queue.confirmed) > 0 {

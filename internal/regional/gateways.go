@@ -86,6 +86,7 @@ func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
 		link, demand := leader.ensureLink(gateway), leader.demand.GetDemand(r.environment.Now())
 		link.reportedDemand, link.reportedEpoch = demand, link.epoch
 		info.LinkEpoch, info.IsShared, info.BulkGatewayCount = int64(link.epoch), demand.IsShared, uint32(demand.BulkGatewayCount)
+		info.IsUncontended = demand.IsUncontended
 	}
 	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
 }

@@ -23,6 +23,8 @@ type outbox struct {
 	unsent  []*pendingReply
 
 	grantNotificationCount uint64
+	// responseSize sums the bytes of all responses.
+	responseSize int
 }
 
 type pendingReply struct {
@@ -30,6 +32,7 @@ type pendingReply struct {
 	isUnsent bool
 	batchIDs []uint64
 	changes  []*peerpb.LockChange
+	costs    []*peerpb.BatchCost
 	segments []byte
 	// lastSegmentOffset and lastConnection describe the open segment, if any.
 	lastSegmentOffset int
@@ -69,7 +72,9 @@ func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Respon
 		reply.lastSegmentOffset, reply.lastConnection = len(reply.segments), route.Connection
 		reply.segments = protocol.AppendSegment(reply.segments, protocol.Segment{Connection: route.Connection})
 	}
+	previousSize := len(reply.segments)
 	reply.segments = protocol.AppendItem(reply.segments, response)
+	o.responseSize += len(reply.segments) - previousSize
 	protocol.ExtendSegment(reply.segments[reply.lastSegmentOffset:])
 }
 
@@ -98,8 +103,8 @@ func (o *outbox) flush(lane peerpb.Lane) {
 }
 
 func (o *outbox) sendReply(reply *pendingReply, lane peerpb.Lane) {
-	message := &peerpb.BatchReply{BatchIds: reply.batchIDs, Segments: slices.Clone(reply.segments), Changes: reply.changes}
-	reply.batchIDs, reply.segments, reply.changes = nil, reply.segments[:0], nil
+	message := &peerpb.BatchReply{BatchIds: reply.batchIDs, Segments: slices.Clone(reply.segments), Changes: reply.changes, Costs: reply.costs}
+	reply.batchIDs, reply.segments, reply.changes, reply.costs = nil, reply.segments[:0], nil, nil
 	o.environment.Send(&peerpb.Envelope{
 		To: reply.gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: lane, Body: &peerpb.Envelope_BatchReply{BatchReply: message},
 	})

@@ -43,7 +43,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%.2f\t%.2f\t%d\t%.2f\t%.2f\t%.0f\n",
 			step.Path, step.Step, step.Lone.P50, step.Lone.P99, step.CallerCount, step.Concurrent.P50, step.Concurrent.P99, step.CyclesPerSecond)
 	}
-	fmt.Fprintln(table, "\nLARGE TABLE\tSECONDS\tFOREGROUND P50, MS\tP99\tMAX")
+	fmt.Fprintln(table, "\nACTIVITY\tSECONDS\tFOREGROUND P50, MS\tP99\tMAX")
 	for _, activity := range r.Activities {
 		latency := activity.Foreground
 		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.2f\t%.2f\n", activity.Name, activity.Seconds, latency.P50, latency.P99, latency.Max)

@@ -53,6 +53,10 @@ func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
 // overloadScratch keeps the rejection of a flood cheap.
 type overloadScratch struct {
 	priorityItems []byte
+	// While defersRejections is set, they are collected in rejections, so that consecutive
+	// runs of one connection cost one delivery. Each listing is a run of its own.
+	defersRejections bool
+	rejections       []byte
 	// failure describes cause.
 	cause   overloadCause
 	failure *meridianv1.Response

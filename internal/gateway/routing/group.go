@@ -45,7 +45,8 @@ type batchContent struct {
 	usage        flowcontrol.Usage
 	requestCount int
 	// backlogDelay is the longest time that one of them waited for a window.
-	backlogDelay time.Duration
+	backlogDelay  time.Duration
+	isInteractive bool
 }
 
 type batch struct {
@@ -85,6 +86,7 @@ func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
 	}
 	queue.open.usage[run.Class] += run.Cost
 	queue.open.requestCount += run.RequestCount
+	queue.open.isInteractive = queue.open.isInteractive || run.IsInteractive
 	queue.open.backlogDelay = max(queue.open.backlogDelay, g.router.now.Sub(run.ArrivedAt))
 }
 
@@ -134,12 +136,13 @@ func (g *group) sealBatch(kind peerpb.BatchKind) {
 func (g *group) createBatch(kind peerpb.BatchKind) {
 	queue, router := &g.queues[kind], g.router
 	sealed := &batch{group: g, batchContent: queue.open, createdAt: router.environment.Now(), message: &peerpb.Batch{
-		Id:        router.allocateID(),
-		Kind:      kind,
-		Gateway:   router.environment.Node().Name,
-		Segments:  slices.Clone(queue.segments),
-		LinkEpoch: g.linkEpoch,
-		HasBulk:   queue.open.usage[flowcontrol.Bulk] > 0,
+		Id:           router.allocateID(),
+		Kind:         kind,
+		Gateway:      router.environment.Node().Name,
+		Segments:     slices.Clone(queue.segments),
+		LinkEpoch:    g.linkEpoch,
+		IsBackground: !queue.open.isInteractive,
+		HasBulk:      queue.open.usage[flowcontrol.Bulk] > 0,
 	}}
 	queue.segments, queue.open = queue.segments[:0], batchContent{}
 	queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)

@@ -50,7 +50,16 @@ func (r *Router) admitOrRefuse(
 	if connection := r.connections[segment.Connection]; connection != nil && r.isShared() {
 		connection.addLocalCost(cost)
 	}
-	r.deliver(segment.Connection, r.refusals)
+	if r.overload.defersRejections {
+		r.overload.rejections = append(r.overload.rejections, r.refusals...)
+	} else {
+		r.deliver(segment.Connection, r.refusals)
+	}
+}
+
+func (r *Router) deliverRejections(connection *Connection) {
+	r.deliver(connection.id, r.overload.rejections)
+	r.overload.rejections = r.overload.rejections[:0]
 }
 
 // isShared reports whether rejections take processor time from another identity. If not,

@@ -85,6 +85,9 @@ func (r *Router) Submit(submission *Submission) {
 		if !run.connection.isClosed {
 			r.submitRun(run, data[:run.namespaceSize], data[run.namespaceSize:end], sessionUpdates[:run.sessionUpdateCount])
 		}
+		if len(r.overload.rejections) > 0 && (i+1 == len(submission.runs) || submission.runs[i+1].connection != run.connection) {
+			r.deliverRejections(run.connection)
+		}
 		data, sessionUpdates = data[end:], sessionUpdates[run.sessionUpdateCount:]
 	}
 }
@@ -124,7 +127,9 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 		connection.updateSession(name, update)
 	}
 	if route.group != nil { // As forward would, without its map lookups.
+		r.overload.defersRejections = true
 		route.group.admitRun(run.kind, &connection.meter, connection.newSegment(items), run.cost, run.requestCount)
+		r.overload.defersRejections = false
 		return
 	}
 	r.forward(name, run.kind, connection.newSegment(items), run.cost, run.requestCount)
@@ -202,6 +207,11 @@ func (r *Router) Flush() {
 }
 
 func (r *Router) handleBatchReply(from string, reply *peerpb.BatchReply) {
+	for _, cost := range reply.GetCosts() {
+		if batch := r.batches[cost.BatchId]; batch != nil {
+			batch.group.flow.RecordRealCost(batch.usage, int(cost.Cost))
+		}
+	}
 	for _, id := range reply.GetBatchIds() {
 		if batch := r.batches[id]; batch != nil {
 			batch.group.handleOutcome(from, batch, reply.Outcome)

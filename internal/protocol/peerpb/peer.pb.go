@@ -900,7 +900,7 @@ func (x *VersionReport) GetLatestVersion() uint32 {
 //   - A POLL_PREFIX reads one page of a prefix. The complete page starts the feed, and only it
 //     has an incarnation.
 //   - A WATCH without a name keeps the feed alive, and renews its window. If acquire_id is not 0,
-//     the leader sends the changes from that sequence on again.
+//     the leader sends the changes from that sequence on again. The response's token is the namespace's revision.
 //   - An UNWATCH removes the lock name, unless a WATCH with a higher id added it.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -913,7 +913,9 @@ type Batch struct {
 	// Some of the requests use the gateway's bulk window.
 	HasBulk bool `protobuf:"varint,5,opt,name=has_bulk,json=hasBulk,proto3" json:"has_bulk,omitempty"`
 	// The latest LeaderInfo.link_epoch that the gateway knew when it sent this copy, or 0.
-	LinkEpoch     int64 `protobuf:"fixed64,6,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
+	LinkEpoch int64 `protobuf:"fixed64,6,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
+	// No request is interactive, as flowcontrol.Run defines that.
+	IsBackground  bool `protobuf:"varint,100,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +992,13 @@ func (x *Batch) GetLinkEpoch() int64 {
 	return 0
 }
 
+func (x *Batch) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 // BatchReply answers batches and carries events. A leader that is deposed does
 // not answer the batches that it had accepted; the gateway sends them again.
 type BatchReply struct {
@@ -1000,7 +1009,9 @@ type BatchReply struct {
 	// Segments of ResponseFrame encodings, with identity 0.
 	Segments []byte `protobuf:"bytes,3,opt,name=segments,proto3" json:"segments,omitempty"`
 	// Changes from this gateway's feeds.
-	Changes       []*LockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*LockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// What each answered batch of reads with has_bulk has really cost.
+	Costs         []*BatchCost `protobuf:"bytes,100,rep,name=costs,proto3" json:"costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1074,65 @@ func (x *BatchReply) GetChanges() []*LockChange {
 	return nil
 }
 
+func (x *BatchReply) GetCosts() []*BatchCost {
+	if x != nil {
+		return x.Costs
+	}
+	return nil
+}
+
+type BatchCost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BatchId       uint64                 `protobuf:"varint,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	Cost          uint64                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCost) Reset() {
+	*x = BatchCost{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCost) ProtoMessage() {}
+
+func (x *BatchCost) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCost.ProtoReflect.Descriptor instead.
+func (*BatchCost) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BatchCost) GetBatchId() uint64 {
+	if x != nil {
+		return x.BatchId
+	}
+	return 0
+}
+
+func (x *BatchCost) GetCost() uint64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 type LockChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Namespace       string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -1081,7 +1151,7 @@ type LockChange struct {
 
 func (x *LockChange) Reset() {
 	*x = LockChange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1163,7 @@ func (x *LockChange) String() string {
 func (*LockChange) ProtoMessage() {}
 
 func (x *LockChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1176,7 @@ func (x *LockChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockChange.ProtoReflect.Descriptor instead.
 func (*LockChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LockChange) GetNamespace() string {
@@ -1171,7 +1241,7 @@ type LeaderQuery struct {
 
 func (x *LeaderQuery) Reset() {
 	*x = LeaderQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1253,7 @@ func (x *LeaderQuery) String() string {
 func (*LeaderQuery) ProtoMessage() {}
 
 func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1266,7 @@ func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderQuery.ProtoReflect.Descriptor instead.
 func (*LeaderQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderQuery) GetSentAt() int64 {
@@ -1227,14 +1297,16 @@ type LeaderInfo struct {
 	IsShared         bool   `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	BulkGatewayCount uint32 `protobuf:"varint,6,opt,name=bulk_gateway_count,json=bulkGatewayCount,proto3" json:"bulk_gateway_count,omitempty"`
 	// Rises after a long silence of the gateway. Write batches of an earlier epoch are discarded.
-	LinkEpoch     int64 `protobuf:"fixed64,7,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
+	LinkEpoch int64 `protobuf:"fixed64,7,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
+	// See flowcontrol.Demand.
+	IsUncontended bool `protobuf:"varint,100,opt,name=is_uncontended,json=isUncontended,proto3" json:"is_uncontended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderInfo) Reset() {
 	*x = LeaderInfo{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1318,7 @@ func (x *LeaderInfo) String() string {
 func (*LeaderInfo) ProtoMessage() {}
 
 func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1331,7 @@ func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderInfo.ProtoReflect.Descriptor instead.
 func (*LeaderInfo) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderInfo) GetGroup() string {
@@ -1311,6 +1383,13 @@ func (x *LeaderInfo) GetLinkEpoch() int64 {
 	return 0
 }
 
+func (x *LeaderInfo) GetIsUncontended() bool {
+	if x != nil {
+		return x.IsUncontended
+	}
+	return false
+}
+
 // DirectoryQuery asks a voter for its Directory, which it sends
 // only if the index exceeds known_index.
 type DirectoryQuery struct {
@@ -1326,7 +1405,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1417,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1430,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryQuery) GetKnownIndex() uint64 {
@@ -1396,7 +1475,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1487,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1500,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseRequest) GetGroup() string {
@@ -1489,7 +1568,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1580,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1593,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseReply) GetBootId() uint64 {
@@ -1571,7 +1650,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1662,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1675,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -1636,7 +1715,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1727,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1740,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -1710,7 +1789,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1801,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1814,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -1772,7 +1851,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1863,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1876,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -1861,7 +1940,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1952,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1965,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LoadReport) GetRequestsPerSecond() uint32 {
@@ -1913,7 +1992,7 @@ type NamespaceLoad struct {
 
 func (x *NamespaceLoad) Reset() {
 	*x = NamespaceLoad{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2004,7 @@ func (x *NamespaceLoad) String() string {
 func (*NamespaceLoad) ProtoMessage() {}
 
 func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2017,7 @@ func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
 func (*NamespaceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NamespaceLoad) GetName() string {
@@ -1970,7 +2049,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2061,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2074,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -2057,7 +2136,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2148,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2161,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -2149,7 +2228,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2240,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2253,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2249,7 +2328,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2340,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2353,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2336,7 +2415,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2427,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2440,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2412,7 +2491,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2503,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2516,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2515,7 +2594,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xb5\x01\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xda\x01\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -2523,13 +2602,18 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bsegments\x18\x04 \x01(\fR\bsegments\x12\x19\n" +
 	"\bhas_bulk\x18\x05 \x01(\bR\ahasBulk\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\"\xb1\x01\n" +
+	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\x12#\n" +
+	"\ris_background\x18d \x01(\bR\fisBackground\"\xe1\x01\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.meridian.peer.BatchOutcomeR\aoutcome\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\fR\bsegments\x123\n" +
-	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\"\x9e\x02\n" +
+	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\x12.\n" +
+	"\x05costs\x18d \x03(\v2\x18.meridian.peer.BatchCostR\x05costs\":\n" +
+	"\tBatchCost\x12\x19\n" +
+	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\x04R\x04cost\"\x9e\x02\n" +
 	"\n" +
 	"LockChange\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12,\n" +
@@ -2541,7 +2625,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bhas_more\x18f \x01(\bR\ahasMore\"N\n" +
 	"\vLeaderQuery\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12&\n" +
-	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xd1\x01\n" +
+	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xf8\x01\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -2551,7 +2635,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tis_shared\x18\x05 \x01(\bR\bisShared\x12,\n" +
 	"\x12bulk_gateway_count\x18\x06 \x01(\rR\x10bulkGatewayCount\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\"\xa1\x01\n" +
+	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\x12%\n" +
+	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\"\xa1\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x126\n" +
@@ -2683,7 +2768,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -2694,96 +2779,98 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*VersionReport)(nil),         // 6: meridian.peer.VersionReport
 	(*Batch)(nil),                 // 7: meridian.peer.Batch
 	(*BatchReply)(nil),            // 8: meridian.peer.BatchReply
-	(*LockChange)(nil),            // 9: meridian.peer.LockChange
-	(*LeaderQuery)(nil),           // 10: meridian.peer.LeaderQuery
-	(*LeaderInfo)(nil),            // 11: meridian.peer.LeaderInfo
-	(*DirectoryQuery)(nil),        // 12: meridian.peer.DirectoryQuery
-	(*LeaseRequest)(nil),          // 13: meridian.peer.LeaseRequest
-	(*LeaseReply)(nil),            // 14: meridian.peer.LeaseReply
-	(*LeaseGrant)(nil),            // 15: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 16: meridian.peer.AcceptorReport
-	(*RoundTrip)(nil),             // 17: meridian.peer.RoundTrip
-	(*PromiseReport)(nil),         // 18: meridian.peer.PromiseReport
-	(*LoadReport)(nil),            // 19: meridian.peer.LoadReport
-	(*NamespaceLoad)(nil),         // 20: meridian.peer.NamespaceLoad
-	(*NamespaceReport)(nil),       // 21: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 22: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 23: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 24: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 25: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 26: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 27: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 28: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 29: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 30: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 31: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 32: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 33: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 34: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 35: meridian.peer.PlacementReport
-	(*v1.LockState)(nil),          // 36: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 37: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 38: meridian.peer.Challenge
-	(v1.Policy)(0),                // 39: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 40: meridian.v1.GroupMembers
-	(v1.AbortCause)(0),            // 41: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 42: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 43: meridian.v1.Response
+	(*BatchCost)(nil),             // 9: meridian.peer.BatchCost
+	(*LockChange)(nil),            // 10: meridian.peer.LockChange
+	(*LeaderQuery)(nil),           // 11: meridian.peer.LeaderQuery
+	(*LeaderInfo)(nil),            // 12: meridian.peer.LeaderInfo
+	(*DirectoryQuery)(nil),        // 13: meridian.peer.DirectoryQuery
+	(*LeaseRequest)(nil),          // 14: meridian.peer.LeaseRequest
+	(*LeaseReply)(nil),            // 15: meridian.peer.LeaseReply
+	(*LeaseGrant)(nil),            // 16: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 17: meridian.peer.AcceptorReport
+	(*RoundTrip)(nil),             // 18: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 19: meridian.peer.PromiseReport
+	(*LoadReport)(nil),            // 20: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 21: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 22: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 23: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 24: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 25: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 26: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 27: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 28: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 29: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 30: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 31: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 32: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 33: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 34: meridian.peer.WallClockReply
+	(*GatewayReport)(nil),         // 35: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 36: meridian.peer.PlacementReport
+	(*v1.LockState)(nil),          // 37: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 38: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 39: meridian.peer.Challenge
+	(v1.Policy)(0),                // 40: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 41: meridian.v1.GroupMembers
+	(v1.AbortCause)(0),            // 42: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 43: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 44: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	27, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	27, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	28, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	28, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	28, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	29, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	7,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	8,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
-	10, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
-	11, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
-	12, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	29, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
-	13, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
-	14, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	16, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	21, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	23, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	24, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	25, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	26, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	22, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	11, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
+	12, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
+	13, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
+	30, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	14, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
+	15, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
+	17, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	22, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	24, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	25, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	26, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	27, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	23, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	6,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	30, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	31, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	32, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	33, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	29, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
-	34, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	35, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	19, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	31, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	32, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	33, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	34, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	30, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
+	35, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	36, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	20, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
 	5,  // 28: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
 	1,  // 29: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
 	2,  // 30: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	9,  // 31: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	36, // 32: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	36, // 33: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	37, // 34: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	38, // 35: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	15, // 36: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	15, // 37: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	39, // 38: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	18, // 39: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	40, // 40: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	17, // 41: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	39, // 42: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	20, // 43: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 44: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	41, // 45: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	42, // 46: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	43, // 47: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	10, // 31: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	9,  // 32: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	37, // 33: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	37, // 34: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	38, // 35: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	39, // 36: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	16, // 37: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	16, // 38: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	40, // 39: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	19, // 40: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	41, // 41: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	18, // 42: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	40, // 43: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	21, // 44: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 45: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	42, // 46: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	43, // 47: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	44, // 48: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2828,7 +2915,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

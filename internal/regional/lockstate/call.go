@@ -16,6 +16,8 @@ type call struct {
 	electionSets      *electionset.Registry
 	// prefixTables includes the tables that have watched prefixes.
 	prefixTables []*Table
+	// scannedCount sums the slots that the scans of the batch have visited.
+	scannedCount int
 	// isLogged is set if the request is from a log entry.
 	isLogged bool
 	// deferredSegments has the reads of the batch that must go through the log.

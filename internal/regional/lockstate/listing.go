@@ -34,9 +34,9 @@ func (t *Table) listRecords(c *call) {
 	var next uint32
 	switch query.GetKind() {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
-		page.Locks, next = t.scanHeldLocks(uint32(start), query, c.Region)
+		page.Locks, next = t.scanHeldLocks(c, uint32(start), query, c.Region)
 	case meridianv1.ListKind_LIST_KIND_WAITERS:
-		page.Waiters, next = scanPage(t.getVisibleWaiters(), uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
+		page.Waiters, next = scanPage(c, t.getVisibleWaiters(), uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
 			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
 			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
 				return nil, false
@@ -44,7 +44,7 @@ func (t *Table) listRecords(c *call) {
 			return t.describeWaiter(record, string(name)), true
 		})
 	case meridianv1.ListKind_LIST_KIND_SESSIONS:
-		page.Sessions, next = scanPage(t.sessions.pages, uint32(start), query, func(index sessionSlot, record *session) (*meridianv1.SessionState, bool) {
+		page.Sessions, next = scanPage(c, t.sessions.pages, uint32(start), query, func(index sessionSlot, record *session) (*meridianv1.SessionState, bool) {
 			label := t.getLabel(record)
 			if record.hasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
 				return nil, false
@@ -64,9 +64,9 @@ func (t *Table) listRecords(c *call) {
 	c.response.Page = page
 }
 
-func (t *Table) scanHeldLocks(start uint32, query *meridianv1.ListQuery, region string) (states []*meridianv1.LockState, next uint32) {
+func (t *Table) scanHeldLocks(c *call, start uint32, query *meridianv1.ListQuery, region string) (states []*meridianv1.LockState, next uint32) {
 	prefix := []byte(query.GetPrefix())
-	return scanPage(t.locks.pages, start, query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
+	return scanPage(c, t.locks.pages, start, query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
 		name := t.getLockName(index)
 		if !bytes.HasPrefix(name, prefix) {
 			return nil, false
@@ -100,12 +100,18 @@ type scannable[Record comparable] interface {
 	getCapacity() slot[Record]
 }
 
+// Describing an item takes about as long as visiting slotsPerItem slots.
+const slotsPerItem = 10
+
 // scanPage returns the matching items from start, and the next slot or 0.
 func scanPage[Record comparable, Item protocol.Message](
-	records scannable[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
+	c *call, records scannable[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
 ) (items []Item, next uint32) {
 	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
 	size, end := 0, start+protocol.MaxScannedRecords
+	defer func() {
+		c.scannedCount += int(max(cmp.Or(next, uint32(records.getCapacity())), start)-start) + slotsPerItem*len(items)
+	}()
 	for index, record := range records.iterate(slot[Record](start), slot[Record](end)) {
 		item, matches := describe(index, record)
 		if !matches {

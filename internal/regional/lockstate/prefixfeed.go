@@ -63,7 +63,7 @@ func (t *Table) answerPrefixPoll(c *call) {
 	}
 	page := t.readChanges(watched.listChangesAfter(sequence))
 	if sequence += page.changeCount; isRestart || slot != 0 {
-		page.states, slot = t.appendScannedStates(page.states, watched.prefix, slot)
+		page.states, slot = t.appendScannedStates(c, page.states, watched.prefix, slot)
 	}
 	c.response.PrefixUpdate = &meridianv1.PrefixUpdate{
 		Restart: isRestart, Locks: page.states, Complete: slot == 0 && sequence == watched.sequence,
@@ -113,9 +113,9 @@ func (t *Table) ensurePrefix(c *call) *watchedPrefix {
 }
 
 // appendScannedStates appends the held locks under prefix from slot start on, and returns the next slot or 0.
-func (t *Table) appendScannedStates(states []*meridianv1.LockState, prefix string, start uint32) ([]*meridianv1.LockState, uint32) {
+func (t *Table) appendScannedStates(c *call, states []*meridianv1.LockState, prefix string, start uint32) ([]*meridianv1.LockState, uint32) {
 	for slot, size := start, 0; ; {
-		held, next := t.scanHeldLocks(slot, &meridianv1.ListQuery{Prefix: prefix}, "")
+		held, next := t.scanHeldLocks(c, slot, &meridianv1.ListQuery{Prefix: prefix}, "")
 		for _, state := range held {
 			states, size = append(states, trimState(state)), size+state.SizeVT()
 		}

@@ -49,6 +49,8 @@ type State struct {
 // Counters holds a replica's totals.
 type Counters struct {
 	Writes, Reads, ExpiredSessions uint64
+	// ScannedRecords is the work of listings and prefix reads, in visited slots.
+	ScannedRecords uint64
 }
 
 // New returns the state of a new group.
@@ -156,6 +158,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 // rest of the batch, which the leader must propose.
 func (s *State) AnswerReads(context *Context, batch *peerpb.Batch) *peerpb.Batch {
 	s.counters.Reads += s.executeBatch(context, batch, false)
+	s.counters.ScannedRecords, s.call.scannedCount = s.counters.ScannedRecords+uint64(s.call.scannedCount), 0
 	if s.call.deferredSegments == nil {
 		return nil
 	}
