@@ -27,6 +27,7 @@ All clients of a gateway shared its windows, and a flood waited in front of them
 | A deadline in each batch, against late acquires | On a link with 2 s of delay, batches that are still awaited arrive just as late. |
 
 The price is that a shared group is not work-conserving: pipelined traffic gets about a sixth of the leader's capacity.
+[A later change](work-conserving-flow-control.md) removed that.
 
 ## Choosing the limits
 

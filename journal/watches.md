@@ -1,4 +1,4 @@
-# Prefix watches
+# Watches
 
 ## Problem
 
@@ -30,10 +30,47 @@ So the leader answers an idle poll at once, and once more after the next change.
 
 ## Results
 
-docs/prefix-watches.md has the one timing. 630 seeds of `random-prefix-watches` found no violation.
+With 1,000 followers of 12,000 idle elections, the first state took 9.6 s, and a change 0.3 s. 630 seeds of `random-prefix-watches` found no violation.
 
 ## Open
 
 - A change of gateway sends the whole state again. Resuming there needs a replicated revision for each lock and each tombstone.
 - A waiting poll counts as an expected response, so an idle follower's client sends liveness probes more often than an idle lock watch's.
 - The gateway applies a whole first state in one step on the router's thread. That pause has not been measured.
+
+## One pushed mechanism
+
+The sections above describe the first design. It failed in three ways.
+
+- A gateway read 1,000 states per round trip, and published only complete states. At 215 ms, 6,000 changes per second never ended in one, so
+  followers kept an obsolete leader with no error. A cut-off watch of either kind also looked idle.
+- The leader's log copied every state for each prefix, and checked its limit only on a poll. 64 abandoned nested prefixes took 2.8 GiB.
+- Locks and prefixes had separate registration, recovery, accounts and timeouts.
+
+| Option | Assessment |
+|---|---|
+| Larger pages, or several polls in flight | Moves the limit, and keeps both mechanisms and the copies. |
+| A new streaming operation for clients | During an upgrade, servers and all four clients would need it beside both old ones. A poll already acts as a credit for one pushed update, and the round trip that limited throughput was the gateway's. |
+| A heartbeat for each watch | The simplest client, but 500,000 idle watches would cost as many responses per second. |
+| **Prefixes use the numbered feeds** | Chosen. The earlier objections are met by a window that each refresh renews, and by a log of names that is bounded in bytes. |
+
+Only the last was built. Sending a name's *current* state makes every message that reaches the end of the log a consistent state, and makes
+retransmission, coalescing and catching up the same code. The refresh is a linearizable read, so it also proves that the feed was current when it was sent.
+That gives staleness for each feed at no further cost. Only responses have new fields, so clients need no negotiation.
+
+An old gateway still reads a prefix from a new leader in pages, but finds a change to an idle prefix only with its next read, within 2 s. A new gateway
+polls an old leader every 100 ms.
+
+gRPC and HTTP streams still end when the owner is unreachable. A released caller knows no `stale`, so for it that error is the only sign.
+
+### What was not obvious
+
+- The first page had changes only after the scan had ended. On paper, a scan of 25 round trips then outlasts the log, and restarts forever. Each page now has both.
+- The simulator found that a follower of an idle prefix got the revision of its last change, below one that it had already seen (9 of 100 seeds). The refresh now returns the revision.
+- Without copies of the states, the leader no longer knows which sessions hold watched locks. It walks an ending session's locks instead.
+
+### Results
+
+`TestPrefixWatch`, with two followers 200 ms from the owner, and all processes on three cores, in one run: at 11,500 proclamations per second, the slowest took
+319 ms from its call to a follower. Tables were current 0.3 s after the next change that followed a leader's death, and 0.1 s after a move.
+400 seeds of `random-prefix-watches`, with the new check that no obsolete state lasts 10 s without `stale`, found no violation.

@@ -14,6 +14,8 @@ func init() {
 		{"feed-value-digest", "regional/lockstate/feed.go", "bytes.Equal(digest[:], request.Value)", "bytes.Equal(digest[:0], nil)"},
 		{"feed-needs-lease", "regional/lockstate/feed.go", "context.getLeaseMilliseconds(t) == 0 || ", ""},
 		{"delayed-unwatch", "regional/lockstate/feed.go", " && s.requestID < c.request.Id", ""},
+		{"throttle-interactive", "flowcontrol/demand.go", "IsUncontended: !isContended", "IsUncontended: true || isContended"},
+		{"throttle-decrease", "flowcontrol/throttle.go", "t.rate*rateDecrease", "t.rate*rateIncrease"},
 		{"group-share-version", "regional/lockstate/capacity.go", "c.version >= groupShareVersion", "true"},
 		{"link-epoch", "regional/gateways.go", "link.epoch = now", "_ = now"},
 	}...)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/bench/internal/compare"
+	"github.com/cinderholt/meridian/bench/internal/identities"
 )
 
 func newCompareCommand() *cobra.Command {
@@ -40,7 +41,7 @@ func newCompareCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Measurements, "measurements", compare.ListMeasurements(), "measurements to take")
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "runs of each system")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "servers of each system: 3 or 5")
-	flags.IntVar(&options.IdentityCount, "identities", 4, "client identities that Meridian's connections use")
+	flags.IntVar(&options.IdentityCount, "identities", identities.DefaultCount, "client identities that Meridian's connections use")
 	flags.BoolVar(&options.LeaderOnly, "leader-only", false, "connect every client to the leader")
 	flags.DurationVar(&options.Duration, "duration", 3*time.Second, "length of each measured interval, in whole seconds")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "throughput: requests in flight (default: tuned for each system)")

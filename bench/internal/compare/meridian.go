@@ -2,7 +2,6 @@ package compare
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,10 +9,10 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/driver"
+	"github.com/cinderholt/meridian/bench/internal/identities"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 const meridianName = "meridian"
@@ -43,15 +42,16 @@ func startMeridian(ctx context.Context, options clusterOptions) (*cluster, error
 	nodes, err := devcluster.Start(ctx, devcluster.Options{
 		Binary: options.MeridianBinary, DataDirectory: options.directory, Regions: []string{region}, ReplicaCount: options.ReplicaCount,
 		GroupsPerNode:    options.groupCount,
-		EditConfig:       func(cfg *config.Config) { cfg.Access[0].Identity = config.Wildcard },
+		EditConfig:       func(cfg *config.Config) { identities.AddAccessRules(cfg, options.IdentityCount) },
 		ConfigureProcess: func(node devcluster.NodeSpec) devcluster.ProcessOptions { return processOptions[node.Name] },
 	})
 	if err != nil {
 		return nil, err
 	}
 	leader, leaderErr := nodes.FindLeader(ctx, region)
-	identities, identityErr := issueIdentities(nodes, options.IdentityCount)
-	if err := errors.Join(leaderErr, identityErr); err != nil {
+	credentials, issueErr := identities.IssueCertificates(nodes.CertificateDirectory(), options.IdentityCount)
+	tlsConfigs, loadErr := credentials.LoadTLS()
+	if err := errors.Join(leaderErr, issueErr, loadErr); err != nil {
 		nodes.Stop()
 		return nil, err
 	}
@@ -63,25 +63,7 @@ func startMeridian(ctx context.Context, options clusterOptions) (*cluster, error
 	}
 	running.stop = nodes.Stop
 	running.newDriver = func(endpoints []string) driver.Driver {
-		return driver.Meridian{Regions: map[string]client.Config{region: {Endpoints: endpoints}}, Identities: identities, PinEndpoints: true}
+		return driver.Meridian{Regions: map[string]client.Config{region: {Endpoints: endpoints}}, Identities: tlsConfigs, PinEndpoints: true}
 	}
 	return running, nil
-}
-
-func issueIdentities(nodes *devcluster.Cluster, count int) ([]*tls.Config, error) {
-	settings, err := nodes.GetClientSettings(region)
-	if err != nil {
-		return nil, err
-	}
-	directory, identities := nodes.CertificateDirectory(), make([]*tls.Config, count)
-	for index := range identities {
-		name := fmt.Sprint("service-", index+1)
-		if err := pki.IssueClientCertificate(directory, name, 24*time.Hour); err != nil {
-			return nil, err
-		}
-		if identities[index], err = client.LoadTLS(settings.CAFile, pki.GetCertificatePath(directory, name), pki.GetKeyPath(directory, name)); err != nil {
-			return nil, err
-		}
-	}
-	return identities, nil
 }

@@ -1,0 +1,46 @@
+# Flow control that uses an idle leader
+
+## Problem
+
+A group with two identities ran all bulk requests at a fixed 16 MiB/s, and charged each read for its largest response. An identity that only held one
+lock cut pipelined writes to 274,000/s, gets to 29,000/s and listings to 250/s. Every benchmark had one identity, so none showed it.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Throttle only once another identity has been delayed | Its first request in each episode waits behind 6 MiB, so its p99 is that wait. Not built. |
+| Let the latency alone set the rate, for all shared groups | Peak throughput needs a queue of 30 ms, so four pipelining identities would throttle each other. Not built. |
+| Measure the delay at the leader | It misses the sockets and the gateway, and the leader does not decode batches. Not built. |
+| Refund each read after its answer | The window still holds one page at a time. A ratio of real to estimated cost scales both the rate and the window. |
+| **Throttle only beside interactive requests, with a rate that follows the latency, at real cost** | Chosen. |
+
+Whether a request is interactive depends on its connection, and not on its class: the first runs of a flood are sparse in every tick. A rule per
+identity would have let one batch job remove the protection of the same service's other instances.
+
+## Results
+
+The commit before the change and the change ran alternately, three times each, on 32 cores. The host withheld 180 to 290 s of processor time from the
+first run of each and from the last run of the change. All runs are shown, in thousands per second.
+
+| Workload | Other identities | Before | After | Which part gains |
+|---|---|---|---|---|
+| `compare`, pipelined operations | three, which pipeline too | 259, 274, 274 | 1,204, 1,336, 1,534 | no throttle |
+| `paths`, cycles with 4 KiB values | one holds a lock | 3.5, 4.1, 4.0 | 13, 19, 23 | no throttle |
+| `paths`, get and validate | one holds a lock | 23, 29, 29 | 84, 89, 94 | no throttle |
+| `paths`, listings of 10 locks | one holds a lock | 0.25, 0.26, 0.25 | 7.8, 8.7, 10 | no throttle |
+| cycles with 4 KiB values | one acquires 1,000/s | 4.2, 4.2, 4.3 | 4.9, 11, 6.3 | the rising rate alone |
+| get and validate | one acquires 1,000/s | 30, 29, 30 | 62, 58, 59 | real cost and rate |
+| listings of 10 locks | one acquires 1,000/s | 0.24, 0.24, 0.25 | 4.2, 4.2, 4.2 | real cost and rate |
+
+The acquiring identity's p99 beside the listings rose from 4.2, 3.1 and 1.6 ms to 6.5, 3.1 and 2.5 ms.
+
+`noisy-neighbor --scale 0.3` had no failed request, lost grant or election in any run. Of its ten floods, 5, 3 and 5 kept the others' p99 within twice
+the normal value before, and 7, 6 and 7 after.
+
+## Wrong guesses
+
+- The simulator's failures under floods of listings, 5 in 67 seeds, were not caused by large pages. Each listing is a run of its own, so each rejected one
+  was a delivery of its own, and 200,000 of those per second saturated the gateway. Consecutive rejections now share a delivery.
+- The window first grew with the measured commit latency at every rate. A queue then enlarged its own window, and a model of the leader showed
+  waits of 5.2 ms. With the latency from before the flood, the longest is 2.7 ms, at 88 to 100% of the leader's capacity.
