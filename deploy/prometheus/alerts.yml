@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "Traffic from {{ $labels.from_region }} to {{ $labels.to_region }} goes through a third region. Check the direct link."
 
+      - alert: MeridianGatewayDegraded
+        expr: meridian_gateway_degraded == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sends its clients to the other gateways. `meridian status` gives the cause."
+
       - alert: MeridianElectionsLeaderless
         expr: max by (namespace, set) (meridian_election_set_leaderless_elections) > 0
         for: 30s

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -23,12 +24,13 @@ func TestStatusPage(t *testing.T) {
 	require.NoError(t, err)
 	defer stopServing()
 	checkPageIsReadOnly(t, pageURL)
-	queueForLock(t, cluster, "us-east/batch")
+	startClients(t, cluster, "us-east/batch")
 
 	page := startBrowser(t)
 	page.runActions(chromedp.EmulateViewport(390, 700), chromedp.Navigate(strings.Replace(pageURL, "localhost", "us-east-1.localhost", 1)))
 	page.waitForText("#summary", `(?s)Healthy.*3 of 3 namespaces serving`)
 	page.waitForText("#groups", "11 of 11, needs 6")
+	page.waitForText("#election-sets", `us-east/books\s+all led\s+2\s+1\s`)
 	checkLookup(page)
 	checkRefreshThroughPartition(page, cluster)
 	checkSilentGateway(page, cluster)
@@ -54,11 +56,15 @@ func checkPageIsReadOnly(t *testing.T, pageURL string) {
 	}
 }
 
-// queueForLock starts a holder and its waiters.
-func queueForLock(t *testing.T, cluster *devcluster.Cluster, path string) {
+// startClients starts an elector, and a holder of the lock at path with its waiters.
+func startClients(t *testing.T, cluster *devcluster.Cluster, path string) {
 	connection, err := cluster.Connect(t.Context(), usEast)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
+	_, err = connection.StartElector(t.Context(), client.ElectorConfig{
+		Set: "us-east/books", Elections: []string{"a", "b"}, Label: "matcher", Lead: func(ctx context.Context, _ string, _ *client.Leadership) { <-ctx.Done() },
+	})
+	require.NoError(t, err)
 	for index := range waiterCount + 1 {
 		session, err := connection.NewSession(client.WithLabel(fmt.Sprint("worker-", index)))
 		require.NoError(t, err)

@@ -55,6 +55,7 @@ tests:
       - {series: 'meridian_lease_remaining_seconds{role="replica", group="a"}', values: 14x58 5 5}
       - {series: 'meridian_takeovers_total', values: 0+0x50 1x10}
       - {series: 'meridian_route_reachable{group="b"}', values: 0+0x60}
+      - {series: 'meridian_gateway_degraded', values: 1x60}
       - {series: 'meridian_route_relayed{to_region="c"}', values: 1x60}
       - {series: 'meridian_election_set_leaderless_elections{set="books"}', values: 2x60}
       - {series: 'meridian_election_set_failing_members{set="books"}', values: 1x60}
@@ -86,6 +87,7 @@ tests:
           - {labels: '{alertname="MeridianDiskRolledBack"}', value: 1}
           - {labels: '{alertname="MeridianDuplicateNodeName"}', value: 1}
           - {labels: '{alertname="MeridianElectionMembersFailing"}', value: 1}
+          - {labels: '{alertname="MeridianGatewayDegraded"}', value: 1}
           - {labels: '{alertname="MeridianLeaderUnstable"}', value: 1}
           - {labels: '{alertname="MeridianLeaseRunningOut"}', value: 1}
           - {labels: '{alertname="MeridianLocalWritesSlow"}', value: 1}
