@@ -1,0 +1,54 @@
+"""The blocking client of the Meridian lock and leader election service. meridian.aio has the asyncio client."""
+
+from meridian._blocking.client import Client, Watch
+from meridian._blocking.elector import Campaign, Elector, Leadership
+from meridian._blocking.session import Grant, Session
+from meridian._core.read import LockState
+from meridian._core.watch import PrefixUpdate
+from meridian._elector.config import ElectorConfig
+from meridian.config import Config, TlsFiles
+from meridian.errors import (
+    ClosedError,
+    FailedPreconditionError,
+    HandoverError,
+    InvalidArgumentError,
+    LockedError,
+    LockLostError,
+    MeridianError,
+    NotFoundError,
+    NotHeldError,
+    PermissionDeniedError,
+    ResourceExhaustedError,
+    ShutdownTimeoutError,
+    StaleTokenError,
+    UnavailableError,
+)
+
+__all__ = [
+    "Campaign",
+    "Client",
+    "ClosedError",
+    "Config",
+    "Elector",
+    "ElectorConfig",
+    "FailedPreconditionError",
+    "Grant",
+    "HandoverError",
+    "InvalidArgumentError",
+    "Leadership",
+    "LockLostError",
+    "LockState",
+    "LockedError",
+    "MeridianError",
+    "NotFoundError",
+    "NotHeldError",
+    "PermissionDeniedError",
+    "PrefixUpdate",
+    "ResourceExhaustedError",
+    "Session",
+    "ShutdownTimeoutError",
+    "StaleTokenError",
+    "TlsFiles",
+    "UnavailableError",
+    "Watch",
+]

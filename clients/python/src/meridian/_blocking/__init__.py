@@ -1,0 +1,1 @@
+"""The blocking client: the asyncio client on a thread of its own."""

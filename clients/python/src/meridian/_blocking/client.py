@@ -1,0 +1,135 @@
+"""The blocking client."""
+
+import contextlib
+from collections.abc import Callable
+from functools import partial
+from typing import Generic, Self
+
+from meridian import aio
+from meridian._blocking.elector import Campaign, Elector, run_on_thread
+from meridian._blocking.loop_thread import LoopThread
+from meridian._blocking.session import Session
+from meridian._clock import read_clock
+from meridian._core.read import LockState
+from meridian._core.session import DEFAULT_TTL
+from meridian._core.watch import Item, PrefixUpdate
+from meridian._elector.config import ElectorConfig
+from meridian.config import Config
+from meridian.errors import ClosedError
+
+
+class Watch(Generic[Item]):
+    """An iterator over changes. It ends when any thread closes it, or when it is garbage collected."""
+
+    def __init__(self, thread: LoopThread, start_watch: Callable[[], aio.Watch[Item]]) -> None:
+        self._thread = thread
+        self._watch: aio.Watch[Item] = thread.run_function(start_watch)
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Item:
+        if item := self.read_next():
+            return item
+        raise StopIteration
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def read_next(self, *, timeout: float | None = None) -> Item | None:
+        """Returns the next item, or None once the watch is closed. A timeout loses no item."""
+        return self._thread.run_coroutine(lambda: self._watch.read_next(timeout=timeout))
+
+    def close(self) -> None:
+        with contextlib.suppress(ClosedError):
+            self._thread.run_function(self._watch.close)
+
+
+class Client:
+    """A connection to a cluster. It reconnects and fails over by itself, without losing locks or watches.
+
+    All of its objects are safe for concurrent use, and a daemon thread renews the locks. Times are in seconds. With
+    wait_for_availability, a call retries instead of raising UnavailableError or ResourceExhaustedError.
+    """
+
+    def __init__(self, thread: LoopThread, client: aio.Client) -> None:
+        """Use Client.connect."""
+        self._thread, self._client = thread, client
+
+    @classmethod
+    def connect(
+        cls, config: Config | None = None, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Self:
+        """Returns once one endpoint has answered. config defaults to Config.from_environment()."""
+        thread = LoopThread()
+        try:
+            connect = partial(aio.Client.connect, config, timeout=timeout, wait_for_availability=wait_for_availability)
+            return cls(thread, thread.run_coroutine(connect))
+        except BaseException:
+            thread.stop()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = True) -> Session:
+        """Returns a session, which sends nothing until its first acquisition.
+
+        Locks outlive the last renewal by ttl. label names the session for operators, and as a successor. A host agent
+        frees the locks when this process exits; turn release_on_exit off if a child process works under them.
+        """
+        create = partial(self._client.create_session, ttl=ttl, label=label, release_on_exit=release_on_exit)
+        return Session(self._thread, self._thread.run_function(create))
+
+    def get(self, path: str, *, timeout: float | None = None, wait_for_availability: bool = False) -> LockState:
+        """Returns the state of the lock or election at path. The read is linearizable."""
+        read = partial(self._client.get, path, timeout=timeout, wait_for_availability=wait_for_availability)
+        return self._thread.run_coroutine(read)
+
+    def validate_token(
+        self, path: str, token: int, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> float:
+        """Returns the seconds for which the grant of path under token cannot expire, or raises NotHeldError."""
+
+        async def read_deadline() -> float:
+            sent_at = read_clock()
+            validate = partial(
+                self._client.validate_token, timeout=timeout, wait_for_availability=wait_for_availability
+            )
+            return sent_at + await validate(path, token)
+
+        return max(0.0, self._thread.run_coroutine(read_deadline) - read_clock())
+
+    def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
+        """Yields the current state, then each change of holder or value. A slow consumer skips to the latest state."""
+        return Watch(self._thread, partial(self._client.watch, path, wait_for_availability=wait_for_availability))
+
+    def watch_prefix(self, path_prefix: str, *, wait_for_availability: bool = False) -> Watch[PrefixUpdate]:
+        """Yields the held locks whose paths start with path_prefix, in pages, and then their changes."""
+        start = partial(self._client.watch_prefix, path_prefix, wait_for_availability=wait_for_availability)
+        return Watch(self._thread, start)
+
+    def start_elector(
+        self, config: ElectorConfig, run_campaign: Callable[[Campaign], None], *, timeout: float | None = None
+    ) -> Elector:
+        """Joins an election set, and calls run_campaign on a new thread for each election assigned to this instance.
+
+        A callback that returns or raises unasked resigns. Calls for one election never overlap.
+        """
+        callback = partial(run_on_thread, self._thread, run_campaign)
+        elector = self._thread.run_coroutine(lambda: self._client.start_elector(config, callback, timeout=timeout))
+        return Elector(self._thread, elector)
+
+    def close(self) -> None:
+        """Closes every session and elector, and then the connection, within 2 s. After an error, locks may expire."""
+        try:
+            with contextlib.suppress(ClosedError):
+                self._thread.run_coroutine(self._client.close)
+        finally:
+            self._thread.stop()

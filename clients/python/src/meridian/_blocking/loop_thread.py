@@ -1,0 +1,86 @@
+"""An event loop that other threads call into."""
+
+import asyncio
+import contextlib
+import os
+import threading
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+from meridian.errors import ClosedError
+
+Result = TypeVar("Result")
+
+
+class LoopThread:
+    def __init__(self) -> None:
+        self._loop = asyncio.new_event_loop()
+        self._pid = os.getpid()
+        # Orders the start of each call before or after stop. A signal handler may call while its thread does.
+        self._lock = threading.RLock()
+        self._is_stopped = False
+        self._tasks: dict[object, asyncio.Task[None]] = {}
+        self._stop_requested = asyncio.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
+        self._thread.start()
+
+    def run_coroutine(
+        self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None
+    ) -> Result:
+        """Awaits start() on the loop. After a KeyboardInterrupt it is canceled, or discard gets its result."""
+        outcome: Future[Result] = Future()
+
+        async def run_call() -> None:
+            try:
+                outcome.set_result(await start())
+            except Exception as error:
+                outcome.set_exception(error)
+
+        def start_task() -> None:
+            self._tasks[outcome] = task = asyncio.create_task(run_call())
+            task.add_done_callback(lambda _: self._tasks.pop(outcome))
+
+        def cancel_task() -> None:
+            if not outcome.done():
+                self._tasks[outcome].cancel()
+            elif discard and not outcome.exception():
+                discard(outcome.result())
+
+        self._schedule_callback(start_task)
+        try:
+            outcome.exception()
+        except BaseException:
+            with contextlib.suppress(ClosedError):
+                self._schedule_callback(cancel_task)
+            raise
+        return outcome.result()
+
+    def run_function(self, function: Callable[[], Result]) -> Result:
+        async def call_function() -> Result:
+            return function()
+
+        return self.run_coroutine(call_function)
+
+    def stop(self) -> None:
+        """Waits for the calls that have started. Later ones raise ClosedError."""
+        with self._lock, contextlib.suppress(ClosedError):
+            self._schedule_callback(self._stop_requested.set)
+            self._is_stopped = True
+        self._thread.join()
+
+    def _schedule_callback(self, callback: Callable[[], None]) -> None:
+        if os.getpid() != self._pid:
+            raise ClosedError(f"the client belongs to process {self._pid}; connect again after a fork")
+        with self._lock:
+            if self._is_stopped:
+                raise ClosedError("the client is closed")
+            self._loop.call_soon_threadsafe(callback)
+
+    def _run_loop(self) -> None:
+        async def serve_calls() -> None:
+            await self._stop_requested.wait()
+            await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(serve_calls())

@@ -1,0 +1,113 @@
+"""Blocking sessions and grants."""
+
+import contextlib
+import copy
+import threading
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Self
+
+from meridian import aio
+from meridian._blocking.loop_thread import LoopThread
+from meridian.errors import ClosedError, MeridianError
+
+
+class Grant:
+    """A held lock, several that were acquired together, or a won election. Once it ends it is never valid again.
+
+    As a context manager it is released on exit, which raises LockLostError if it was lost inside the block.
+    """
+
+    def __init__(self, thread: LoopThread, grant: aio.Grant) -> None:
+        self.token = grant.token
+        """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
+        self.path = grant.path
+        """The path of the first lock."""
+        self._thread, self._grant = thread, grant
+        self._ended = threading.Event()
+        self._end_cause: MeridianError | None = None
+        grant.add_end_callback(self._record_end)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        with contextlib.suppress(ClosedError) if error_type else contextlib.nullcontext():
+            self._thread.run_coroutine(lambda: self._grant.__aexit__(error_type))
+
+    def is_valid(self) -> bool:
+        """Reads the clock, so the result is correct even after a pause."""
+        return self._grant.is_valid()
+
+    def get_remaining(self) -> float:
+        """Returns the seconds that the grant lasts if no further renewal succeeds, or 0 if it has ended."""
+        return self._grant.get_remaining()
+
+    def wait_until_ended(self, timeout: float | None = None) -> MeridianError | None:
+        """Returns LockLostError, NotHeldError after a release, or ClosedError. Returns None after timeout."""
+        return copy.copy(self._end_cause) if self._ended.wait(timeout) else None
+
+    def proclaim(self, value: str | bytes) -> None:
+        """Replaces the lock's value and keeps the token."""
+        self._thread.run_coroutine(lambda: self._grant.proclaim(value))
+
+    def release(self, *, successor: str = "") -> None:
+        """Ends the grant, and returns when the release is durable. A repeated call has the first's result.
+
+        successor is the label of the waiter that gets the lock. If there is none, the lock goes to the next waiter and
+        the call raises FailedPreconditionError. After UnavailableError, the release continues in the background.
+        """
+        self._thread.run_coroutine(lambda: self._grant.release(successor=successor))
+
+    def _record_end(self, cause: MeridianError) -> None:
+        self._end_cause = cause
+        self._ended.set()
+
+
+class Session:
+    """Acquires locks and renews them. It outlives the loss of its grants. Locks are not reentrant.
+
+    A timeout in seconds, or a KeyboardInterrupt, withdraws an acquisition. With wait_for_availability it retries
+    instead of raising UnavailableError or ResourceExhaustedError.
+    """
+
+    def __init__(self, thread: LoopThread, session: aio.Session) -> None:
+        self._thread, self._session = thread, session
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def acquire(
+        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Grant:
+        """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none."""
+        return self._run_acquisition(partial(self._session.acquire, paths), timeout, wait_for_availability)
+
+    def try_acquire(
+        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Grant:
+        """Like acquire, but raises LockedError if any lock is taken."""
+        return self._run_acquisition(partial(self._session.try_acquire, paths), timeout, wait_for_availability)
+
+    def campaign(
+        self, path: str, value: str | bytes, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Grant:
+        """Waits until the session leads the election at path. Observers see value. Releasing the grant resigns."""
+        return self._run_acquisition(partial(self._session.campaign, path, value), timeout, wait_for_availability)
+
+    def close(self) -> None:
+        """Ends the session's grants and acquisitions with ClosedError, and frees its locks without an expiry wait."""
+        with contextlib.suppress(ClosedError):
+            self._thread.run_coroutine(self._session.close)
+
+    def _run_acquisition(
+        self, acquire: Callable[..., Awaitable[aio.Grant]], timeout: float | None, wait_for_availability: bool
+    ) -> Grant:
+        async def acquire_and_wrap() -> tuple[aio.Grant, Grant]:
+            grant = await acquire(timeout=timeout, wait_for_availability=wait_for_availability)
+            return grant, Grant(self._thread, grant)
+
+        return self._thread.run_coroutine(acquire_and_wrap, discard=lambda grants: grants[0].start_release())[1]

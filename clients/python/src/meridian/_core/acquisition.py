@@ -1,0 +1,134 @@
+"""Acquiring locks."""
+
+import asyncio
+from collections.abc import Callable
+
+from meridian._clock import add_jitter, read_clock
+from meridian._core.attachment import Attachment
+from meridian._core.call import UNAVAILABLE_TIMEOUT, settle_future
+from meridian._core.command import Cleanup, Command
+from meridian._core.grant import Grant
+from meridian._generated import wire_pb2 as wire
+from meridian._wire import LockNames, create_response_error
+from meridian.errors import ClosedError, MeridianError, NotHeldError, ResourceExhaustedError, UnavailableError
+
+
+class Acquisition(Command):
+    """One attempt to acquire locks. It restarts on a new attachment if its attachment ends."""
+
+    def __init__(
+        self,
+        get_attachment: Callable[[str], Attachment],
+        names: LockNames,
+        value: bytes,
+        *,
+        wait: bool,
+        wait_for_availability: bool,
+    ) -> None:
+        attachment = get_attachment(names.namespace)
+        self._names, self._acquire_id = names, attachment.channel.allocate_id()
+        super().__init__(attachment, self._create_request(wire.OPERATION_ACQUIRE))
+        self.request.wait, self.request.value = wait, value
+        self._result: asyncio.Future[Grant] = self.channel.loop.create_future()
+        self._get_attachment, self._wait_for_availability = get_attachment, wait_for_availability
+        self._grant: Grant | None = None
+        self._was_queued = False
+        self._first_expiry_at: float | None = None
+
+    async def run(self) -> Grant:
+        """Returns the grant. If the task is canceled, the locks are freed, even if they had just been granted."""
+        self._join_attachment()
+        throttle = self.attachment.throttle
+        if not throttle or (delay := throttle[0] - read_clock()) <= 0:
+            self.transmit()
+        elif self._wait_for_availability:
+            self.schedule_retry(delay)
+        else:
+            self._abandon(throttle[1], needs_cancel=False)
+        try:
+            return await self._result
+        except asyncio.CancelledError:
+            if self._grant:
+                self._grant.start_release()
+            elif not self.is_finished:
+                self.handle_fatal_error(NotHeldError("the acquisition was canceled"))
+            raise
+
+    def accept_grant(self, token: int) -> None:
+        """Requires a confirmed attachment whose deadline was just checked."""
+        self.finish()
+        self._leave_attachment()
+        self._grant = Grant(self.attachment, self._names, token)
+        if not self._result.cancelled():
+            self._result.set_result(self._grant)
+
+    def handle_outcome(self, response: wire.Response) -> None:
+        if response.status == wire.STATUS_OK:
+            self.accept_grant(response.token)
+        elif response.status == wire.STATUS_QUEUED:
+            self._was_queued = True
+            self.park()
+        else:
+            # LOCKED covers all transmissions. Any other status covers only the last, and INVALID_ARGUMENT, which can
+            # come from the owner, only the copy of it that a gateway happened to deliver.
+            may_have_copies = self.send_count > 1 or response.status == wire.STATUS_INVALID_ARGUMENT
+            needs_cancel = may_have_copies and response.status != wire.STATUS_LOCKED
+            self._abandon(create_response_error(response), needs_cancel=needs_cancel)
+
+    def handle_unavailable(self, error: MeridianError, are_sessions_lost: bool) -> None:
+        if are_sessions_lost:
+            self._was_queued = False
+        uncertain_count = self.send_count
+        if isinstance(error, ResourceExhaustedError):
+            uncertain_count -= 1  # The last transmission has no effect.
+            self.attachment.throttle = (read_clock() + add_jitter(error.retry_after), error)
+        if not self._wait_for_availability and not self._was_queued:
+            self._abandon(error, needs_cancel=uncertain_count > 0)
+
+    def handle_fatal_error(self, error: MeridianError) -> None:
+        self._abandon(error, needs_cancel=self.send_count > 0)
+
+    def handle_session_close(self, cause: MeridianError) -> None:
+        self._abandon(cause, needs_cancel=False)  # CLOSE_SESSION does the work of CANCEL.
+
+    def handle_attachment_end(self, cause: MeridianError) -> None:
+        if self.attachment.deadline.get_remaining() == 0 and not self._may_restart_after_expiry():
+            error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")
+            self._abandon(error, needs_cancel=False)
+            return
+        self._leave_attachment()
+        try:
+            self.attachment, self.send_count = self._get_attachment(self._names.namespace), 0
+        except ClosedError as closed:
+            self._abandon(closed, needs_cancel=False)
+            return
+        self._join_attachment()
+        self.schedule_retry()
+
+    def _may_restart_after_expiry(self) -> bool:
+        """No restart can succeed while the round trip exceeds the session's TTL."""
+        if self._was_queued or self._wait_for_availability:
+            return True
+        self._first_expiry_at = self._first_expiry_at or read_clock()
+        return read_clock() - self._first_expiry_at < UNAVAILABLE_TIMEOUT
+
+    def _create_request(self, operation: wire.Operation) -> wire.Request:
+        _, name, others = self._names
+        return wire.Request(operation=operation, acquire_id=self._acquire_id, name=name, additional_names=others)
+
+    def _join_attachment(self) -> None:
+        self.attachment.dependents[self] = None
+        if self.request.wait:
+            self.attachment.waiters[self._acquire_id] = self
+
+    def _leave_attachment(self) -> None:
+        self.attachment.dependents.pop(self, None)
+        self.attachment.waiters.pop(self._acquire_id, None)
+
+    def _abandon(self, error: MeridianError, *, needs_cancel: bool) -> None:
+        """needs_cancel says that the server may have queued or granted the acquisition."""
+        self.finish()
+        self._leave_attachment()
+        settle_future(self._result, error)
+        if needs_cancel:
+            Cleanup(self.attachment, self._create_request(wire.OPERATION_CANCEL)).start()

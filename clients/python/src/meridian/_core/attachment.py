@@ -1,0 +1,224 @@
+"""A session's presence in one namespace."""
+
+import asyncio
+import math
+import time
+from dataclasses import dataclass
+from typing import Protocol
+
+from meridian._clock import read_clock, system_random
+from meridian._core.call import Call
+from meridian._core.channel import Channel
+from meridian._core.deadline import Deadline
+from meridian._generated import wire_pb2 as wire
+from meridian.errors import LockLostError, MeridianError
+
+RENEWALS_PER_TTL = 5
+ALIGNED_TIMES_PER_INTERVAL = 20
+MIN_RENEWAL_INTERVAL = 0.05
+_STATUSES_WITH_VALIDITY = (wire.STATUS_OK, wire.STATUS_QUEUED, wire.STATUS_LOCKED, wire.STATUS_NOT_HELD)
+
+
+@dataclass(frozen=True)
+class SessionSettings:
+    ttl_ms: int
+    label: str
+    release_on_exit: bool
+
+
+class Dependent(Protocol):
+    """A grant or an unfinished command."""
+
+    def handle_attachment_end(self, cause: MeridianError) -> None: ...
+    def handle_session_close(self, cause: MeridianError) -> None:
+        """Runs before CLOSE_SESSION is sent."""
+
+
+class Waiter(Protocol):
+    """An acquisition that may be in a queue."""
+
+    def transmit(self) -> None: ...
+    def accept_grant(self, token: int) -> None: ...
+
+
+class AttachmentOwner(Protocol):
+    def handle_renewal_due(self, attachment: "Attachment") -> None: ...
+    def remove_attachment(self, attachment: "Attachment") -> None: ...
+
+
+class RenewalSchedule:
+    """The renewal times of a client. Its attachments share them, so that they renew in one request."""
+
+    def __init__(self) -> None:
+        self.last_command_at = 0.0
+        self._phase = system_random.random()
+
+    def get_delay(self, ttl: float, remaining: float) -> float:
+        """Returns the time until the next periodic renewal, or a third of remaining if that is shorter."""
+        now, interval = read_clock(), ttl / RENEWALS_PER_TTL
+        delay = interval - (now + self._phase * interval) % interval
+        if now - self.last_command_at >= interval:
+            # Quiet clients round up on the wall clock, so that their renewals share one wake-up of a gateway.
+            delay += -(time.time() + delay) % (interval / ALIGNED_TIMES_PER_INTERVAL)
+        return min(delay, max(remaining / 3, MIN_RENEWAL_INTERVAL))
+
+
+class Attachment:
+    """Implements the sections Attachments and Deadlines of docs/protocol.md."""
+
+    def __init__(
+        self,
+        channel: Channel,
+        schedule: RenewalSchedule,
+        owner: AttachmentOwner,
+        namespace: str,
+        settings: SessionSettings,
+    ) -> None:
+        self.channel, self.namespace, self.ttl = channel, namespace, settings.ttl_ms / 1000
+        self.session_id = system_random.randrange(1, 2**64)
+        self.incarnation = 0
+        """0 until a response confirms the attachment."""
+        self.deadline = Deadline()
+        self.end_cause: MeridianError | None = None
+        self.throttle: tuple[float, MeridianError] | None = None
+        """Until that instant, new acquisitions get that error locally, so that they do not delay renewals."""
+        self.dependents: dict[Dependent, None] = {}
+        self.waiters: dict[int, Waiter] = {}
+        """Keyed by acquire ID."""
+        self.deferred_cleanups: dict[Call, None] = {}
+        """The cleanups that found the owner unavailable. Only the first retries."""
+        self.rejected_cleanups: dict[Call, None] = {}
+        """The cleanups to send again after a successful renewal, which would otherwise keep their locks held."""
+        self._schedule, self._owner, self._settings = schedule, owner, settings
+        self._attach = wire.Attach(nonce=system_random.getrandbits(64), ttl_ms=settings.ttl_ms, label=settings.label)
+        self._renew_at = math.inf
+        self._extended_at = read_clock()
+        self._notification_count = 0
+        self._timer: asyncio.TimerHandle = channel.loop.call_later(self.ttl / RENEWALS_PER_TTL, self.run_maintenance)
+
+    def check_deadline(self) -> bool:
+        """Reads the clock, ends the attachment if no time is left, and returns whether it is still valid."""
+        if self.deadline.get_remaining() == 0:
+            self.end(LockLostError("the session was not renewed before its deadline"))
+        return self.end_cause is None
+
+    def end(self, cause: MeridianError) -> None:
+        """Ends the attachment without telling the server: the application may rely on the deadline while it stops."""
+        if self.end_cause:
+            return
+        self.end_cause = cause
+        self.send_binding()
+        self._timer.cancel()
+        self._owner.remove_attachment(self)
+        for dependent in list(self.dependents):
+            if dependent in self.dependents:
+                dependent.handle_attachment_end(cause)
+
+    def address_request(self, request: wire.Request) -> wire.Request:
+        """Sets the fields that make request a command of this attachment."""
+        self._schedule.last_command_at = read_clock()
+        if not self.deadline.is_started:
+            self.deadline.start(self.ttl)
+            self.send_binding()
+        request.namespace, request.session_id, request.incarnation = self.namespace, self.session_id, self.incarnation
+        if self.incarnation == 0:
+            request.attach.CopyFrom(self._attach)
+        return request
+
+    def send_binding(self) -> None:
+        """Tells a host agent to close the attachment once this process has exited, or no longer to if it has ended."""
+        if self._settings.release_on_exit and self.channel.process_name and self.deadline.is_started:
+            request = wire.Request(
+                operation=wire.OPERATION_BIND_SESSION, namespace=self.namespace, session_id=self.session_id
+            )
+            if not self.end_cause:
+                request.MergeFrom(wire.Request(process=self.channel.process_name, attach=self._attach))
+            self.channel.send_request(request)
+
+    def has_earlier_incarnation(self, response: wire.Response) -> bool:
+        """Commands that were sent with attach can create several incarnations in turn."""
+        return 0 < response.incarnation < self.incarnation
+
+    def apply_response(self, response: wire.Response, sent_at: float) -> None:
+        """Applies the response to a session command."""
+        if response.status == wire.STATUS_SESSION_EXPIRED:
+            self.end(LockLostError("the session has expired or was revoked"))
+        has_validity = response.status in _STATUSES_WITH_VALIDITY
+        is_confirmation = self.incarnation == 0
+        if is_confirmation:
+            if not has_validity:
+                return
+            self.incarnation = response.incarnation
+        if self._check_incarnation(response) and has_validity:
+            self._extend_deadline(sent_at, response.validity_ms)
+            if is_confirmation:
+                self.schedule_renewal(self._schedule.get_delay(self.ttl, self.deadline.get_remaining()))
+
+    def handle_renewal(self, renewal: int, sent_at: float, validity_ms: int) -> None:
+        """Applies this attachment's element of Response.renewals."""
+        if renewal == 0:
+            self.end(LockLostError("the session has expired or was revoked"))
+        if not self.check_deadline():
+            return
+        self._extend_deadline(sent_at, validity_ms)
+        self._record_notifications(renewal - 1, 0)
+        for cleanup in self.rejected_cleanups:
+            cleanup.transmit()
+        self.rejected_cleanups.clear()
+
+    def handle_waiter_event(self, event: wire.Response) -> None:
+        """Takes a grant, or answers a probe, which has no token."""
+        if not self.check_deadline() or self.has_earlier_incarnation(event):
+            return
+        is_confirmed = self.incarnation != 0
+        if is_confirmed and not self._check_incarnation(event):
+            return
+        if waiter := self.waiters.get(event.acquire_id):
+            # An event has no validity, so an unconfirmed attachment needs a response.
+            if is_confirmed and event.token:
+                waiter.accept_grant(event.token)
+            else:
+                waiter.transmit()
+        if is_confirmed:
+            self._record_notifications(event.notification_count, 1)
+
+    def schedule_renewal(self, delay: float) -> None:
+        """Makes the next renewal happen within delay."""
+        if self.incarnation and not self.end_cause:
+            self._renew_at = min(self._renew_at, read_clock() + delay)
+            self._schedule_maintenance()
+
+    def run_maintenance(self) -> None:
+        """Ends or renews the attachment if that is due."""
+        now = read_clock()
+        # An idle attachment is not renewed. It ends while its next command would still have time to be answered.
+        if not self.dependents and now - self._extended_at >= self.ttl / RENEWALS_PER_TTL:
+            self.end(LockLostError("the session was idle"))
+        if not self.check_deadline():
+            return
+        if now >= self._renew_at:
+            self._renew_at = now + self._schedule.get_delay(self.ttl, self.deadline.get_remaining())
+            if self.dependents:
+                self._owner.handle_renewal_due(self)
+        self._schedule_maintenance()
+
+    def _schedule_maintenance(self) -> None:
+        delay = self._renew_at - read_clock() if self.incarnation else self.ttl / RENEWALS_PER_TTL
+        self._timer.cancel()
+        self._timer = self.channel.loop.call_later(min(delay, self.deadline.get_remaining()), self.run_maintenance)
+
+    def _check_incarnation(self, response: wire.Response) -> bool:
+        if self.incarnation == 0 or response.incarnation not in (0, self.incarnation):
+            self.end(LockLostError("the server has a different incarnation of the session"))
+        return self.end_cause is None
+
+    def _extend_deadline(self, sent_at: float, validity_ms: int) -> None:
+        self._extended_at = max(self._extended_at, sent_at)
+        self.deadline.extend(sent_at + min(validity_ms / 1000, self.ttl))
+
+    def _record_notifications(self, count: int, delivered_count: int) -> None:
+        """Takes the server's count from a message that delivers delivered_count notifications, and repairs any gap."""
+        if count > self._notification_count + delivered_count:
+            for waiter in self.waiters.values():
+                waiter.transmit()
+        self._notification_count = max(self._notification_count, count)

@@ -1,0 +1,145 @@
+"""Held locks."""
+
+import asyncio
+import copy
+from collections import deque
+from collections.abc import Callable
+from typing import Self
+
+from meridian._core.attachment import Attachment
+from meridian._core.call import settle_future
+from meridian._core.command import Cleanup, Command
+from meridian._generated import wire_pb2 as wire
+from meridian._wire import MAX_LABEL_SIZE, LockNames, check_text, create_response_error, encode_value
+from meridian.errors import LockLostError, MeridianError, NotHeldError, ResourceExhaustedError
+
+MAX_QUEUED_PROCLAMATIONS = 1024
+
+
+class _Proclamation(Command):
+    def __init__(
+        self, attachment: Attachment, request: wire.Request, on_outcome: Callable[[MeridianError | None], None]
+    ) -> None:
+        super().__init__(attachment, request)
+        self.result: asyncio.Future[None] = self.channel.loop.create_future()
+        self._on_outcome = on_outcome
+
+    def handle_outcome(self, response: wire.Response) -> None:
+        self._on_outcome(None if response.status == wire.STATUS_OK else create_response_error(response))
+
+    def handle_unavailable(self, error: MeridianError, are_sessions_lost: bool) -> None:
+        self._on_outcome(error)
+
+    def complete(self, error: MeridianError | None) -> None:
+        self.finish()
+        settle_future(self.result, error)
+
+
+class Grant:
+    """A held lock, several that were acquired together, or a won election. Once it ends it is never valid again.
+
+    As a context manager it is released on exit, which raises LockLostError if it was lost inside the block.
+    """
+
+    def __init__(self, attachment: Attachment, names: LockNames, token: int) -> None:
+        self.token = token
+        """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
+        self.path = f"{names.namespace}/{names.name}"
+        """The path of the first lock."""
+        self._attachment, self._names = attachment, names
+        self._end_cause: MeridianError | None = None
+        self._ended: asyncio.Future[MeridianError] = attachment.channel.loop.create_future()
+        self._release: asyncio.Future[None] | None = None
+        # Only the first is ever sent, so the retry of an older value cannot overwrite a newer one.
+        self._proclamations: deque[_Proclamation] = deque()
+        attachment.dependents[self] = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        was_released = self._release is not None
+        try:
+            await self.release()
+        except MeridianError:
+            if error_type is None and not was_released:
+                raise
+
+    def is_valid(self) -> bool:
+        """Reads the clock, so the result is correct even if the event loop was blocked. Any thread may call it."""
+        return self.get_remaining() > 0
+
+    def get_remaining(self) -> float:
+        """Returns the seconds that the grant lasts if no further renewal succeeds, or 0 if it has ended."""
+        remaining = self._attachment.deadline.get_remaining()
+        return 0.0 if self._end_cause or self._attachment.end_cause else remaining
+
+    async def wait_until_ended(self) -> MeridianError:
+        """Returns LockLostError just before the deadline, NotHeldError after a release, or ClosedError."""
+        self._attachment.check_deadline()
+        return copy.copy(await asyncio.shield(self._ended))
+
+    def add_end_callback(self, callback: Callable[[MeridianError], object]) -> None:
+        """Makes the event loop call callback with the result of wait_until_ended, for example to cancel a task."""
+        self._ended.add_done_callback(lambda ended: callback(ended.result()))
+
+    async def release(self, *, successor: str = "") -> None:
+        """Ends the grant at once, and returns when the release is durable. A repeated call has the first's result.
+
+        successor is the label of the waiter that gets the lock. If there is none, the lock goes to the next waiter and
+        the call raises FailedPreconditionError. After UnavailableError or a cancellation, the release continues.
+        """
+        await asyncio.shield(self.start_release(successor))
+
+    def start_release(self, successor: str = "") -> asyncio.Future[None]:
+        """Like release, for callers that do not wait."""
+        if self._release:
+            return self._release
+        request = wire.Request(
+            operation=wire.OPERATION_RELEASE,
+            name=self._names.name,
+            additional_names=self._names.additional_names,
+            token=self.token,
+            successor=check_text("successor", successor, MAX_LABEL_SIZE),
+        )
+        self._attachment.check_deadline()
+        if self._end_cause:
+            self._release = self._attachment.channel.loop.create_future()
+            settle_future(self._release, self._end_cause)
+        else:
+            self._end(NotHeldError("the grant was released"))
+            self._release = Cleanup(self._attachment, request).start()
+        return self._release
+
+    async def proclaim(self, value: str | bytes) -> None:
+        """Replaces the lock's value and keeps the token. Concurrent calls take effect in order."""
+        request = wire.Request(
+            operation=wire.OPERATION_PROCLAIM, name=self._names.name, token=self.token, value=encode_value(value)
+        )
+        self._attachment.check_deadline()
+        if self._end_cause:
+            raise copy.copy(self._end_cause)
+        if len(self._proclamations) >= MAX_QUEUED_PROCLAMATIONS:
+            raise ResourceExhaustedError(f"the grant has {MAX_QUEUED_PROCLAMATIONS} unfinished proclamations")
+        proclamation = _Proclamation(self._attachment, request, self._finish_proclamation)
+        self._proclamations.append(proclamation)
+        if len(self._proclamations) == 1:
+            proclamation.transmit()
+        await proclamation.result
+
+    def _finish_proclamation(self, error: MeridianError | None) -> None:
+        if isinstance(error, NotHeldError):
+            self._end(LockLostError("the token was rejected"))
+            return
+        self._proclamations.popleft().complete(error)
+        if self._proclamations:
+            self._proclamations[0].transmit()
+
+    def _end(self, cause: MeridianError) -> None:
+        self._end_cause = cause
+        del self._attachment.dependents[self]
+        while self._proclamations:
+            self._proclamations.popleft().complete(cause)
+        self._ended.set_result(cause)
+
+    handle_attachment_end = handle_session_close = _end

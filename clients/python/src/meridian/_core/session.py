@@ -1,0 +1,146 @@
+"""Sessions."""
+
+import asyncio
+from collections.abc import Awaitable, Iterable, Sequence
+from typing import Self
+
+from meridian._core.acquisition import Acquisition
+from meridian._core.attachment import Attachment, SessionSettings
+from meridian._core.channel import Channel
+from meridian._core.command import Cleanup
+from meridian._core.grant import Grant
+from meridian._core.renewer import Renewer
+from meridian._generated import wire_pb2 as wire
+from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_value, parse_paths
+from meridian.errors import ClosedError, MeridianError
+
+DEFAULT_TTL = 10.0
+MIN_TTL = 1
+MAX_TTL = 86_400
+"""The longest delegation duration that a cluster can have."""
+
+
+class ClientState:
+    """What the sessions of one client share."""
+
+    def __init__(self) -> None:
+        self.channel = Channel()
+        self.renewer = Renewer(self.channel)
+        self.active_sessions: set[Session] = set()
+        """Those with attachments. Any other needs no close, and may be garbage collected."""
+        self.is_closed = False
+
+    def check_open(self) -> None:
+        if self.is_closed:
+            raise ClosedError("the client is closed")
+
+
+class Session:
+    """Acquires locks and renews them. It outlives the loss of its grants. Locks are not reentrant.
+
+    Canceling an acquisition, or its timeout in seconds, withdraws it. With wait_for_availability it retries instead
+    of raising UnavailableError or ResourceExhaustedError.
+    """
+
+    def __init__(self, client: ClientState, ttl: float, label: str, release_on_exit: bool) -> None:
+        client.check_open()
+        check_range("ttl in seconds", ttl, MIN_TTL, MAX_TTL)
+        self._client = client
+        self._settings = SessionSettings(round(ttl * 1000), check_text("label", label, MAX_LABEL_SIZE), release_on_exit)
+        self._attachments: dict[str, Attachment] = {}
+        self._closure: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def acquire(
+        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Grant:
+        """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none."""
+        return await self._run_acquisition(paths, b"", True, timeout, wait_for_availability)
+
+    async def try_acquire(
+        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Grant:
+        """Like acquire, but raises LockedError if any lock is taken."""
+        return await self._run_acquisition(paths, b"", False, timeout, wait_for_availability)
+
+    async def campaign(
+        self, path: str, value: str | bytes, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Grant:
+        """Waits until the session leads the election at path. Observers see value. Releasing the grant resigns."""
+        return await self._run_acquisition(path, encode_value(value), True, timeout, wait_for_availability)
+
+    async def close(self) -> None:
+        """Ends the session's grants and acquisitions with ClosedError, and frees its locks without an expiry wait."""
+        await asyncio.shield(self.start_close())
+
+    def start_close(self) -> asyncio.Task[None]:
+        """Like close, for callers that do not wait."""
+        if not self._closure:
+            cause, attachments = ClosedError("the session is closed"), list(self._attachments.values())
+            for attachment in attachments:
+                for dependent in list(attachment.dependents):
+                    dependent.handle_session_close(cause)
+            self._closure = asyncio.create_task(wait_for_all(_close_attachment(each, cause) for each in attachments))
+        return self._closure
+
+    def find_attachment(self, namespace: str) -> Attachment | None:
+        return self._attachments.get(namespace)
+
+    def handle_renewal_due(self, attachment: Attachment) -> None:
+        if not self._closure:
+            self._client.renewer.enqueue_renewal(attachment)
+
+    def remove_attachment(self, attachment: Attachment) -> None:
+        del self._client.renewer.attachments[attachment.session_id], self._attachments[attachment.namespace]
+        if not self._attachments:
+            self._client.active_sessions.discard(self)
+
+    async def _run_acquisition(
+        self, paths: str | Sequence[str], value: bytes, wait: bool, timeout: float | None, wait_for_availability: bool
+    ) -> Grant:
+        self._client.channel.check_capacity()
+        names = parse_paths(paths)
+        async with asyncio.timeout(timeout):
+            while True:
+                grant = await Acquisition(
+                    self._get_attachment, names, value, wait=wait, wait_for_availability=wait_for_availability
+                ).run()
+                # Other tasks may have blocked the event loop since the response arrived.
+                if grant.is_valid():
+                    return grant
+
+    def _get_attachment(self, namespace: str) -> Attachment:
+        if self._closure:
+            raise ClosedError("the session is closed")
+        client = self._client
+        client.check_open()
+        if existing := self._attachments.get(namespace):
+            existing.check_deadline()
+        if namespace not in self._attachments:
+            attachment = Attachment(client.channel, client.renewer.schedule, self, namespace, self._settings)
+            self._attachments[namespace] = client.renewer.attachments[attachment.session_id] = attachment
+            client.active_sessions.add(self)
+        return self._attachments[namespace]
+
+
+async def _close_attachment(attachment: Attachment, cause: MeridianError) -> None:
+    try:
+        if attachment.deadline.is_started:
+            await Cleanup(attachment, wire.Request(operation=wire.OPERATION_CLOSE_SESSION)).start()
+        attachment.end(cause)
+    except MeridianError:
+        # An attachment that is unconfirmed or has ended holds no lock for the caller.
+        if attachment.incarnation and not attachment.end_cause:
+            raise
+
+
+async def wait_for_all(closures: Iterable[Awaitable[None]]) -> None:
+    """Raises the first failure only after all closures have finished, so that it interrupts no other."""
+    for outcome in await asyncio.gather(*closures, return_exceptions=True):
+        if outcome:
+            raise outcome

@@ -1,0 +1,231 @@
+"""The section Watches of docs/protocol.md."""
+
+import asyncio
+import contextlib
+import copy
+import weakref
+from abc import abstractmethod
+from dataclasses import dataclass, replace
+from typing import Any, Generic, Self, TypeVar
+
+from meridian._core.call import MIN_RETRY_DELAY, Call
+from meridian._core.channel import Channel
+from meridian._core.read import LockState
+from meridian._generated import wire_pb2 as wire
+from meridian._wire import LockNames, create_response_error
+from meridian.errors import MeridianError
+
+INTERRUPTION_TIMEOUT = 2.0
+SILENCE_TICK = 0.25
+# The tick that has input is not counted, so these are at most 1.5 s and 3 s.
+PING_TICKS = 5
+STALE_TICKS = 11
+
+
+@dataclass(frozen=True, slots=True)
+class PrefixUpdate:
+    """One step of the application's table of the held locks under a prefix."""
+
+    restart: bool
+    """Clear the table before applying locks."""
+    locks: tuple[LockState, ...]
+    """Store each lock that is held, and delete each other one."""
+    complete: bool
+    """After this update, the table equals the namespace's state at revision."""
+    revision: int
+    stale: bool = False
+    """The table may lack changes. An update without it follows once the watch is current again."""
+
+
+Item = TypeVar("Item", LockState, PrefixUpdate)
+
+
+class SilenceMonitor:
+    """Marks a client's established watches stale when its connection is silent."""
+
+    def __init__(self, channel: Channel) -> None:
+        self.channel = channel
+        self.watches: set[WatchCall[Any]] = set()
+        self._is_running = False
+
+    def add_watch(self, watch: "WatchCall[Any]") -> None:
+        self.watches.add(watch)
+        if not self._is_running:
+            self._check_silence(-1, 0)
+
+    def _check_silence(self, previous_response_count: int, silent_ticks: int) -> None:
+        self._is_running = bool(self.watches)
+        if not self._is_running:
+            return
+        response_count = self.channel.response_count
+        silent_ticks = silent_ticks + 1 if response_count == previous_response_count else 0
+        self.channel.loop.call_later(SILENCE_TICK, self._check_silence, response_count, silent_ticks)
+        if silent_ticks == PING_TICKS:
+            self.channel.send_request(wire.Request(operation=wire.OPERATION_PING))
+        elif silent_ticks == STALE_TICKS:
+            for watch in self.watches:
+                watch.set_stale(True)
+                watch.transmit()
+
+
+class WatchCall(Call, Generic[Item]):
+    """What both kinds of watch share. It stores only the latest item that the application has not taken."""
+
+    def __init__(self, monitor: SilenceMonitor, names: LockNames, wait_for_availability: bool) -> None:
+        super().__init__(monitor.channel)
+        self._monitor, self._names, self._wait_for_availability = monitor, names, wait_for_availability
+        self._pending: Item | None = None
+        self._repetition: Item | None = None
+        """What to deliver if only the stale flag changes, with the flag as it was last delivered."""
+        self._is_stale = self._is_requested = False
+        self._interruption_timer: asyncio.TimerHandle | None = None
+        self._error: MeridianError | None = None
+        self._changed = asyncio.Event()
+        self.channel.check_capacity()
+        self._request_items()
+
+    @abstractmethod
+    def _store_item(self, response: wire.Response) -> None: ...
+
+    @abstractmethod
+    def _create_repetition(self, item: Item) -> Item: ...
+
+    async def take_item(self) -> Item | None:
+        """Returns None once the watch is closed."""
+        while not self.is_finished:
+            item, self._pending = self._pending, None
+            if not item and self._repetition and self._repetition.stale != self._is_stale:
+                item = self._repetition
+            if item:
+                item = replace(item, stale=self._is_stale)
+                self._repetition = self._create_repetition(item)
+                return item
+            self._request_items()
+            self._changed.clear()
+            await self._changed.wait()
+        if self._error:
+            raise copy.copy(self._error)
+        return None
+
+    def set_stale(self, is_stale: bool) -> None:
+        if self._interruption_timer:
+            self._interruption_timer.cancel()
+        self._is_stale, self._interruption_timer = is_stale, None
+        self._changed.set()
+
+    def transmit(self) -> None:
+        if self._is_requested:
+            self._record_interruption()
+            super().transmit()
+
+    def schedule_retry(self, min_delay: float = MIN_RETRY_DELAY) -> None:
+        self._record_interruption()
+        super().schedule_retry(min_delay)
+
+    def handle_disconnect(self) -> None:
+        self._record_interruption()
+        super().handle_disconnect()
+
+    def finish(self) -> None:
+        super().finish()
+        self._monitor.watches.discard(self)
+        self._changed.set()
+
+    def handle_response(self, response: wire.Response, sent_at: float) -> None:
+        if response.status == wire.STATUS_OK:
+            self._monitor.add_watch(self)
+            self.set_stale(response.stale)
+            self._store_item(response)
+        else:
+            self.handle_fatal_error(create_response_error(response))
+
+    def handle_unavailable(self, error: MeridianError, are_sessions_lost: bool) -> None:
+        if not self._wait_for_availability and not self._pending and not self._repetition:
+            self.handle_fatal_error(error)
+
+    def handle_fatal_error(self, error: MeridianError) -> None:
+        self._error = error
+        self.finish()
+
+    def _request_items(self) -> None:
+        if not self._is_requested:
+            self._is_requested = True
+            super().transmit()
+
+    def _record_interruption(self) -> None:
+        if self._is_requested and not self._interruption_timer:
+            self._interruption_timer = self.channel.loop.call_later(INTERRUPTION_TIMEOUT, self.set_stale, True)
+
+
+class LockWatchCall(WatchCall[LockState]):
+    _revision = 0
+
+    def build_request(self) -> wire.Request:
+        return wire.Request(operation=wire.OPERATION_WATCH, namespace=self._names.namespace, name=self._names.name)
+
+    def handle_superseded(self, request_id: int) -> None:
+        self.channel.send_request(wire.Request(operation=wire.OPERATION_UNWATCH, watch_id=request_id))
+
+    def _store_item(self, response: wire.Response) -> None:
+        state, last = response.state, self._repetition
+        if response.HasField("state") and state.revision >= self._revision:
+            is_repeated = last and (last.held, last.token, last.value) == (state.held, state.token, state.value)
+            self._revision, self._pending = state.revision, None if is_repeated else LockState.from_message(state)
+
+    def _create_repetition(self, item: LockState) -> LockState:
+        return item
+
+
+class PrefixWatchCall(WatchCall[PrefixUpdate]):
+    _cursor = ""
+
+    def build_request(self) -> wire.Request:
+        poll = wire.PrefixPoll(prefix=self._names.name, cursor=self._cursor)
+        return wire.Request(operation=wire.OPERATION_POLL_PREFIX, namespace=self._names.namespace, prefix_poll=poll)
+
+    def _store_item(self, response: wire.Response) -> None:
+        self._is_requested, update = False, response.prefix_update
+        self.park()
+        if response.HasField("prefix_update"):
+            self._cursor, locks = update.cursor, tuple(map(LockState.from_message, update.locks))
+            self._pending = PrefixUpdate(update.restart, locks, update.complete, update.revision)
+        else:
+            self._request_items()
+
+    def _create_repetition(self, item: PrefixUpdate) -> PrefixUpdate:
+        return replace(item, restart=False, locks=())
+
+
+class Watch(Generic[Item]):
+    """An asynchronous iterator over changes. It ends when it is closed or garbage collected."""
+
+    def __init__(self, call: WatchCall[Item]) -> None:
+        self._call: WatchCall[Item] = call
+        weakref.finalize(self, _finish_from_any_thread, call)
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Item:
+        if item := await self.read_next():
+            return item
+        raise StopAsyncIteration
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    async def read_next(self, *, timeout: float | None = None) -> Item | None:
+        """Returns the next item, or None once the watch is closed. A timeout or cancellation loses no item."""
+        async with asyncio.timeout(timeout):
+            return await self._call.take_item()
+
+    def close(self) -> None:
+        self._call.finish()
+
+
+def _finish_from_any_thread(call: Call) -> None:
+    with contextlib.suppress(RuntimeError):  # The event loop is closed.
+        call.channel.loop.call_soon_threadsafe(call.finish)

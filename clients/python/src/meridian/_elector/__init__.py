@@ -1,0 +1,1 @@
+"""The section Election sets of docs/protocol.md."""

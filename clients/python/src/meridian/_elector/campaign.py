@@ -1,0 +1,115 @@
+"""One instance's preparation, wait and term for one election."""
+
+import asyncio
+import copy
+from typing import Protocol
+
+from meridian._core.deadline import EXPIRY_MARGIN
+from meridian._core.grant import Grant
+from meridian.errors import LockLostError, MeridianError
+
+
+class CampaignOwner(Protocol):
+    async def acquire_election(self, election: str) -> Grant: ...
+    def report_change(self) -> None: ...
+
+
+class CampaignState:
+    """The elector's side of a campaign. It lasts until the application's callback has returned."""
+
+    def __init__(self, owner: CampaignOwner, election: str) -> None:
+        self.election = election
+        self.grant: Grant | None = None
+        """Set once the work has started."""
+        self.successor = ""
+        self.stop_cause: MeridianError | None = None
+        self.is_revoked = False
+        self.callback_task: asyncio.Task[None] | None = None
+        self._owner = owner
+        self._acquisition: asyncio.Task[None] | None = None
+
+    async def wait_for_grant(self) -> Grant:
+        if not self.stop_cause:
+            self._acquisition = self._acquisition or asyncio.create_task(self._acquire_election())
+            await asyncio.wait([self._acquisition])
+        if self.grant and not self.stop_cause and self.grant.is_valid():
+            return self.grant
+        self.request_stop(cause := LockLostError("the grant ended before its work started"))
+        raise copy.copy(self.stop_cause or cause)
+
+    def request_stop(self, cause: MeridianError) -> None:
+        if self.stop_cause:
+            return
+        self.stop_cause = cause
+        for task in (self._acquisition, self.callback_task):
+            if task:
+                task.cancel()
+
+    def revoke_grant(self) -> None:
+        """Releases the grant no later than the last deadline that the application can have read."""
+        if self.grant and not self.is_revoked:
+            self.is_revoked = True
+            asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.release_grant)
+            self.request_stop(LockLostError("an operator has revoked the election"))
+
+    def release_grant(self) -> None:
+        if self.grant:
+            self.grant.start_release(self.successor)
+
+    async def _acquire_election(self) -> None:
+        try:
+            self.grant = await self._owner.acquire_election(self.election)
+        except MeridianError as error:
+            self.request_stop(error)
+        else:
+            self.grant.add_end_callback(self._handle_grant_end)
+            self._owner.report_change()
+
+    def _handle_grant_end(self, cause: MeridianError) -> None:
+        self.request_stop(cause)
+        self._owner.report_change()
+
+
+class Leadership:
+    """The grant of a campaign. The elector releases it after the campaign's callback has returned."""
+
+    def __init__(self, state: CampaignState, grant: Grant) -> None:
+        self.token = grant.token
+        """The term, which is the fencing token."""
+        self.path = grant.path
+        self._state, self._grant = state, grant
+
+    def is_valid(self) -> bool:
+        """Reads the clock. Leadership stays valid during a handover, until the callback returns."""
+        return self.get_remaining() > 0
+
+    def get_remaining(self) -> float:
+        """Returns the seconds that the term lasts if no further renewal succeeds, or 0 if it has ended."""
+        remaining = self._grant.get_remaining()  # In this order, no renewal after a revocation can count.
+        return 0.0 if self._state.is_revoked else remaining
+
+    async def proclaim(self, value: str | bytes) -> None:
+        """Replaces the election's value and keeps the term."""
+        if self._state.is_revoked:
+            raise LockLostError("an operator has revoked the election")
+        await self._grant.proclaim(value)
+
+
+class Campaign:
+    """The argument of an elector's callback, which prepares, waits for leadership, and then works.
+
+    The elector cancels the callback's task to stop it. The callback must return only after its work has stopped.
+    """
+
+    def __init__(self, state: CampaignState) -> None:
+        self.election = state.election
+        self._state = state
+
+    @property
+    def stop_cause(self) -> MeridianError | None:
+        """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end."""
+        return self._state.stop_cause
+
+    async def wait_for_leadership(self) -> Leadership:
+        """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""
+        return Leadership(self._state, await self._state.wait_for_grant())

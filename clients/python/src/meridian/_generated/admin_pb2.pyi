@@ -1,0 +1,353 @@
+from meridian._generated import directory_pb2 as _directory_pb2
+from meridian._generated import election_pb2 as _election_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ROLE_UNSPECIFIED: _ClassVar[Role]
+    ROLE_GATEWAY: _ClassVar[Role]
+    ROLE_REPLICA: _ClassVar[Role]
+    ROLE_VOTER: _ClassVar[Role]
+ROLE_UNSPECIFIED: Role
+ROLE_GATEWAY: Role
+ROLE_REPLICA: Role
+ROLE_VOTER: Role
+
+class AdminRequest(_message.Message):
+    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_TICKET_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
+    GET_DIRECTORY_FIELD_NUMBER: _ClassVar[int]
+    CREATE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    MOVE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    DRAIN_REGION_FIELD_NUMBER: _ClassVar[int]
+    ADD_GROUP_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_GROUP_FIELD_NUMBER: _ClassVar[int]
+    SET_DURATION_FIELD_NUMBER: _ClassVar[int]
+    ATTEST_DESTROYED_FIELD_NUMBER: _ClassVar[int]
+    SET_FAILOVER_REGIONS_FIELD_NUMBER: _ClassVar[int]
+    ADD_MEMBER_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_MEMBER_FIELD_NUMBER: _ClassVar[int]
+    TRANSFER_LEADERSHIP_FIELD_NUMBER: _ClassVar[int]
+    GET_NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
+    ATTEST_DISK_CURRENT_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    role: Role
+    group: str
+    request_ticket: bool
+    ticket: int
+    get_directory: GetDirectory
+    create_namespace: CreateNamespace
+    delete_namespace: DeleteNamespace
+    move_namespace: MoveNamespace
+    drain_region: DrainRegion
+    add_group: AddGroup
+    remove_group: RemoveGroup
+    set_duration: SetDuration
+    attest_destroyed: AttestDestroyed
+    set_failover_regions: SetFailoverRegions
+    add_member: AddMember
+    remove_member: RemoveMember
+    transfer_leadership: TransferLeadership
+    get_node_status: GetNodeStatus
+    attest_disk_current: AttestDiskCurrent
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ...) -> None: ...
+
+class GetDirectory(_message.Message):
+    __slots__ = ("cached", "complete")
+    CACHED_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    cached: bool
+    complete: bool
+    def __init__(self, cached: bool = ..., complete: bool = ...) -> None: ...
+
+class CreateNamespace(_message.Message):
+    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    POLICY_FIELD_NUMBER: _ClassVar[int]
+    FAILOVER_REGIONS_FIELD_NUMBER: _ClassVar[int]
+    CREATION_ID_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    region: str
+    group: str
+    policy: _directory_pb2.Policy
+    failover_regions: _containers.RepeatedScalarFieldContainer[str]
+    creation_id: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ...) -> None: ...
+
+class DeleteNamespace(_message.Message):
+    __slots__ = ("name", "force")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    force: bool
+    def __init__(self, name: _Optional[str] = ..., force: bool = ...) -> None: ...
+
+class MoveNamespace(_message.Message):
+    __slots__ = ("name", "region", "group", "policy")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    POLICY_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    region: str
+    group: str
+    policy: _directory_pb2.Policy
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ...) -> None: ...
+
+class SetFailoverRegions(_message.Message):
+    __slots__ = ("name", "failover_regions")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FAILOVER_REGIONS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    failover_regions: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class DrainRegion(_message.Message):
+    __slots__ = ("region", "draining")
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    DRAINING_FIELD_NUMBER: _ClassVar[int]
+    region: str
+    draining: bool
+    def __init__(self, region: _Optional[str] = ..., draining: bool = ...) -> None: ...
+
+class AddGroup(_message.Message):
+    __slots__ = ("name", "region")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    region: str
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ...) -> None: ...
+
+class RemoveGroup(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class SetDuration(_message.Message):
+    __slots__ = ("duration_ms",)
+    DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    duration_ms: int
+    def __init__(self, duration_ms: _Optional[int] = ...) -> None: ...
+
+class AttestDestroyed(_message.Message):
+    __slots__ = ("voter", "region", "group")
+    VOTER_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    voter: str
+    region: str
+    group: str
+    def __init__(self, voter: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ...) -> None: ...
+
+class AddMember(_message.Message):
+    __slots__ = ("node",)
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    def __init__(self, node: _Optional[str] = ...) -> None: ...
+
+class RemoveMember(_message.Message):
+    __slots__ = ("node",)
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    def __init__(self, node: _Optional[str] = ...) -> None: ...
+
+class TransferLeadership(_message.Message):
+    __slots__ = ("node",)
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    def __init__(self, node: _Optional[str] = ...) -> None: ...
+
+class GetNodeStatus(_message.Message):
+    __slots__ = ("identity_id",)
+    IDENTITY_ID_FIELD_NUMBER: _ClassVar[int]
+    identity_id: int
+    def __init__(self, identity_id: _Optional[int] = ...) -> None: ...
+
+class AttestDiskCurrent(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class AdminResponse(_message.Message):
+    __slots__ = ("directory", "node_status", "ticket", "ticket_expired")
+    DIRECTORY_FIELD_NUMBER: _ClassVar[int]
+    NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
+    TICKET_EXPIRED_FIELD_NUMBER: _ClassVar[int]
+    directory: _directory_pb2.Directory
+    node_status: NodeStatus
+    ticket: int
+    ticket_expired: bool
+    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ...) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "identity_name", "busy_percent", "dominant_namespace", "steering")
+    class CountersEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    DIRECTORY_INDEX_FIELD_NUMBER: _ClassVar[int]
+    CONSENSUS_FIELD_NUMBER: _ClassVar[int]
+    LEASES_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACES_FIELD_NUMBER: _ClassVar[int]
+    ROUTES_FIELD_NUMBER: _ClassVar[int]
+    COUNTERS_FIELD_NUMBER: _ClassVar[int]
+    TOPOLOGY_FIELD_NUMBER: _ClassVar[int]
+    LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    STATE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    PROMISES_FIELD_NUMBER: _ClassVar[int]
+    RECOVERY_REMAINING_MS_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_NAME_FIELD_NUMBER: _ClassVar[int]
+    BUSY_PERCENT_FIELD_NUMBER: _ClassVar[int]
+    DOMINANT_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    STEERING_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    region: str
+    role: Role
+    group: str
+    directory_index: int
+    consensus: ConsensusStatus
+    leases: _containers.RepeatedCompositeFieldContainer[LeaseStatus]
+    namespaces: _containers.RepeatedCompositeFieldContainer[NamespaceStatus]
+    routes: _containers.RepeatedCompositeFieldContainer[RouteStatus]
+    counters: _containers.ScalarMap[str, int]
+    topology: _containers.RepeatedCompositeFieldContainer[NodeDescription]
+    log_id: int
+    state_size: StateSize
+    promises: _containers.RepeatedCompositeFieldContainer[LeaseStatus]
+    recovery_remaining_ms: int
+    identity_name: str
+    busy_percent: int
+    dominant_namespace: str
+    steering: SteeringStatus
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ...) -> None: ...
+
+class SteeringStatus(_message.Message):
+    __slots__ = ("degradation", "round_trip_us", "load")
+    DEGRADATION_FIELD_NUMBER: _ClassVar[int]
+    ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
+    LOAD_FIELD_NUMBER: _ClassVar[int]
+    degradation: str
+    round_trip_us: int
+    load: int
+    def __init__(self, degradation: _Optional[str] = ..., round_trip_us: _Optional[int] = ..., load: _Optional[int] = ...) -> None: ...
+
+class StateSize(_message.Message):
+    __slots__ = ("bytes", "max_bytes", "largest_identity_name", "largest_identity_bytes", "identity_share_bytes")
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    LARGEST_IDENTITY_NAME_FIELD_NUMBER: _ClassVar[int]
+    LARGEST_IDENTITY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_SHARE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    bytes: int
+    max_bytes: int
+    largest_identity_name: str
+    largest_identity_bytes: int
+    identity_share_bytes: int
+    def __init__(self, bytes: _Optional[int] = ..., max_bytes: _Optional[int] = ..., largest_identity_name: _Optional[str] = ..., largest_identity_bytes: _Optional[int] = ..., identity_share_bytes: _Optional[int] = ...) -> None: ...
+
+class NodeDescription(_message.Message):
+    __slots__ = ("node", "region", "group", "roles", "additional_groups")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    ROLES_FIELD_NUMBER: _ClassVar[int]
+    ADDITIONAL_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    region: str
+    group: str
+    roles: _containers.RepeatedScalarFieldContainer[Role]
+    additional_groups: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., roles: _Optional[_Iterable[_Union[Role, str]]] = ..., additional_groups: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class ConsensusStatus(_message.Message):
+    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_INDEX_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    VOTERS_FIELD_NUMBER: _ClassVar[int]
+    LEARNERS_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_NODES_FIELD_NUMBER: _ClassVar[int]
+    state: str
+    leader: str
+    term: int
+    last_index: int
+    applied_index: int
+    snapshot_index: int
+    voters: _containers.RepeatedScalarFieldContainer[str]
+    learners: _containers.RepeatedScalarFieldContainer[str]
+    awaited_nodes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class LeaseStatus(_message.Message):
+    __slots__ = ("group", "policy", "epoch", "remaining_ms")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    POLICY_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_MS_FIELD_NUMBER: _ClassVar[int]
+    group: str
+    policy: _directory_pb2.Policy
+    epoch: int
+    remaining_ms: int
+    def __init__(self, group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., epoch: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
+
+class NamespaceStatus(_message.Message):
+    __slots__ = ("name", "epoch", "serving", "session_count", "lock_count", "waiter_count", "surrendered_ms", "requests_per_second", "election_sets")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SERVING_FIELD_NUMBER: _ClassVar[int]
+    SESSION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    WAITER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SURRENDERED_MS_FIELD_NUMBER: _ClassVar[int]
+    REQUESTS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    ELECTION_SETS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    epoch: int
+    serving: bool
+    session_count: int
+    lock_count: int
+    waiter_count: int
+    surrendered_ms: int
+    requests_per_second: int
+    election_sets: _containers.RepeatedCompositeFieldContainer[_election_pb2.ElectionSetStatus]
+    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., serving: bool = ..., session_count: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., surrendered_ms: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., election_sets: _Optional[_Iterable[_Union[_election_pb2.ElectionSetStatus, _Mapping]]] = ...) -> None: ...
+
+class RouteStatus(_message.Message):
+    __slots__ = ("group", "region", "leader", "reachable", "round_trip_us", "relay")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    REACHABLE_FIELD_NUMBER: _ClassVar[int]
+    ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
+    RELAY_FIELD_NUMBER: _ClassVar[int]
+    group: str
+    region: str
+    leader: str
+    reachable: bool
+    round_trip_us: int
+    relay: str
+    def __init__(self, group: _Optional[str] = ..., region: _Optional[str] = ..., leader: _Optional[str] = ..., reachable: bool = ..., round_trip_us: _Optional[int] = ..., relay: _Optional[str] = ...) -> None: ...

@@ -1,0 +1,1 @@
+"""The connection to a gateway or a host agent: dialing, TLS, framing, liveness and failover."""

@@ -1,0 +1,135 @@
+"""One socket to a gateway or a host agent."""
+
+import asyncio
+from collections.abc import Callable
+from typing import cast
+
+from meridian._core.channel import PING_ID
+from meridian._generated import wire_pb2 as wire
+from meridian._link.addresses import Address
+from meridian._link.framing import PREFACE, FrameReader, encode_frame, encode_request
+from meridian._link.liveness import LivenessMonitor
+from meridian._link.tls import Credentials, TlsSession
+
+FLUSH_SIZE = 4096
+"""A frame is written once it has this size, so that the server works while later requests are encoded."""
+_PING = wire.Request(id=PING_ID, operation=wire.OPERATION_PING)
+
+
+class Connection(asyncio.Protocol):
+    """Joins the requests of one event loop iteration into a frame, and passes responses to on_response."""
+
+    def __init__(self, address: Address, credentials: Credentials | None) -> None:
+        self.address = address
+        self.on_response: Callable[[wire.Response], None] | None = None
+        self.on_state_change: Callable[[], None] | None = None
+        """Runs after a change of is_suspect or close_cause."""
+        self.close_cause: OSError | None = None
+        self.has_input = False
+        self.handshake_ended = asyncio.Event()
+        self.first_pong = wire.Response()
+        """The answer to the first PING, which ends the handshake."""
+        self._loop = asyncio.get_running_loop()
+        self._tls = TlsSession(credentials) if credentials else None
+        self._transport: asyncio.Transport | None = None
+        self._liveness: LivenessMonitor | None = None
+        self._reader = FrameReader()
+        self._output = bytearray()
+
+    @property
+    def is_suspect(self) -> bool:
+        return self._liveness is not None and self._liveness.is_suspect
+
+    def send_request(self, request: wire.Request) -> None:
+        if self.close_cause or not self._liveness:
+            return
+        self._liveness.record_request()
+        if not self._output:
+            self._loop.call_soon(self._flush_frame)
+        self._output += encode_request(request)
+        if len(self._output) >= FLUSH_SIZE:
+            self._flush_frame()
+
+    def send_ping(self) -> None:
+        self.send_request(_PING)
+
+    def close(self, cause: OSError | None = None) -> None:
+        if self.close_cause:
+            return
+        self.close_cause = cause or ConnectionError("the connection was closed")
+        self.handshake_ended.set()
+        if self._liveness:
+            self._liveness.stop()
+        if self._transport:
+            self._transport.abort()
+        self.handle_liveness_change()
+
+    def handle_liveness_change(self) -> None:
+        if self.on_state_change:
+            self.on_state_change()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self._tls:
+            self._decrypt_input(self._tls, b"")
+        else:
+            self._write_preface()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(exc if isinstance(exc, OSError) else None)
+
+    def data_received(self, data: bytes) -> None:
+        self.has_input = True
+        if self._liveness:
+            self._liveness.record_input()
+        try:
+            responses = self._reader.decode_chunk(self._decrypt_input(self._tls, data) if self._tls else data)
+        except OSError as error:
+            self.close(error)
+            return
+        for response in responses:
+            if not self.close_cause:
+                self._handle_response(response)
+
+    def _handle_response(self, response: wire.Response) -> None:
+        request_id = response.id
+        if response.status != wire.STATUS_OK and (request_id == 0 or not self._liveness):
+            self.close(ConnectionError(response.message))
+        elif not self._liveness:
+            self.first_pong, self._liveness = response, LivenessMonitor(self)
+            self.handshake_ended.set()
+        elif request_id == PING_ID and response.status == wire.STATUS_OK:
+            self._liveness.unanswered_count = 0
+        else:
+            if request_id and self._liveness.unanswered_count:
+                self._liveness.unanswered_count -= 1
+            if self.on_response:
+                self.on_response(response)
+
+    def _decrypt_input(self, tls: TlsSession, ciphertext: bytes) -> bytes:
+        was_established = tls.is_established
+        try:
+            plaintext = tls.decrypt(ciphertext)
+            if tls.is_established and not was_established:
+                self._write_preface()
+            return plaintext
+        finally:
+            self._write_to_socket(tls.take_output())
+
+    def _write_preface(self) -> None:
+        self._write_plaintext(PREFACE + encode_frame(encode_request(_PING)))
+
+    def _flush_frame(self) -> None:
+        if self._output and not self.close_cause:
+            self._write_plaintext(encode_frame(self._output))
+            self._output.clear()
+
+    def _write_plaintext(self, data: bytes) -> None:
+        if self._tls:
+            self._tls.encrypt(data)
+            data = self._tls.take_output()
+        self._write_to_socket(data)
+
+    def _write_to_socket(self, data: bytes) -> None:
+        if data and self._transport and not self._transport.is_closing():
+            self._transport.write(data)

@@ -1,0 +1,78 @@
+"""Detecting a frozen gateway."""
+
+import asyncio
+from typing import Protocol
+
+# Timeouts count ticks instead of elapsed time, so a pause of this process is not attributed to the gateway.
+TICK = 0.05
+PING_TICKS = 2
+MIN_TIMEOUT_TICKS = 3
+"""How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for BUSY_DURATION."""
+MAX_TIMEOUT_TICKS = 40
+SUSPECT_TICKS = 80
+BUSY_DURATION = 5.0
+IDLE_PING_INTERVAL = 2.0
+
+
+class MonitoredConnection(Protocol):
+    def send_ping(self) -> None: ...
+    def handle_liveness_change(self) -> None: ...
+    def close(self, cause: OSError) -> None: ...
+
+
+class LivenessMonitor:
+    """Pings a connection, and marks it suspect while an answer is overdue. It ticks only while a response is due."""
+
+    def __init__(self, connection: MonitoredConnection) -> None:
+        self.is_suspect = False
+        self.unanswered_count = 0
+        """Estimates the responses due. A PING's response resets it, because some requests are never answered."""
+        self._connection, self._loop = connection, asyncio.get_running_loop()
+        self._silent_ticks = self._ticks_since_request = 0
+        self._is_idle = True
+        self._timer: asyncio.TimerHandle
+        self._timeout_ticks = MIN_TIMEOUT_TICKS
+        self._busy_until = 0.0
+        self._start_idle_timer()
+
+    def stop(self) -> None:
+        self._timer.cancel()
+
+    def record_request(self) -> None:
+        self.unanswered_count += 1
+        if self._is_idle:
+            self._timer.cancel()
+            self._is_idle, self._timer = False, self._loop.call_later(TICK, self._handle_tick)
+        self._ticks_since_request = 0
+
+    def record_input(self) -> None:
+        timeout_ticks = 2 * (self._silent_ticks - PING_TICKS + 1)
+        if timeout_ticks > MIN_TIMEOUT_TICKS:
+            self._timeout_ticks = min(timeout_ticks, MAX_TIMEOUT_TICKS)
+            self._busy_until = self._loop.time() + BUSY_DURATION
+        self._silent_ticks = 0 if self._is_idle else -1  # The current tick is not silent.
+        if self.is_suspect:
+            self.is_suspect = False
+            self._connection.handle_liveness_change()
+
+    def _start_idle_timer(self) -> None:
+        self._is_idle, self._silent_ticks = True, 0
+        self._timer = self._loop.call_later(IDLE_PING_INTERVAL, self._connection.send_ping)
+
+    def _handle_tick(self) -> None:
+        if self.unanswered_count == 0:
+            self._start_idle_timer()
+            return
+        self._timer = self._loop.call_later(TICK, self._handle_tick)
+        self._silent_ticks += 1
+        self._ticks_since_request += 1
+        if self._silent_ticks == PING_TICKS and self._loop.time() >= self._busy_until:
+            self._timeout_ticks = MIN_TIMEOUT_TICKS
+        if self._silent_ticks == PING_TICKS or self._ticks_since_request * TICK >= IDLE_PING_INTERVAL:
+            self._connection.send_ping()
+        overdue_ticks = self._silent_ticks - PING_TICKS - self._timeout_ticks
+        if overdue_ticks == 0:
+            self.is_suspect = True
+            self._connection.handle_liveness_change()
+        elif overdue_ticks == SUSPECT_TICKS:
+            self._connection.close(ConnectionError(f"no response for {self._silent_ticks * TICK:.1f} s"))

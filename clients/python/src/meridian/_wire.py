@@ -1,0 +1,81 @@
+"""Conversions between the arguments and results of calls and the protocol's messages.
+
+The gateway validates every request. The checks here cover only what it could not answer: a value that cannot be
+encoded, or that is large enough to cost the connection.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from meridian._generated import wire_pb2 as wire
+from meridian.errors import InvalidArgumentError, MeridianError
+
+MAX_NAMESPACE_SIZE = 63
+MAX_NAME_SIZE = 512
+MAX_LABEL_SIZE = 128
+MAX_VALUE_SIZE = 4096
+MAX_LOCKS_PER_ACQUISITION = 32
+MAX_TOKEN = 2**63 - 1
+
+_ERRORS_BY_STATUS = {
+    status: error_type
+    for error_type in MeridianError.__subclasses__()
+    for name, status in wire.Status.items()
+    if name == f"STATUS_{error_type.code}"
+}
+
+
+class LockNames(NamedTuple):
+    """One or more locks of a namespace."""
+
+    namespace: str
+    name: str
+    additional_names: Sequence[str] = ()
+
+
+def create_response_error(response: wire.Response) -> MeridianError:
+    """Converts a response whose status is not OK."""
+    return _ERRORS_BY_STATUS.get(response.status, MeridianError)(response.message, response.retry_after_ms / 1000)
+
+
+def check_range(parameter: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise InvalidArgumentError(f"{parameter} ({value}) must be from {minimum} to {maximum}")
+
+
+def check_text(parameter: str, text: str, max_size: int) -> str:
+    check_range(f"{parameter} size in bytes", len(_encode_text(parameter, text)), 0, max_size)
+    return text
+
+
+def _encode_text(parameter: str, text: str) -> bytes:
+    try:
+        return text.encode()
+    except UnicodeEncodeError as error:
+        raise InvalidArgumentError(f"{parameter} must be valid Unicode: {error}") from None
+
+
+def encode_value(value: str | bytes) -> bytes:
+    encoded = _encode_text("value", value) if isinstance(value, str) else bytes(memoryview(value))
+    check_range("value size in bytes", len(encoded), 0, MAX_VALUE_SIZE)
+    return encoded
+
+
+def parse_path(path: str) -> LockNames:
+    """Splits "namespace/name" at its first slash."""
+    namespace, slash, name = path.partition("/")
+    if not slash:
+        raise InvalidArgumentError(f"path {path[:80]!r} must have the form NAMESPACE/NAME")
+    return LockNames(check_text("namespace", namespace, MAX_NAMESPACE_SIZE), check_text("name", name, MAX_NAME_SIZE))
+
+
+def parse_paths(paths: str | Sequence[str]) -> LockNames:
+    """Parses the paths of one acquisition, which must share a namespace."""
+    if isinstance(paths, str):
+        return parse_path(paths)
+    check_range("path count", len(paths), 1, MAX_LOCKS_PER_ACQUISITION)
+    first, *others = map(parse_path, paths)
+    for other in others:
+        if other.namespace != first.namespace:
+            raise InvalidArgumentError(f"paths must share a namespace, not {first.namespace!r} and {other.namespace!r}")
+    return first._replace(additional_names=[other.name for other in others])

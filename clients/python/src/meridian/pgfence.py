@@ -1,0 +1,142 @@
+"""Fences PostgreSQL transactions on psycopg 3, with the same table meridian_fence as the Go and Java fences."""
+
+import contextlib
+from collections.abc import Iterator
+from importlib import resources
+from typing import Any
+
+import psycopg
+from psycopg import AsyncConnection, Connection
+from psycopg.pq import TransactionStatus
+from psycopg.rows import tuple_row
+
+from meridian._wire import MAX_TOKEN, check_range
+from meridian.errors import FailedPreconditionError, InvalidArgumentError, StaleTokenError, UnavailableError
+
+
+def _read_statement(name: str) -> str:
+    return (resources.files("meridian") / "_sql" / f"{name}.sql").read_text(encoding="utf-8")
+
+
+SCHEMA = _read_statement("schema")
+"""The statement that create_table runs, for use in a migration tool."""
+
+_SELECT_TABLES = _read_statement("select_tables")
+_RAISE_MARK = _read_statement("raise_mark")
+_READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
+_REQUIRE_REPLICATION = "SET LOCAL synchronous_commit = remote_apply; SET LOCAL client_min_messages = warning"
+# After a rollback, the caller's next statement would start a transaction that is not fenced.
+_ABORT_TRANSACTION = "DO $$ BEGIN RAISE 'the fencing check has failed'; END $$"
+
+
+def check_token(connection: Connection[Any], lock: str, token: int) -> None:
+    """Fences the connection's transaction. Call it first in the transaction; inside a savepoint it fails.
+
+    It waits for other fenced transactions on lock, raises the mark to token, and blocks other holders until the
+    transaction ends. If token is below the mark, it raises StaleTokenError. After any error the transaction can only
+    be rolled back.
+    """
+    with psycopg.RawCursor(connection, row_factory=tuple_row) as cursor:
+        try:
+            _check_arguments(connection, lock, token)
+            # A pooler in transaction mode would share prepared statements among clients.
+            statement = _format_raise_mark(*next(cursor.execute(_SELECT_TABLES, prepare=False)))
+            _compare_token(lock, token, *next(cursor.execute(statement, (lock, token), prepare=False)))
+        except BaseException:
+            with contextlib.suppress(psycopg.Error):
+                cursor.execute(_ABORT_TRANSACTION, prepare=False)
+            raise
+
+
+async def check_token_async(connection: AsyncConnection[Any], lock: str, token: int) -> None:
+    """Like check_token."""
+    async with psycopg.AsyncRawCursor(connection, row_factory=tuple_row) as cursor:
+        try:
+            _check_arguments(connection, lock, token)
+            statement = _format_raise_mark(*await anext(await cursor.execute(_SELECT_TABLES, prepare=False)))
+            _compare_token(lock, token, *await anext(await cursor.execute(statement, (lock, token), prepare=False)))
+        except BaseException:
+            with contextlib.suppress(psycopg.Error):
+                await cursor.execute(_ABORT_TRANSACTION, prepare=False)
+            raise
+
+
+def advance_mark(connection: Connection[Any], lock: str, token: int) -> None:
+    """Commits check_token in a transaction of its own, and waits until the synchronous standbys have applied it.
+
+    Afterwards no fenced transaction with a lower token can commit. A new holder calls it before any read that is not
+    part of a fenced transaction that commits. After an error other than StaleTokenError, call it again.
+    """
+    _require_idle(connection)
+    with _reject_warnings(connection), connection.transaction():
+        connection.execute(f"{_READ_COMMITTED}; {_REQUIRE_REPLICATION}", prepare=False)
+        check_token(connection, lock, token)
+
+
+async def advance_mark_async(connection: AsyncConnection[Any], lock: str, token: int) -> None:
+    """Like advance_mark."""
+    _require_idle(connection)
+    with _reject_warnings(connection):
+        async with connection.transaction():
+            await connection.execute(f"{_READ_COMMITTED}; {_REQUIRE_REPLICATION}", prepare=False)
+            await check_token_async(connection, lock, token)
+
+
+def create_table(connection: Connection[Any]) -> None:
+    """Leaves the database with exactly one table meridian_fence. Concurrent calls are safe."""
+    _require_idle(connection)
+    with connection.transaction():
+        connection.execute(f"{_READ_COMMITTED}; {SCHEMA}", prepare=False)
+
+
+async def create_table_async(connection: AsyncConnection[Any]) -> None:
+    """Like create_table."""
+    _require_idle(connection)
+    async with connection.transaction():
+        await connection.execute(f"{_READ_COMMITTED}; {SCHEMA}", prepare=False)
+
+
+def _require_idle(connection: psycopg.BaseConnection[Any]) -> None:
+    if connection.info.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.INERROR):
+        raise InvalidArgumentError("connection must not be in a transaction, because the call commits its own")
+
+
+def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str, token: int) -> None:
+    check_range("token", token, 1, MAX_TOKEN)
+    if not lock:
+        raise InvalidArgumentError("lock must not be empty")
+    if connection.autocommit and connection.info.transaction_status == TransactionStatus.IDLE:
+        raise InvalidArgumentError("a connection with autocommit must be inside connection.transaction()")
+
+
+def _format_raise_mark(tables: list[str] | None, is_unlogged: bool) -> str:
+    if not tables or len(tables) > 1:
+        raise FailedPreconditionError(f"the database needs one table meridian_fence, not {tables}; call create_table")
+    if is_unlogged:
+        raise FailedPreconditionError(f"a crash would erase the unlogged table; run ALTER TABLE {tables[0]} SET LOGGED")
+    return _RAISE_MARK % tables[0]
+
+
+def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool) -> None:
+    if is_in_savepoint:
+        raise InvalidArgumentError("connection must not be inside a savepoint, whose rollback would undo the check")
+    if token < mark:
+        raise StaleTokenError(f"token {token} for lock {lock!r} is below the high-water mark {mark}")
+
+
+@contextlib.contextmanager
+def _reject_warnings(connection: psycopg.BaseConnection[Any]) -> Iterator[None]:
+    """If the wait for replication is canceled, PostgreSQL reports a successful commit with a warning."""
+    warnings = []
+
+    def record_notice(notice: psycopg.errors.Diagnostic) -> None:
+        if notice.severity_nonlocalized == "WARNING":
+            warnings.append(notice.message_primary)
+
+    connection.add_notice_handler(record_notice)
+    try:
+        yield
+    finally:
+        connection.remove_notice_handler(record_notice)
+    if warnings:
+        raise UnavailableError(f"the commit may not be replicated: {warnings[0]}")

@@ -1,0 +1,86 @@
+"""Times acquire and release in a closed loop, on the cluster that the MERIDIAN_ variables name.
+
+Each worker has its own lock, or with --shared all wait for one. A wrong answer fails the run.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import meridian
+from meridian import aio
+
+WARMUP = 1.0
+
+
+class Recorder:
+    def __init__(self, seconds: float) -> None:
+        self.cycle_times: list[float] = []
+        self._start = time.monotonic() + WARMUP
+        self._end = self._start + seconds
+        self._last_tokens: dict[str, int] = {}
+
+    def time_cycles(self) -> Iterator[None]:
+        while (start := time.monotonic()) < self._end:
+            yield
+            if start >= self._start:
+                self.cycle_times.append(time.monotonic() - start)
+
+    @contextlib.contextmanager
+    def check_grant(self, grant: meridian.Grant | aio.Grant) -> Iterator[None]:
+        assert grant.token > self._last_tokens.get(grant.path, 0), f"the token of {grant.path} has not risen"
+        self._last_tokens[grant.path] = grant.token
+        yield
+        assert self._last_tokens[grant.path] == grant.token, f"{grant.path} had two holders"
+        assert grant.is_valid(), f"the grant of {grant.path} ended before its release"
+
+
+async def run_tasks(paths: list[str], recorder: Recorder) -> None:
+    async def run_worker(path: str) -> None:
+        for _ in recorder.time_cycles():
+            async with await session.acquire(path) as grant:
+                with recorder.check_grant(grant):
+                    await asyncio.sleep(0)
+
+    async with await aio.Client.connect() as client:
+        session = client.create_session(label="benchmark")
+        await asyncio.gather(*map(run_worker, paths))
+
+
+def run_threads(paths: list[str], recorder: Recorder) -> None:
+    def run_worker(path: str) -> None:
+        for _ in recorder.time_cycles():
+            with session.acquire(path) as grant, recorder.check_grant(grant):
+                time.sleep(0)
+
+    with meridian.Client.connect() as client, ThreadPoolExecutor(len(paths)) as pool:
+        session = client.create_session(label="benchmark")
+        list(pool.map(run_worker, paths))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--namespace", default="us-east")
+    parser.add_argument("--concurrency", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--shared", action="store_true")
+    parser.add_argument("--blocking", action="store_true", help="use threads instead of asyncio")
+    flags = parser.parse_args()
+    prefix = f"{flags.namespace}/benchmark/{os.getpid()}"
+    paths = [prefix if flags.shared else f"{prefix}/{index}" for index in range(flags.concurrency)]
+    recorder = Recorder(flags.seconds)
+    if flags.blocking:
+        run_threads(paths, recorder)
+    else:
+        asyncio.run(run_tasks(paths, recorder))
+    times = sorted(recorder.cycle_times)
+    p50, p99 = (1000 * times[int(quantile * len(times))] for quantile in (0.5, 0.99))
+    print(f"{2 * len(times) / flags.seconds:.0f} operations/s; acquire + release: p50 {p50:.2f} ms, p99 {p99:.2f} ms")
+
+
+if __name__ == "__main__":
+    main()

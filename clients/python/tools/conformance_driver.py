@@ -1,0 +1,146 @@
+"""Executes the commands of test/conformance/command, one JSON object per line of standard input."""
+
+import asyncio
+import dataclasses
+import json
+import math
+import os
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from meridian import Config, ElectorConfig, LockState, MeridianError, PrefixUpdate, aio
+
+Message = dict[str, Any]
+
+
+class Term:
+    """A campaign that leads. Its callback returns only on the command finishTerm."""
+
+    def __init__(self, campaign: aio.Campaign, leadership: aio.Leadership) -> None:
+        self.campaign, self.token, self.get_remaining = campaign, leadership.token, leadership.get_remaining
+        self.stop_requested, self.finished = asyncio.Event(), asyncio.Event()
+
+    async def wait_until_ended(self) -> MeridianError | None:
+        await self.stop_requested.wait()
+        return self.campaign.stop_cause
+
+
+class ElectorHandle:
+    elector: aio.Elector
+
+    def __init__(self) -> None:
+        self.terms: asyncio.Queue[Term] = asyncio.Queue()
+
+    async def start(self, client: aio.Client, config: ElectorConfig) -> "ElectorHandle":
+        self.elector = await client.start_elector(config, self.run_campaign)
+        return self
+
+    async def run_campaign(self, campaign: aio.Campaign) -> None:
+        term = Term(campaign, await campaign.wait_for_leadership())
+        self.terms.put_nowait(term)
+        try:
+            await term.finished.wait()
+        finally:
+            term.stop_requested.set()
+            await term.finished.wait()
+
+
+def describe_output(output: object) -> Message:
+    match output:
+        case MeridianError():
+            return {"error": output.code}
+        case aio.Grant():
+            return {"token": str(output.token)}
+        case Term():
+            return {"token": str(output.token), "text": output.campaign.election}
+        case LockState(token=token, value=value, label=label, stale=stale):
+            return {"token": str(token), "text": value.decode(), "label": label, "stale": stale}
+        case PrefixUpdate():
+            states = [f"{state.name}={state.token}" for state in output.locks]
+            parts = ["restart"] * output.restart + states + ["complete"] * output.complete
+            return {"text": ",".join(parts), "stale": output.stale}
+        case float():
+            return {"durationMs": math.ceil(output * 1000)}
+    return {}
+
+
+async def read_watch(watch: aio.Watch[Any]) -> object:
+    if item := await watch.read_next():
+        return item
+    raise asyncio.CancelledError
+
+
+class Driver:
+    def __init__(self, client: aio.Client) -> None:
+        self.client = client
+        # Both are keyed by command ID.
+        self.outputs: dict[int, Any] = {}
+        self.tasks: dict[int, asyncio.Task[object]] = {}
+
+    def start_command(self, command: Message) -> None:
+        def print_result(task: asyncio.Task[object]) -> None:
+            del self.tasks[command["id"]]
+            result = {"error": "CANCELED"} if task.cancelled() else describe_output(task.result())
+            print(json.dumps({"id": command["id"], **result}), flush=True)
+
+        self.tasks[command["id"]] = task = asyncio.create_task(self.execute_command(command))
+        task.add_done_callback(print_result)
+
+    def cancel_command(self, command_id: int) -> None:
+        if task := self.tasks.get(command_id):
+            task.cancel()
+        elif isinstance(watch := self.outputs.get(command_id), aio.Watch):
+            watch.close()
+
+    async def execute_command(self, command: Message) -> object:
+        client, text, seconds = self.client, command["text"], command["durationMs"] / 1000
+        paths: list[str] = command["paths"] or []
+        target: Any = self.outputs.get(command["target"])
+        operations: dict[str, Callable[[], object]] = {
+            "createSession": lambda: client.create_session(
+                ttl=seconds, label=text, release_on_exit=not command["keepOnExit"]
+            ),
+            "closeSession": lambda: target.close(),
+            "acquire": lambda: target.acquire(paths),
+            "tryAcquire": lambda: target.try_acquire(paths),
+            "campaign": lambda: target.campaign(paths[0], text),
+            "cancel": lambda: self.cancel_command(command["target"]),
+            "release": lambda: target.release(successor=text),
+            "proclaim": lambda: target.proclaim(text),
+            "getRemaining": lambda: target.get_remaining(),
+            "waitForEnd": lambda: target.wait_until_ended(),
+            "get": lambda: client.get(paths[0]),
+            "validateToken": lambda: client.validate_token(paths[0], int(command["token"])),
+            "watch": lambda: client.watch(paths[0]),
+            "readWatch": lambda: read_watch(target),
+            "watchPrefix": lambda: client.watch_prefix(paths[0]),
+            "readPrefix": lambda: read_watch(target),
+            "startElector": lambda: ElectorHandle().start(
+                client, ElectorConfig(paths[0], paths[1:], label=text, ttl=seconds, shutdown_timeout=seconds)
+            ),
+            "setElections": lambda: target.elector.set_elections(paths),
+            "closeElector": lambda: target.elector.close(),
+            "readTerm": lambda: target.terms.get(),
+            "finishTerm": lambda: target.finished.set(),
+        }
+        try:
+            output = operations[command["operation"]]()
+            self.outputs[command["id"]] = await output if asyncio.iscoroutine(output) else output
+        except MeridianError as error:
+            return error
+        return self.outputs[command["id"]]
+
+
+async def serve_commands() -> None:
+    addresses = os.environ.get("CONFORMANCE_HOST_ADDRESSES", "").split(",")
+    config = dataclasses.replace(Config.from_environment(), lookup_host=lambda _: addresses)
+    async with await aio.Client.connect(config, wait_for_availability=True) as client:
+        driver = Driver(client)
+        while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+            driver.start_command(json.loads(line))
+
+
+if __name__ == "__main__":
+    print("{}", flush=True)
+    asyncio.run(serve_commands())

@@ -1,0 +1,45 @@
+# The Java and Python clients
+
+From Java and Python, the only way in was gRPC or HTTP, where the deadline rules are the caller's job.
+
+## gRPC or the native protocol
+
+The plan was a thin layer on the official gRPC libraries. Before writing it, two 15-line Python prototypes ran acquire and release in a
+closed loop, one on `grpc.aio` and one on the native protocol with the protobuf library. Both used TLS against a dev cluster on the same
+3 cores, alternately, three times for 2 s each, with tokens checked. Server CPU is that of the whole cluster, idle cost included.
+
+| Concurrency | Protocol | Operations/s | Client CPU per operation | Server CPU per operation |
+|---|---|---|---|---|
+| 1 | gRPC | 275, 276, 423 | 810 to 1,308 µs | |
+| 1 | native | 576, 610, 846 | 257 to 432 µs | |
+| 64 | gRPC | 3,180, 3,095, 3,203 | 191 to 200 µs | 544 to 558 µs |
+| 64 | native | 24,896, 34,368, 26,752 | 11 to 15 µs | 38 to 56 µs |
+
+The native protocol won by 8 to 11 times under load, because it joins requests into frames. The host agent, steering and election sets
+also exist only there, and `grpcio` adds 19 MB. Java's gRPC was not measured: the servers' cost and the missing features decided it.
+The price is a full implementation of the client rules in each language, which is why the rules are now test vectors.
+
+## One core for blocking and asynchronous calls
+
+- **Python** runs the core on an event loop. The blocking client is the asyncio client on a thread. Only a deadline is read from other
+  threads, under a lock: otherwise one thread could see it pass while the loop, having checked just before, extends it.
+- **Java** runs the core under one mutex, with a reader and a writer thread. Futures complete on a separate, unbounded pool, because a
+  dependent stage that blocked the reader would stop renewals.
+- A campaign is one callback that prepares, waits for leadership and works. Go's two callbacks tie the prepared state to a context;
+  in these languages, `with` and `try` do that.
+- The fences abort the transaction with a failing statement instead of rolling back as Go does. A pgx transaction is dead after a
+  rollback, but a JDBC or psycopg connection silently starts another, so a caller that ignored the error would commit unfenced.
+
+Generating the Java code showed that the `.proto` files had never compiled in Java: a string field `x` gets `getXBytes()`, which collided
+with a field `x_bytes`.
+
+## Test vectors
+
+| Option | Finding |
+|---|---|
+| Each language interprets the vectors against its core, with a fake clock | Exact times, but four interpreters, and it would skip dialing, framing and the public calls. Not built |
+| **One runner plays the gateway on a socket, and the application through the conformance driver** | Chosen. Times are real, so a vector asserts only bounds that a slow machine cannot break, and TTLs of an hour keep periodic renewals out of the way |
+
+Two of the first vectors were too strict, and Go showed it. It ends an attachment on a lower incarnation in the answer to a command that
+named its incarnation, which no server sends. It also releases a revoked grant at the first poll after the saved deadline, not on a timer.
+Both are safe, so the vectors now allow them.
