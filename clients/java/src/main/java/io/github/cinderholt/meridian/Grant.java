@@ -1,0 +1,42 @@
+package io.github.cinderholt.meridian;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A held lock, several that were acquired together, or a won election. It belongs to no thread. */
+public interface Grant extends Lease, AutoCloseable {
+  /**
+   * Returns why the grant ends: {@code LOCK_LOST} just before its deadline, {@code NOT_HELD} after
+   * a release, or {@code CLOSED}.
+   */
+  CompletableFuture<MeridianException> onEnd();
+
+  /**
+   * Ends the grant at once, and returns when the release is durable. A repeated call has the result
+   * of the first. After {@code UNAVAILABLE} or an interruption, the release continues in the
+   * background.
+   */
+  default void release() throws InterruptedException {
+    releaseTo("");
+  }
+
+  /**
+   * Releases to the waiter whose session has the label {@code successor}. If there is none, the
+   * lock goes to the next waiter and the call fails with {@code FAILED_PRECONDITION}.
+   */
+  void releaseTo(String successor) throws InterruptedException;
+
+  /** Like {@link #release}, without blocking. */
+  default CompletableFuture<Void> releaseAsync() {
+    return releaseToAsync("");
+  }
+
+  /** Like {@link #releaseTo}, without blocking. */
+  CompletableFuture<Void> releaseToAsync(String successor);
+
+  /**
+   * Releases the grant, unless that was done before. It fails with {@code LOCK_LOST} if the grant
+   * was lost. An interrupted thread does not wait.
+   */
+  @Override
+  void close();
+}

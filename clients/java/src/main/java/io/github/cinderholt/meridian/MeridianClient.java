@@ -1,0 +1,91 @@
+package io.github.cinderholt.meridian;
+
+import io.github.cinderholt.meridian.internal.ConnectedClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A connection to a cluster. It reconnects and fails over by itself, without losing locks or
+ * watches.
+ *
+ * <p>All of its objects are safe for concurrent use. Calls fail with {@link MeridianException}.
+ * Stages that depend on a returned future may block without delaying renewals.
+ */
+public interface MeridianClient extends AutoCloseable {
+  /** Connects with {@link ClientConfig#fromEnvironment}. */
+  static MeridianClient connect() throws InterruptedException {
+    return connect(ClientConfig.fromEnvironment());
+  }
+
+  /**
+   * Returns once one endpoint has answered, or fails with {@code UNAVAILABLE} and the cause for
+   * each.
+   */
+  static MeridianClient connect(ClientConfig config) throws InterruptedException {
+    return connect(config, CallOptions.DEFAULT);
+  }
+
+  static MeridianClient connect(ClientConfig config, CallOptions options)
+      throws InterruptedException {
+    return ConnectedClient.connect(config, options);
+  }
+
+  default Session createSession() {
+    return createSession(SessionOptions.DEFAULT);
+  }
+
+  /** Returns a session, which sends nothing until its first acquisition. */
+  Session createSession(SessionOptions options);
+
+  default LockState get(String path) throws InterruptedException {
+    return get(path, CallOptions.DEFAULT);
+  }
+
+  /** Returns the state of a lock or an election. The read is linearizable. */
+  LockState get(String path, CallOptions options) throws InterruptedException;
+
+  /** Like {@link #get(String, CallOptions)}, without blocking. */
+  CompletableFuture<LockState> getAsync(String path, CallOptions options);
+
+  /**
+   * Returns how long the grant of {@code path} under {@code token} cannot expire, or fails with
+   * {@code NOT_HELD}.
+   */
+  Duration validateToken(String path, long token, CallOptions options) throws InterruptedException;
+
+  /** Like {@link #validateToken}, without blocking. */
+  CompletableFuture<Duration> validateTokenAsync(String path, long token, CallOptions options);
+
+  default Watch<LockState> watch(String path) {
+    return watch(path, CallOptions.DEFAULT);
+  }
+
+  /**
+   * Delivers the current state, then each change of holder or value. {@code options} apply until
+   * the first state.
+   */
+  Watch<LockState> watch(String path, CallOptions options);
+
+  default Watch<PrefixUpdate> watchPrefix(String pathPrefix) {
+    return watchPrefix(pathPrefix, CallOptions.DEFAULT);
+  }
+
+  /**
+   * Delivers the held locks whose paths start with {@code pathPrefix}, in pages, and then their
+   * changes.
+   */
+  Watch<PrefixUpdate> watchPrefix(String pathPrefix, CallOptions options);
+
+  /**
+   * Joins an election set, waiting through outages, and calls {@code handler} on a new thread for
+   * each election that is assigned to this instance.
+   */
+  Elector startElector(ElectorConfig config, Campaign.Handler handler) throws InterruptedException;
+
+  /**
+   * Closes every session and elector, and then the connection, within 2 s. After a failure, the
+   * remaining locks expire.
+   */
+  @Override
+  void close();
+}

@@ -1,0 +1,170 @@
+package io.github.cinderholt.meridian.fence;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.internal.core.Arguments;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+
+/**
+ * Fences PostgreSQL transactions over JDBC, with the same table {@code meridian_fence} as the Go
+ * and Python fences.
+ */
+public final class PostgresFence {
+  /** The statement that {@link #createTable} runs, for use in a migration tool. */
+  public static final String SCHEMA = readStatement("schema.sql");
+
+  private static final String SELECT_TABLES = readStatement("select_tables.sql");
+  private static final String RAISE_MARK =
+      readStatement("raise_mark.sql").replaceAll("\\$\\d", "?");
+
+  /** After a rollback, the caller's next statement would start a transaction that is not fenced. */
+  private static final String ABORT_TRANSACTION =
+      "DO $$ BEGIN RAISE 'the fencing check has failed'; END $$";
+
+  /** As a statement, the commit has warnings of its own. It leaves an empty transaction open. */
+  private static final String COMMIT_REPLICATED =
+      "SET LOCAL synchronous_commit = remote_apply; SET LOCAL client_min_messages = warning;"
+          + " COMMIT AND CHAIN";
+
+  private interface Work {
+    void run(Statement statement) throws SQLException;
+  }
+
+  private PostgresFence() {}
+
+  /**
+   * Fences the connection's transaction. Call it first in the transaction; inside a savepoint it
+   * fails.
+   *
+   * <p>It waits for other fenced transactions on {@code lock}, raises the mark to {@code token},
+   * and blocks other holders until the transaction ends. After any failure the transaction can only
+   * be rolled back.
+   *
+   * @throws MeridianException with {@code STALE_TOKEN} if {@code token} is below the mark
+   */
+  public static void checkToken(Connection connection, String lock, long token)
+      throws SQLException {
+    Arguments.check(!connection.getAutoCommit(), "connection must not be in auto-commit mode");
+    try {
+      raiseMark(connection, lock, token);
+    } catch (RuntimeException error) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute(ABORT_TRANSACTION);
+      } catch (SQLException expected) {
+        // The statement exists to fail.
+      }
+      throw error;
+    }
+  }
+
+  /**
+   * Commits {@link #checkToken} in a transaction of its own, and waits until the synchronous
+   * standbys have applied it. {@code connection} must be in auto-commit mode.
+   *
+   * <p>Afterwards no fenced transaction with a lower token can commit. A new holder calls it before
+   * any read that is not part of a fenced transaction that commits. After a failure other than
+   * {@code STALE_TOKEN}, call it again.
+   */
+  public static void advanceMark(Connection connection, String lock, long token)
+      throws SQLException {
+    runTransaction(
+        connection,
+        statement -> {
+          raiseMark(connection, lock, token);
+          statement.execute(COMMIT_REPLICATED);
+          // If the wait is canceled, PostgreSQL reports a successful commit with a warning.
+          SQLWarning warning = statement.getWarnings();
+          if (warning != null) {
+            throw new MeridianException(
+                Code.UNAVAILABLE, "the commit may not be replicated: " + warning.getMessage());
+          }
+        });
+  }
+
+  /**
+   * Leaves the database with exactly one table {@code meridian_fence}. Concurrent calls are safe.
+   * {@code connection} must be in auto-commit mode.
+   */
+  public static void createTable(Connection connection) throws SQLException {
+    runTransaction(connection, statement -> statement.execute(SCHEMA));
+  }
+
+  private static void runTransaction(Connection connection, Work work) throws SQLException {
+    Arguments.check(
+        connection.getAutoCommit(),
+        "connection must be in auto-commit mode, because the call commits its own transaction");
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+      work.run(statement);
+      connection.commit();
+    } finally {
+      if (!connection.isClosed()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  private static void raiseMark(Connection connection, String lock, long token)
+      throws SQLException {
+    Arguments.check(!lock.isEmpty(), "lock must not be empty");
+    Arguments.checkRange("token", token, 1, Long.MAX_VALUE);
+    try (PreparedStatement statement =
+        connection.prepareStatement(RAISE_MARK.formatted(findTable(connection)))) {
+      statement.setString(1, lock);
+      statement.setLong(2, token);
+      ResultSet row = statement.executeQuery();
+      row.next();
+      Arguments.check(
+          !row.getBoolean(2),
+          "connection must not be inside a savepoint, whose rollback would undo the check");
+      long mark = row.getLong(1);
+      if (token < mark) {
+        throw new MeridianException(
+            Code.STALE_TOKEN,
+            "token %s for lock \"%s\" is below the high-water mark %s"
+                .formatted(token, lock, mark));
+      }
+    }
+  }
+
+  /** Returns the quoted, schema-qualified name of the only mark table. */
+  private static String findTable(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet row = statement.executeQuery(SELECT_TABLES);
+      row.next();
+      Array names = row.getArray(1);
+      List<String> tables = names == null ? List.of() : List.of((String[]) names.getArray());
+      if (tables.size() != 1) {
+        throw new MeridianException(
+            Code.FAILED_PRECONDITION,
+            "the database needs one table meridian_fence, not " + tables + "; call createTable");
+      }
+      if (row.getBoolean(2)) {
+        String detail = "a crash would erase the unlogged table; run ALTER TABLE %s SET LOGGED";
+        throw new MeridianException(Code.FAILED_PRECONDITION, detail.formatted(tables.get(0)));
+      }
+      return tables.get(0);
+    }
+  }
+
+  private static String readStatement(String name) {
+    try (InputStream input = PostgresFence.class.getResourceAsStream(name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

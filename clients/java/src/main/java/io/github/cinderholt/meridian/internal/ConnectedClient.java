@@ -1,0 +1,139 @@
+package io.github.cinderholt.meridian.internal;
+
+import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.Campaign;
+import io.github.cinderholt.meridian.ClientConfig;
+import io.github.cinderholt.meridian.Elector;
+import io.github.cinderholt.meridian.ElectorConfig;
+import io.github.cinderholt.meridian.LockState;
+import io.github.cinderholt.meridian.MeridianClient;
+import io.github.cinderholt.meridian.PrefixUpdate;
+import io.github.cinderholt.meridian.Session;
+import io.github.cinderholt.meridian.SessionOptions;
+import io.github.cinderholt.meridian.Watch;
+import io.github.cinderholt.meridian.internal.core.Channel;
+import io.github.cinderholt.meridian.internal.core.ClientSession;
+import io.github.cinderholt.meridian.internal.core.ClientState;
+import io.github.cinderholt.meridian.internal.core.LockWatch;
+import io.github.cinderholt.meridian.internal.core.Outcome;
+import io.github.cinderholt.meridian.internal.core.PrefixWatch;
+import io.github.cinderholt.meridian.internal.core.Read;
+import io.github.cinderholt.meridian.internal.core.Scheduler;
+import io.github.cinderholt.meridian.internal.core.SilenceMonitor;
+import io.github.cinderholt.meridian.internal.elector.SetMember;
+import io.github.cinderholt.meridian.internal.link.Link;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Joins the protocol's rules to a link. Every method takes the mutex. */
+public final class ConnectedClient implements MeridianClient {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ClientState state = new ClientState();
+  private final Channel channel = state.getChannel();
+  private final Scheduler scheduler = channel.getScheduler();
+  private final SilenceMonitor silenceMonitor = new SilenceMonitor(channel);
+  private final Set<SetMember> electors = new HashSet<>();
+  private final Link link;
+
+  private ConnectedClient(ClientConfig config) {
+    link = new Link(config, channel);
+  }
+
+  public static MeridianClient connect(ClientConfig config, CallOptions options)
+      throws InterruptedException {
+    ConnectedClient client = new ConnectedClient(config);
+    try {
+      client.startCall(() -> client.link.connect(options)).await();
+      return client;
+    } catch (InterruptedException | RuntimeException error) {
+      client.close();
+      throw error;
+    }
+  }
+
+  @Override
+  public Session createSession(SessionOptions options) {
+    return scheduler.callLocked(() -> new ClientSession(state, options));
+  }
+
+  @Override
+  public LockState get(String path, CallOptions options) throws InterruptedException {
+    return startCall(() -> Read.startGet(channel, path, options)).await();
+  }
+
+  @Override
+  public CompletableFuture<LockState> getAsync(String path, CallOptions options) {
+    return startCall(() -> Read.startGet(channel, path, options)).toFuture();
+  }
+
+  @Override
+  public Duration validateToken(String path, long token, CallOptions options)
+      throws InterruptedException {
+    return startCall(() -> Read.startValidation(channel, path, token, options)).await();
+  }
+
+  @Override
+  public CompletableFuture<Duration> validateTokenAsync(
+      String path, long token, CallOptions options) {
+    return startCall(() -> Read.startValidation(channel, path, token, options)).toFuture();
+  }
+
+  @Override
+  public Watch<LockState> watch(String path, CallOptions options) {
+    return startCall(() -> new LockWatch(silenceMonitor, path).start(options));
+  }
+
+  @Override
+  public Watch<PrefixUpdate> watchPrefix(String pathPrefix, CallOptions options) {
+    return startCall(() -> new PrefixWatch(silenceMonitor, pathPrefix).start(options));
+  }
+
+  @Override
+  public Elector startElector(ElectorConfig config, Campaign.Handler handler)
+      throws InterruptedException {
+    return startCall(() -> addElector(config, handler)).await();
+  }
+
+  @Override
+  public void close() {
+    try {
+      scheduler.callLocked(this::startClose).awaitUninterruptibly();
+    } finally {
+      scheduler.runLocked(
+          () -> {
+            link.close();
+            state.finishClose();
+          });
+    }
+  }
+
+  private Outcome<Elector> addElector(ElectorConfig config, Campaign.Handler handler) {
+    SetMember elector = new SetMember(state, config, link.getRegion(), handler);
+    Outcome<Elector> joined = elector.join();
+    electors.add(elector);
+    elector.getTermination().addListener((value, error) -> electors.remove(elector));
+    return joined;
+  }
+
+  private Outcome<Void> startClose() {
+    // An elector closes its own session, once its work has stopped.
+    List<Outcome<Void>> closures =
+        new ArrayList<>(electors.stream().map(SetMember::getTermination).toList());
+    closures.addAll(state.startClose(electors.stream().map(SetMember::getSession).toList()));
+    return Outcome.combine(scheduler, closures).limitTime(CLOSE_TIMEOUT);
+  }
+
+  private <T> T startCall(Supplier<T> start) {
+    return scheduler.callLocked(
+        () -> {
+          state.checkAdmission();
+          return start.get();
+        });
+  }
+}

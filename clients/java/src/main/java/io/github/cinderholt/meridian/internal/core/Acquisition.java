@@ -1,0 +1,150 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import com.google.protobuf.ByteString;
+import io.github.cinderholt.meridian.Grant;
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
+
+/** One attempt to acquire locks. It restarts on a new attachment if its attachment ends. */
+final class Acquisition extends Command implements Attachment.Dependent {
+  private final Outcome<Grant> outcome = new Outcome<>(scheduler, this::withdraw);
+  private final ClientSession session;
+  private final LockNames names;
+  private final boolean waitForAvailability;
+  private HeldGrant grant;
+  private boolean wasQueued;
+  private long restartUntil = Long.MAX_VALUE;
+
+  Acquisition(ClientSession session, LockNames names, boolean waitForAvailability) {
+    super(
+        session.getAttachment(names.namespace()), names.createRequest(Operation.OPERATION_ACQUIRE));
+    this.session = session;
+    this.names = names;
+    this.waitForAvailability = waitForAvailability;
+  }
+
+  Outcome<Grant> start(boolean wait, ByteString value) {
+    request.setAcquireId(channel.allocateId()).setWait(wait).setValue(value);
+    joinAttachment();
+    long throttleMs = attachment.throttledUntil - BootClock.now();
+    if (throttleMs <= 0) {
+      transmit();
+    } else if (waitForAvailability) {
+      scheduleRetry(throttleMs);
+    } else {
+      abandon(attachment.throttleCause, false);
+    }
+    return outcome;
+  }
+
+  /** Requires a confirmed attachment whose deadline was just checked. */
+  void acceptGrant(long token) {
+    finish();
+    leaveAttachment();
+    grant = new HeldGrant(attachment, names, token);
+    outcome.succeed(grant);
+  }
+
+  @Override
+  void handleOutcome(Response response) {
+    switch (response.getStatus()) {
+      case STATUS_OK -> acceptGrant(response.getToken());
+      case STATUS_QUEUED -> {
+        wasQueued = true;
+        park();
+      }
+      // LOCKED covers all transmissions, and any other status only the last. INVALID_ARGUMENT can
+      // come from the owner, and then covers only the copy that a gateway happened to deliver.
+      case STATUS_LOCKED -> abandon(createResponseError(response), false);
+      case STATUS_INVALID_ARGUMENT -> abandon(createResponseError(response), true);
+      default -> abandon(createResponseError(response), sendCount > 1);
+    }
+  }
+
+  @Override
+  protected void handleUnavailable(MeridianException error, boolean areSessionsLost) {
+    wasQueued &= !areSessionsLost;
+    int uncertainCount = sendCount;
+    if (error.getCode() == Code.RESOURCE_EXHAUSTED) {
+      uncertainCount--; // The last transmission has no effect.
+      attachment.throttledUntil =
+          BootClock.now() + Scheduler.addJitter(error.getRetryAfter().toMillis());
+      attachment.throttleCause = error;
+    }
+    if (!waitForAvailability && !wasQueued) {
+      abandon(error, uncertainCount > 0);
+    }
+  }
+
+  @Override
+  protected void handleFatalError(MeridianException error) {
+    abandon(error, sendCount > 0);
+  }
+
+  @Override
+  public void handleSessionClose(MeridianException cause) {
+    abandon(cause, false); // CLOSE_SESSION does the work of CANCEL.
+  }
+
+  @Override
+  public void handleAttachmentEnd(MeridianException cause) {
+    if (attachment.getRemainingMs() == 0 && !mayRestartAfterExpiry()) {
+      String detail = "the namespace's owner repeatedly did not answer within the session's TTL";
+      abandon(new MeridianException(Code.UNAVAILABLE, detail), false);
+      return;
+    }
+    leaveAttachment();
+    try {
+      attachment = session.getAttachment(names.namespace());
+    } catch (MeridianException closed) {
+      abandon(closed, false);
+      return;
+    }
+    sendCount = 0;
+    joinAttachment();
+    scheduleRetry(MIN_RETRY_DELAY_MS);
+  }
+
+  /** No restart can succeed while the round trip exceeds the session's TTL. */
+  private boolean mayRestartAfterExpiry() {
+    if (wasQueued || waitForAvailability) {
+      return true;
+    }
+    restartUntil = Math.min(restartUntil, BootClock.now() + UNAVAILABLE_TIMEOUT_MS);
+    return BootClock.now() < restartUntil;
+  }
+
+  private void withdraw() {
+    if (grant != null) {
+      grant.startRelease("");
+    } else if (!isFinished()) {
+      handleFatalError(new MeridianException(Code.NOT_HELD, "the acquisition was withdrawn"));
+    }
+  }
+
+  private void joinAttachment() {
+    attachment.dependents.add(this);
+    if (request.getWait()) {
+      attachment.waiters.put(request.getAcquireId(), this);
+    }
+  }
+
+  private void leaveAttachment() {
+    attachment.dependents.remove(this);
+    attachment.waiters.remove(request.getAcquireId());
+  }
+
+  /** {@code needsCancel} says that the server may have queued or granted the acquisition. */
+  private void abandon(MeridianException error, boolean needsCancel) {
+    finish();
+    leaveAttachment();
+    if (needsCancel) {
+      Request.Builder cancellation = names.createRequest(Operation.OPERATION_CANCEL);
+      new Cleanup(attachment, cancellation.setAcquireId(request.getAcquireId())).start();
+    }
+    outcome.settle(error);
+  }
+}

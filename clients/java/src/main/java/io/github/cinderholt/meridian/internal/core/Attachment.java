@@ -1,0 +1,306 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.SessionOptions;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import meridian.v1.Wire.Attach;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.ProcessName;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
+import meridian.v1.Wire.Status;
+
+/**
+ * A session's presence in one namespace. It implements the sections Attachments and Deadlines of
+ * docs/protocol.md.
+ */
+final class Attachment {
+  /**
+   * An attachment ends this long before its deadline, to absorb the clock's resolution and timer
+   * latency.
+   */
+  static final long EXPIRY_MARGIN_MS = BootClock.RESOLUTION_MS + 20;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Set<Status> STATUSES_WITH_VALIDITY =
+      Set.of(Status.STATUS_OK, Status.STATUS_QUEUED, Status.STATUS_LOCKED, Status.STATUS_NOT_HELD);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** A grant or an unfinished command. */
+  interface Dependent {
+    void handleAttachmentEnd(MeridianException cause);
+
+    /** Runs before CLOSE_SESSION is sent. */
+    default void handleSessionClose(MeridianException cause) {}
+  }
+
+  final long sessionId = RANDOM.nextLong() | 1;
+  final Channel channel;
+  final String namespace;
+  final long ttlMs;
+  final Set<Dependent> dependents = new LinkedHashSet<>();
+
+  /** The acquisitions that may be in a queue, by acquire ID. */
+  final Map<Long, Acquisition> waiters = new LinkedHashMap<>();
+
+  /** The cleanups that found the owner unavailable. Only the first retries. */
+  final Set<Call> deferredCleanups = new LinkedHashSet<>();
+
+  /**
+   * The cleanups to send again after a successful renewal, which would otherwise keep their locks
+   * held.
+   */
+  final Set<Call> rejectedCleanups = new LinkedHashSet<>();
+
+  /**
+   * Until this instant, new acquisitions get throttleCause locally, so that they do not delay
+   * renewals.
+   */
+  long throttledUntil;
+
+  MeridianException throttleCause;
+
+  private final ClientSession session;
+  private final Renewer renewer;
+  private final Attach attach;
+  private final boolean releaseOnExit;
+  private long incarnation;
+  private MeridianException endCause;
+
+  /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
+  private long endsAt = NEVER;
+
+  private long renewAt = NEVER;
+  private long extendedAt = BootClock.now();
+  private long notificationCount;
+  private Scheduler.Timer timer;
+
+  Attachment(ClientState client, ClientSession session, String namespace, SessionOptions options) {
+    this.session = session;
+    this.namespace = namespace;
+    channel = client.getChannel();
+    renewer = client.renewer;
+    ttlMs = options.ttl().toMillis();
+    releaseOnExit = options.releaseOnExit();
+    attach =
+        Attach.newBuilder()
+            .setNonce(RANDOM.nextLong())
+            .setTtlMs((int) ttlMs)
+            .setLabel(options.label())
+            .build();
+    scheduleMaintenance();
+  }
+
+  /** Returns 0 until a response confirms the attachment. */
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns null until the attachment has ended. */
+  MeridianException getEndCause() {
+    return endCause;
+  }
+
+  boolean hasSentCommand() {
+    return endsAt != NEVER;
+  }
+
+  long getRemainingMs() {
+    return Math.max(0, endsAt - BootClock.now());
+  }
+
+  /**
+   * Reads the clock, ends the attachment if no time is left, and returns whether it is still valid.
+   */
+  boolean checkDeadline() {
+    if (getRemainingMs() == 0) {
+      expire("the session was not renewed before its deadline");
+    }
+    return endCause == null;
+  }
+
+  void expire(String detail) {
+    if (endCause == null) {
+      end(new MeridianException(Code.LOCK_LOST, detail));
+    }
+  }
+
+  /**
+   * Ends the attachment without telling the server: the application may rely on the deadline while
+   * it stops.
+   */
+  void end(MeridianException cause) {
+    if (endCause != null) {
+      return;
+    }
+    endCause = cause;
+    sendBinding();
+    Scheduler.Timer.cancel(timer);
+    session.removeAttachment(this);
+    notifyDependents(dependent -> dependent.handleAttachmentEnd(cause));
+  }
+
+  void notifyDependents(Consumer<Dependent> notification) {
+    for (Dependent dependent : List.copyOf(dependents)) {
+      if (dependents.contains(dependent)) {
+        notification.accept(dependent);
+      }
+    }
+  }
+
+  /** Sets the fields that make {@code request} a command of this attachment. */
+  Request.Builder addressRequest(Request.Builder request) {
+    long now = BootClock.now();
+    renewer.recordCommand(now);
+    if (!hasSentCommand()) {
+      endsAt = now + ttlMs - EXPIRY_MARGIN_MS;
+      sendBinding();
+    }
+    request.setNamespace(namespace).setSessionId(sessionId).setIncarnation(incarnation);
+    return incarnation == 0 ? request.setAttach(attach) : request.clearAttach();
+  }
+
+  /**
+   * Tells a host agent to close the attachment once this process has exited, or no longer to if it
+   * has ended.
+   */
+  void sendBinding() {
+    ProcessName process = channel.getProcessName();
+    if (releaseOnExit && process != null && hasSentCommand()) {
+      Request.Builder request =
+          Request.newBuilder()
+              .setOperation(Operation.OPERATION_BIND_SESSION)
+              .setNamespace(namespace)
+              .setSessionId(sessionId);
+      channel.sendRequest(
+          endCause == null ? request.setProcess(process).setAttach(attach) : request, null);
+    }
+  }
+
+  /** Commands that were sent with attach can create several incarnations in turn. */
+  boolean hasEarlierIncarnation(Response response) {
+    return response.getIncarnation() != 0
+        && Long.compareUnsigned(response.getIncarnation(), incarnation) < 0;
+  }
+
+  /** Applies the response to a session command. */
+  void applyResponse(Response response, long sentAt) {
+    if (response.getStatus() == Status.STATUS_SESSION_EXPIRED) {
+      expire("the session has expired or was revoked");
+    }
+    boolean hasValidity = STATUSES_WITH_VALIDITY.contains(response.getStatus());
+    boolean isConfirmation = incarnation == 0;
+    if (isConfirmation) {
+      if (!hasValidity) {
+        return;
+      }
+      incarnation = response.getIncarnation();
+      endsAt = 0; // The provisional deadline ignored the delegation lease.
+    }
+    if (checkIncarnation(response) && hasValidity) {
+      extendDeadline(sentAt, response);
+      if (isConfirmation) {
+        scheduleRenewal(renewer.getRenewalDelayMs(this));
+      }
+    }
+  }
+
+  /** Applies this attachment's element of {@code Response.renewals}. */
+  void handleRenewal(long renewal, long sentAt, Response response) {
+    if (renewal == 0) {
+      expire("the session has expired or was revoked");
+    }
+    if (checkDeadline()) {
+      extendDeadline(sentAt, response);
+      recordNotifications(renewal - 1, 0);
+      rejectedCleanups.forEach(Call::transmit);
+      rejectedCleanups.clear();
+    }
+  }
+
+  /** Takes a grant, or answers a probe, which has no token. */
+  void handleWaiterEvent(Response event) {
+    boolean isConfirmed = incarnation != 0;
+    if (!checkDeadline()
+        || hasEarlierIncarnation(event)
+        || isConfirmed && !checkIncarnation(event)) {
+      return;
+    }
+    Acquisition waiter = waiters.get(event.getAcquireId());
+    // An event has no validity, so an unconfirmed attachment needs a response.
+    if (waiter != null && isConfirmed && event.getToken() != 0) {
+      waiter.acceptGrant(event.getToken());
+    } else if (waiter != null) {
+      waiter.transmit();
+    }
+    if (isConfirmed) {
+      recordNotifications(event.getNotificationCount(), 1);
+    }
+  }
+
+  /** Makes the next renewal happen within {@code delayMs}. */
+  void scheduleRenewal(long delayMs) {
+    if (incarnation != 0 && endCause == null) {
+      renewAt = Math.min(renewAt, BootClock.now() + delayMs);
+      scheduleMaintenance();
+    }
+  }
+
+  /** Ends or renews the attachment if that is due. */
+  void runMaintenance() {
+    long now = BootClock.now();
+    // An idle attachment ends while its next command would still have time to be answered.
+    if (dependents.isEmpty() && now - extendedAt >= ttlMs / Renewer.RENEWALS_PER_TTL) {
+      expire("the session was idle");
+    }
+    if (!checkDeadline()) {
+      return;
+    }
+    if (now >= renewAt) {
+      renewAt = now + renewer.getRenewalDelayMs(this);
+      if (!dependents.isEmpty() && !session.isClosed()) {
+        renewer.enqueueRenewal(this);
+      }
+    }
+    scheduleMaintenance();
+  }
+
+  private void scheduleMaintenance() {
+    long delayMs = incarnation == 0 ? ttlMs / Renewer.RENEWALS_PER_TTL : renewAt - BootClock.now();
+    Scheduler.Timer.cancel(timer);
+    timer =
+        channel.getScheduler().schedule(Math.min(delayMs, getRemainingMs()), this::runMaintenance);
+  }
+
+  private boolean checkIncarnation(Response response) {
+    if (incarnation == 0
+        || response.getIncarnation() != 0 && response.getIncarnation() != incarnation) {
+      expire("the server has a different incarnation of the session");
+    }
+    return endCause == null;
+  }
+
+  private void extendDeadline(long sentAt, Response response) {
+    long validityMs = Math.min(Integer.toUnsignedLong(response.getValidityMs()), ttlMs);
+    extendedAt = Math.max(extendedAt, sentAt);
+    endsAt = Math.max(endsAt, sentAt + validityMs - EXPIRY_MARGIN_MS);
+  }
+
+  /**
+   * Takes the server's count from a message that delivers {@code deliveredCount} notifications, and
+   * repairs any gap.
+   */
+  private void recordNotifications(long count, long deliveredCount) {
+    if (count > notificationCount + deliveredCount) {
+      waiters.values().forEach(Call::transmit);
+    }
+    notificationCount = Math.max(notificationCount, count);
+  }
+}

@@ -1,0 +1,143 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import meridian.v1.Wire.ProcessName;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
+
+/**
+ * Numbers a client's requests and matches their responses, over whichever connection is current.
+ */
+public final class Channel {
+  /** The ID of a connection's own requests. All others have higher IDs. */
+  public static final long PING_ID = 1;
+
+  /** Releases, cancellations and closes are exempt from this bound. */
+  private static final int MAX_UNFINISHED_CALLS = 1 << 17;
+
+  /** Takes a response and the send time of its request. */
+  interface ResponseHandler {
+    void handleResponse(Response response, long sentAt);
+  }
+
+  /** Takes what belongs to no call. */
+  public interface Listener {
+    default void handleConnect() {}
+
+    void handleEvent(Response event);
+  }
+
+  private record Transmission(ResponseHandler handler, long sentAt) {}
+
+  /** The unfinished calls, which are sent again on each new connection. */
+  final Set<Call> calls = new LinkedHashSet<>();
+
+  private final Scheduler scheduler = new Scheduler();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Map<Long, Transmission> transmissions = new HashMap<>();
+  private Consumer<Request> writer;
+  private ProcessName processName;
+  private String disconnectCause = "";
+  private long lastId = PING_ID;
+  private long responseCount;
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void removeListener(Listener listener) {
+    listeners.remove(listener);
+  }
+
+  /** {@code processName} is null unless the connection is to a host agent. */
+  public void setConnected(Consumer<Request> writer, ProcessName processName) {
+    transmissions.clear();
+    this.writer = writer;
+    this.processName = processName;
+    listeners.forEach(Listener::handleConnect);
+    List.copyOf(calls).forEach(Call::transmit);
+  }
+
+  public void setDisconnected(String cause) {
+    transmissions.clear();
+    writer = null;
+    disconnectCause = cause;
+    calls.forEach(Call::handleDisconnect);
+  }
+
+  /** Fails all acquisitions, reads, watches and electors. */
+  public void failCalls(MeridianException error) {
+    for (Call call : List.copyOf(calls)) {
+      if (!call.isFinished()) {
+        call.handleFatalError(error);
+      }
+    }
+  }
+
+  public MeridianException createDisconnectedError() {
+    return new MeridianException(Code.UNAVAILABLE, "no gateway is reachable: " + disconnectCause);
+  }
+
+  public void handleResponse(Response response) {
+    responseCount++;
+    Transmission transmission = transmissions.get(response.getId());
+    if (transmission != null) {
+      transmission.handler.handleResponse(response, transmission.sentAt);
+    } else if (response.getId() == 0) {
+      List.copyOf(listeners).forEach(listener -> listener.handleEvent(response));
+    }
+  }
+
+  boolean isConnected() {
+    return writer != null;
+  }
+
+  ProcessName getProcessName() {
+    return processName;
+  }
+
+  long getResponseCount() {
+    return responseCount;
+  }
+
+  void checkCapacity() {
+    if (calls.size() >= MAX_UNFINISHED_CALLS) {
+      throw new MeridianException(
+          Code.RESOURCE_EXHAUSTED,
+          "the client has reached its limit of " + MAX_UNFINISHED_CALLS + " unfinished calls");
+    }
+  }
+
+  long allocateId() {
+    return ++lastId;
+  }
+
+  /** Returns the request's ID, and sends it if connected. {@code handler} may be null. */
+  long sendRequest(Request.Builder request, ResponseHandler handler) {
+    long id = allocateId();
+    if (writer != null) {
+      if (handler != null) {
+        transmissions.put(id, new Transmission(handler, BootClock.now()));
+      }
+      writer.accept(request.setId(id).build());
+    }
+    return id;
+  }
+
+  /** Ignores further responses to {@code id}. Returns false if they were already ignored. */
+  boolean removeHandler(long id) {
+    return transmissions.remove(id) != null;
+  }
+}

@@ -1,0 +1,178 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import com.google.protobuf.ByteString;
+import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.Grant;
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.Session;
+import io.github.cinderholt.meridian.SessionOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+
+/** A session and its attachments. The methods of {@link Session} take the mutex. */
+public final class ClientSession implements Session {
+  private final ClientState client;
+  private final Scheduler scheduler;
+  private final SessionOptions sessionOptions;
+  private final Map<String, Attachment> attachments = new HashMap<>();
+  private Outcome<Void> closure;
+
+  public ClientSession(ClientState client, SessionOptions options) {
+    client.checkOpen();
+    this.client = client;
+    scheduler = client.getChannel().getScheduler();
+    sessionOptions = Objects.requireNonNull(options, "options");
+  }
+
+  @Override
+  public Grant acquire(List<String> paths, CallOptions options) throws InterruptedException {
+    return startAcquisition(paths, true, ByteString.EMPTY, options).await();
+  }
+
+  @Override
+  public CompletableFuture<Grant> acquireAsync(List<String> paths, CallOptions options) {
+    return startAcquisition(paths, true, ByteString.EMPTY, options).toFuture();
+  }
+
+  @Override
+  public Optional<Grant> tryAcquire(List<String> paths, CallOptions options)
+      throws InterruptedException {
+    return startAttempt(paths, options).await();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Grant>> tryAcquireAsync(
+      List<String> paths, CallOptions options) {
+    return startAttempt(paths, options).toFuture();
+  }
+
+  @Override
+  public Grant campaign(String path, byte[] value, CallOptions options)
+      throws InterruptedException {
+    return startAcquisition(List.of(path), true, Arguments.copyValue(value), options).await();
+  }
+
+  @Override
+  public CompletableFuture<Grant> campaignAsync(String path, byte[] value, CallOptions options) {
+    return startAcquisition(List.of(path), true, Arguments.copyValue(value), options).toFuture();
+  }
+
+  @Override
+  public void close() {
+    scheduler.callLocked(this::startClose).awaitUnlessInterrupted();
+  }
+
+  /** Takes the mutex. The result's value is a {@link HeldGrant}. */
+  public Outcome<Grant> startAcquisition(
+      List<String> paths, boolean wait, ByteString value, CallOptions options) {
+    LockNames names = LockNames.parsePaths(paths);
+    return scheduler.callLocked(
+        () -> {
+          client.checkAdmission();
+          return new Acquisition(this, names, options.waitForAvailability())
+              .start(wait, value)
+              .limitTime(options.timeout());
+        });
+  }
+
+  /** Like {@link #close}, for callers that hold the mutex. */
+  public Outcome<Void> startClose() {
+    if (closure == null) {
+      closure = new Outcome<>(scheduler);
+      List<Outcome<Void>> parts =
+          List.copyOf(attachments.values()).stream().map(this::closeAttachment).toList();
+      Outcome.combine(scheduler, parts).addListener((value, error) -> closure.settle(error));
+    }
+    return closure;
+  }
+
+  /** Ends the session's grants without freeing their locks, which the server then expires. */
+  public void abandonGrants(MeridianException cause) {
+    List.copyOf(attachments.values()).forEach(attachment -> attachment.end(cause));
+  }
+
+  /** Returns the ID of the attachment to {@code namespace}, or 0 if there is none. */
+  public long findSessionId(String namespace) {
+    Attachment attachment = attachments.get(namespace);
+    return attachment == null ? 0 : attachment.sessionId;
+  }
+
+  boolean isClosed() {
+    return closure != null;
+  }
+
+  /** Returns the current attachment to {@code namespace}, or a new one, or throws CLOSED. */
+  Attachment getAttachment(String namespace) {
+    if (isClosed()) {
+      throw createClosedError();
+    }
+    client.checkOpen();
+    if (attachments.containsKey(namespace)) {
+      attachments.get(namespace).checkDeadline();
+    }
+    return attachments.computeIfAbsent(namespace, this::createAttachment);
+  }
+
+  void removeAttachment(Attachment attachment) {
+    client.renewer.attachments.remove(attachment.sessionId);
+    attachments.remove(attachment.namespace);
+    if (attachments.isEmpty()) {
+      client.activeSessions.remove(this);
+    }
+  }
+
+  private static MeridianException createClosedError() {
+    return new MeridianException(Code.CLOSED, "the session is closed");
+  }
+
+  private Attachment createAttachment(String namespace) {
+    Attachment attachment = new Attachment(client, this, namespace, sessionOptions);
+    client.renewer.attachments.put(attachment.sessionId, attachment);
+    client.activeSessions.add(this);
+    return attachment;
+  }
+
+  private Outcome<Optional<Grant>> startAttempt(List<String> paths, CallOptions options) {
+    Outcome<Grant> acquisition = startAcquisition(paths, false, ByteString.EMPTY, options);
+    Outcome<Optional<Grant>> result = new Outcome<>(scheduler, acquisition::withdraw);
+    acquisition.addListener(
+        (grant, error) -> {
+          if (error == null || error.getCode() == Code.LOCKED) {
+            result.succeed(Optional.ofNullable(grant));
+          } else {
+            result.settle(error);
+          }
+        });
+    return result;
+  }
+
+  private Outcome<Void> closeAttachment(Attachment attachment) {
+    MeridianException cause = createClosedError();
+    attachment.notifyDependents(dependent -> dependent.handleSessionClose(cause));
+    Outcome<Void> result = new Outcome<>(scheduler);
+    Cleanup cleanup =
+        new Cleanup(
+            attachment, Request.newBuilder().setOperation(Operation.OPERATION_CLOSE_SESSION));
+    cleanup.outcome.addListener(
+        (value, error) -> {
+          if (error == null) {
+            attachment.end(cause);
+          }
+          // An attachment that is unconfirmed or has ended holds no lock for the caller.
+          result.settle(
+              attachment.getIncarnation() != 0 && attachment.getEndCause() == null ? error : null);
+        });
+    if (!attachment.hasSentCommand()) {
+      attachment.end(cause);
+    }
+    cleanup.start();
+    return result;
+  }
+}

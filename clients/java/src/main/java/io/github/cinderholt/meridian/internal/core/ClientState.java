@@ -1,0 +1,49 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What the sessions of one client share. */
+public final class ClientState {
+  private final Channel channel = new Channel();
+  final Renewer renewer = new Renewer(channel);
+
+  /** Those with attachments. Any other needs no close, and may be garbage collected. */
+  final Set<ClientSession> activeSessions = new HashSet<>();
+
+  private MeridianException closeCause;
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  /** Throws if no further call may start. */
+  public void checkAdmission() {
+    checkOpen();
+    channel.checkCapacity();
+  }
+
+  /** Fails all calls, and starts to close every session that is not in {@code excluded}. */
+  public List<Outcome<Void>> startClose(List<ClientSession> excluded) {
+    closeCause = new MeridianException(Code.CLOSED, "the client is closed");
+    channel.failCalls(closeCause);
+    return List.copyOf(activeSessions).stream()
+        .filter(session -> !excluded.contains(session))
+        .map(ClientSession::startClose)
+        .toList();
+  }
+
+  /** Ends the attachments that are left, which the server then expires. */
+  public void finishClose() {
+    renewer.close(closeCause);
+  }
+
+  void checkOpen() {
+    if (closeCause != null) {
+      throw new MeridianException(closeCause);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
+import meridian.v1.Wire.Status;
+
+/** A call on an attachment. */
+abstract class Command extends Call {
+  final Request.Builder request;
+  Attachment attachment;
+
+  Command(Attachment attachment, Request.Builder request) {
+    super(attachment.channel);
+    this.attachment = attachment;
+    this.request = request;
+  }
+
+  /** Takes a response after which the attachment is still valid. */
+  abstract void handleOutcome(Response response);
+
+  @Override
+  protected final Request.Builder buildRequest() {
+    return attachment.addressRequest(request);
+  }
+
+  @Override
+  protected final void handleResponse(Response response, long sentAt) {
+    Attachment addressed = attachment; // An acquisition gets another one if this one ends.
+    if (!addressed.checkDeadline()) {
+      return;
+    }
+    boolean isAmbiguousExpiry =
+        response.getStatus() == Status.STATUS_SESSION_EXPIRED
+            && request.getIncarnation() != addressed.getIncarnation();
+    if (isAmbiguousExpiry || addressed.hasEarlierIncarnation(response)) {
+      scheduleRetry(MIN_RETRY_DELAY_MS);
+      return;
+    }
+    addressed.applyResponse(response, sentAt);
+    if (addressed.checkDeadline()) {
+      handleOutcome(response);
+    }
+  }
+}

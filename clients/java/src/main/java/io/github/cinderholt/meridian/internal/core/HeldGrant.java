@@ -1,0 +1,199 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import io.github.cinderholt.meridian.Grant;
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
+
+/** The grant of an acquisition. The methods of {@link Grant} take the mutex. */
+public final class HeldGrant implements Grant, Attachment.Dependent {
+  private static final int MAX_QUEUED_PROCLAMATIONS = 1024;
+  private static final MeridianException RELEASED =
+      new MeridianException(Code.NOT_HELD, "the grant was released");
+
+  private final Attachment attachment;
+  private final Scheduler scheduler;
+  private final LockNames names;
+  private final long token;
+  private final Outcome<MeridianException> ended;
+
+  /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
+  private final Queue<Proclamation> proclamations = new ArrayDeque<>(0);
+
+  private MeridianException endCause;
+  private Outcome<Void> release;
+
+  HeldGrant(Attachment attachment, LockNames names, long token) {
+    this.attachment = attachment;
+    this.names = names;
+    this.token = token;
+    scheduler = attachment.channel.getScheduler();
+    ended = new Outcome<>(scheduler);
+    attachment.dependents.add(this);
+  }
+
+  @Override
+  public long getToken() {
+    return token;
+  }
+
+  @Override
+  public String getPath() {
+    return names.namespace() + "/" + names.name();
+  }
+
+  @Override
+  public Duration getRemaining() {
+    return Duration.ofMillis(
+        scheduler.callLocked(() -> checkValidity() == null ? attachment.getRemainingMs() : 0));
+  }
+
+  /**
+   * Returns the time until the protocol's deadline, without the margin of {@link #getRemaining}.
+   */
+  public long getTimeToDeadlineMs() {
+    return attachment.getRemainingMs() + Attachment.EXPIRY_MARGIN_MS;
+  }
+
+  public void addEndListener(Consumer<MeridianException> listener) {
+    ended.addListener((cause, error) -> listener.accept(cause));
+  }
+
+  @Override
+  public CompletableFuture<MeridianException> onEnd() {
+    return ended.toFuture().thenApply(MeridianException::new);
+  }
+
+  @Override
+  public void releaseTo(String successor) throws InterruptedException {
+    scheduler.callLocked(() -> startRelease(successor)).await();
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseToAsync(String successor) {
+    return scheduler.callLocked(() -> startRelease(successor)).toFuture();
+  }
+
+  @Override
+  public void close() {
+    Outcome<Void> started = scheduler.callLocked(() -> release == null ? startRelease("") : null);
+    if (started != null) {
+      started.awaitUnlessInterrupted();
+    }
+  }
+
+  @Override
+  public void proclaim(byte[] value) throws InterruptedException {
+    scheduler.callLocked(() -> startProclamation(value)).await();
+  }
+
+  @Override
+  public CompletableFuture<Void> proclaimAsync(byte[] value) {
+    return scheduler.callLocked(() -> startProclamation(value)).toFuture();
+  }
+
+  @Override
+  public void handleAttachmentEnd(MeridianException cause) {
+    end(cause);
+  }
+
+  @Override
+  public void handleSessionClose(MeridianException cause) {
+    end(cause);
+  }
+
+  /** Like {@link #releaseTo}, for callers that hold the mutex. */
+  public Outcome<Void> startRelease(String successor) {
+    if (release == null) {
+      Request.Builder request = names.createRequest(Operation.OPERATION_RELEASE).setToken(token);
+      Cleanup cleanup =
+          new Cleanup(attachment, request.setSuccessor(Arguments.checkLabel(successor)));
+      release = cleanup.outcome;
+      MeridianException cause = checkValidity();
+      if (cause == null) {
+        end(RELEASED);
+        cleanup.start();
+      } else {
+        release.settle(cause);
+      }
+    }
+    return release;
+  }
+
+  private Outcome<Void> startProclamation(byte[] value) {
+    Request.Builder request =
+        names.createRequest(Operation.OPERATION_PROCLAIM).clearAdditionalNames();
+    Proclamation proclamation =
+        new Proclamation(request.setToken(token).setValue(Arguments.copyValue(value)));
+    MeridianException cause = checkValidity();
+    if (cause != null) {
+      proclamation.complete(cause);
+    } else if (proclamations.size() >= MAX_QUEUED_PROCLAMATIONS) {
+      String detail = "the grant has " + MAX_QUEUED_PROCLAMATIONS + " unfinished proclamations";
+      proclamation.complete(new MeridianException(Code.RESOURCE_EXHAUSTED, detail));
+    } else {
+      proclamations.add(proclamation);
+      if (proclamations.size() == 1) {
+        proclamation.transmit();
+      }
+    }
+    return proclamation.outcome;
+  }
+
+  private void finishProclamation(MeridianException error) {
+    proclamations.remove().complete(error);
+    if (!proclamations.isEmpty()) {
+      proclamations.element().transmit();
+    }
+  }
+
+  /** Returns why the grant has ended, or null. */
+  private MeridianException checkValidity() {
+    attachment.checkDeadline();
+    return endCause != null ? endCause : attachment.getEndCause();
+  }
+
+  private void end(MeridianException cause) {
+    endCause = cause;
+    attachment.dependents.remove(this);
+    while (!proclamations.isEmpty()) {
+      proclamations.remove().complete(cause);
+    }
+    ended.succeed(cause);
+  }
+
+  private final class Proclamation extends Command {
+    private final Outcome<Void> outcome = new Outcome<>(scheduler);
+
+    Proclamation(Request.Builder request) {
+      super(HeldGrant.this.attachment, request);
+    }
+
+    @Override
+    void handleOutcome(Response response) {
+      switch (response.getStatus()) {
+        case STATUS_OK -> finishProclamation(null);
+        case STATUS_NOT_HELD ->
+            end(new MeridianException(Code.LOCK_LOST, "the token was rejected"));
+        default -> finishProclamation(createResponseError(response));
+      }
+    }
+
+    @Override
+    protected void handleUnavailable(MeridianException error, boolean areSessionsLost) {
+      finishProclamation(error);
+    }
+
+    void complete(MeridianException error) {
+      finish();
+      outcome.settle(error);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** The result of a call. It completes under the mutex, and reaches the application outside it. */
+public final class Outcome<T> {
+  /** It is unbounded, so that a callback that blocks cannot delay the notice of a loss. */
+  private static final Executor CALLBACK_EXECUTOR =
+      Executors.newCachedThreadPool(task -> Scheduler.createThread("callback", task));
+
+  private final CompletableFuture<T> future = new CompletableFuture<>();
+  private final Scheduler scheduler;
+  private final Runnable withdrawal;
+
+  /** Creates the outcome of a call that continues if its caller stops waiting. */
+  public Outcome(Scheduler scheduler) {
+    this(scheduler, () -> {});
+  }
+
+  /**
+   * {@code withdrawal} must be idempotent. It runs if the caller will not get a value, even if
+   * there is one.
+   */
+  public Outcome(Scheduler scheduler, Runnable withdrawal) {
+    this.scheduler = scheduler;
+    this.withdrawal = withdrawal;
+  }
+
+  /**
+   * Returns an outcome that completes after all {@code parts}, with the failure of one if any
+   * fails.
+   */
+  public static Outcome<Void> combine(Scheduler scheduler, List<Outcome<Void>> parts) {
+    Outcome<Void> result = new Outcome<>(scheduler);
+    CompletableFuture.allOf(
+            parts.stream().map(part -> part.future).toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (value, error) ->
+                result.settle(error == null ? null : (MeridianException) error.getCause()));
+    return result;
+  }
+
+  public void succeed(T value) {
+    future.complete(value);
+  }
+
+  /**
+   * Fails with {@code error} or, if that is null, succeeds without a value. Only the first result
+   * counts.
+   */
+  public void settle(MeridianException error) {
+    if (error == null) {
+      future.complete(null);
+    } else {
+      future.completeExceptionally(error);
+    }
+  }
+
+  /** Calls {@code listener} under the mutex. */
+  public void addListener(BiConsumer<T, MeridianException> listener) {
+    future.whenComplete((value, error) -> listener.accept(value, (MeridianException) error));
+  }
+
+  /** Withdraws the call, and fails, after {@code timeout} unless that is null. */
+  public Outcome<T> limitTime(Duration timeout) {
+    if (timeout != null) {
+      Scheduler.Timer timer =
+          scheduler.schedule(
+              TimeUnit.MILLISECONDS.convert(timeout),
+              () -> {
+                settle(new MeridianException(Code.TIMEOUT, "no result within " + timeout));
+                withdraw();
+              });
+      addListener((value, error) -> Scheduler.Timer.cancel(timer));
+    }
+    return this;
+  }
+
+  public void withdraw() {
+    withdrawal.run();
+  }
+
+  /** Waits for the result. The caller must not hold the mutex. */
+  public T await() throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException error) {
+      throw new MeridianException((MeridianException) error.getCause());
+    } catch (InterruptedException error) {
+      scheduler.runLocked(withdrawal);
+      throw error;
+    }
+  }
+
+  /**
+   * Like {@link #await}, but returns early and keeps the interrupt status if the thread is
+   * interrupted.
+   */
+  public void awaitUnlessInterrupted() {
+    try {
+      await();
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Like {@link #await}, but ignores interruptions and keeps the interrupt status. */
+  public void awaitUninterruptibly() {
+    try {
+      future.join();
+    } catch (CompletionException error) {
+      throw new MeridianException((MeridianException) error.getCause());
+    }
+  }
+
+  /** Returns a future for the application. Completing it in any other way withdraws the call. */
+  public CompletableFuture<T> toFuture() {
+    CompletableFuture<T> exposed = new CompletableFuture<>();
+    exposed.whenComplete(
+        (value, error) -> {
+          if (error != null) {
+            scheduler.runLocked(withdrawal);
+          }
+        });
+    future.whenCompleteAsync(
+        (value, error) -> {
+          if (error != null) {
+            exposed.completeExceptionally(error);
+          } else if (!exposed.complete(value)) {
+            scheduler.runLocked(withdrawal);
+          }
+        },
+        CALLBACK_EXECUTOR);
+    return exposed;
+  }
+}

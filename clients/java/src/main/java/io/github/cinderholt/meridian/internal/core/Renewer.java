@@ -1,0 +1,167 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import io.github.cinderholt.meridian.MeridianException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import meridian.v1.Wire.Event;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
+import meridian.v1.Wire.Status;
+
+/** Renews a client's attachments in batches, and routes events to them. */
+final class Renewer implements Channel.Listener {
+  static final int RENEWALS_PER_TTL = 5;
+  private static final int ALIGNED_TIMES_PER_INTERVAL = 20;
+  private static final int RETRIES_PER_TTL = 20;
+  private static final int MAX_SESSIONS_PER_RENEWAL = 8192;
+  private static final long MIN_RENEWAL_INTERVAL_MS = 50;
+  private static final long SUSPEND_CHECK_INTERVAL_MS = 250;
+  private static final long MIN_DETECTED_SUSPEND_MS = 5;
+
+  /** How long a due renewal waits to share a request with others. */
+  private static final long BATCH_WINDOW_MS = 2;
+
+  /** Those that have not ended, by session ID. */
+  final Map<Long, Attachment> attachments = new HashMap<>();
+
+  private final Channel channel;
+  private final Scheduler scheduler;
+  private final Map<String, List<Attachment>> dueByNamespace = new HashMap<>();
+  private final double phase = ThreadLocalRandom.current().nextDouble();
+  private long lastCommandAt;
+  private Scheduler.Timer suspendTimer;
+
+  Renewer(Channel channel) {
+    this.channel = channel;
+    scheduler = channel.getScheduler();
+    channel.addListener(this);
+  }
+
+  void close(MeridianException cause) {
+    Scheduler.Timer.cancel(suspendTimer);
+    List.copyOf(attachments.values()).forEach(attachment -> attachment.end(cause));
+  }
+
+  void recordCommand(long now) {
+    lastCommandAt = now;
+  }
+
+  /**
+   * Returns the time until the next periodic renewal, or a third of the remaining validity if that
+   * is shorter.
+   */
+  long getRenewalDelayMs(Attachment attachment) {
+    long now = BootClock.now();
+    long intervalMs = attachment.ttlMs / RENEWALS_PER_TTL;
+    long delayMs = intervalMs - (now + (long) (phase * intervalMs)) % intervalMs;
+    if (now - lastCommandAt >= intervalMs) {
+      // Quiet clients round up on the wall clock, so that they share one wake-up of a gateway.
+      long stepMs = intervalMs / ALIGNED_TIMES_PER_INTERVAL;
+      delayMs += Math.floorMod(-(System.currentTimeMillis() + delayMs), stepMs);
+    }
+    return Math.min(delayMs, Math.max(attachment.getRemainingMs() / 3, MIN_RENEWAL_INTERVAL_MS));
+  }
+
+  void enqueueRenewal(Attachment attachment) {
+    if (dueByNamespace.isEmpty()) {
+      scheduler.schedule(BATCH_WINDOW_MS, this::sendDueRenewals);
+    }
+    dueByNamespace.computeIfAbsent(attachment.namespace, key -> new ArrayList<>()).add(attachment);
+  }
+
+  @Override
+  public void handleConnect() {
+    if (suspendTimer == null) {
+      detectSuspend(readTimerLagMs());
+    }
+    for (Attachment attachment : attachments.values()) {
+      attachment.sendBinding();
+      attachment.scheduleRenewal(0);
+    }
+  }
+
+  @Override
+  public void handleEvent(Response event) {
+    boolean isResync = event.getEvent() == Event.EVENT_RESYNC;
+    Attachment addressed = attachments.get(event.getSessionId());
+    if (isResync && event.getAcquireId() == 0) {
+      for (Attachment attachment : attachments.values()) {
+        if (!attachment.waiters.isEmpty()) {
+          attachment.scheduleRenewal(0);
+        }
+      }
+    } else if (addressed != null && (isResync || event.getEvent() == Event.EVENT_GRANTED)) {
+      addressed.handleWaiterEvent(event);
+    }
+  }
+
+  private static long readTimerLagMs() {
+    return BootClock.now() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  /** Timers stop while the system is suspended, so they are set again afterwards. */
+  private void detectSuspend(long handledLagMs) {
+    long lagMs = readTimerLagMs();
+    boolean wasSuspended = lagMs - handledLagMs > MIN_DETECTED_SUSPEND_MS;
+    suspendTimer =
+        scheduler.schedule(
+            SUSPEND_CHECK_INTERVAL_MS, () -> detectSuspend(wasSuspended ? lagMs : handledLagMs));
+    if (wasSuspended) {
+      List.copyOf(attachments.values()).forEach(Attachment::runMaintenance);
+    }
+  }
+
+  private void sendDueRenewals() {
+    for (List<Attachment> due : dueByNamespace.values()) {
+      for (int start = 0; start < due.size(); start += MAX_SESSIONS_PER_RENEWAL) {
+        sendRenewal(due.subList(start, Math.min(due.size(), start + MAX_SESSIONS_PER_RENEWAL)));
+      }
+    }
+    dueByNamespace.clear();
+  }
+
+  /**
+   * A renewal is never sent again: later ones overlap it, and each response counts from its own
+   * send time.
+   */
+  private void sendRenewal(List<Attachment> batch) {
+    Request.Builder request =
+        Request.newBuilder()
+            .setOperation(Operation.OPERATION_RENEW)
+            .setNamespace(batch.get(0).namespace);
+    long longestTtlMs = 0;
+    for (Attachment attachment : batch) {
+      request.addSessionIds(attachment.sessionId).addIncarnations(attachment.getIncarnation());
+      longestTtlMs = Math.max(longestTtlMs, attachment.ttlMs);
+    }
+    // After the longest TTL, a response could extend no deadline.
+    Scheduler.Timer timer =
+        scheduler.schedule(longestTtlMs, () -> channel.removeHandler(request.getId()));
+    channel.sendRequest(
+        request,
+        (response, sentAt) -> {
+          channel.removeHandler(response.getId());
+          Scheduler.Timer.cancel(timer);
+          applyRenewals(batch, response, sentAt);
+        });
+  }
+
+  private static void applyRenewals(List<Attachment> batch, Response response, long sentAt) {
+    double retryFraction = ThreadLocalRandom.current().nextDouble(0.5, 1) / RETRIES_PER_TTL;
+    for (int index = 0; index < batch.size(); index++) {
+      Attachment attachment = batch.get(index);
+      if (response.getSessionsLost()) {
+        attachment.expire(response.getMessage());
+      } else if (response.getStatus() == Status.STATUS_OK && index < response.getRenewalsCount()) {
+        attachment.handleRenewal(response.getRenewals(index), sentAt, response);
+      } else {
+        attachment.scheduleRenewal((long) (retryFraction * attachment.ttlMs));
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import java.util.HashSet;
+import java.util.Set;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+
+/** Marks a client's established watches stale when its connection is silent. */
+public final class SilenceMonitor {
+  private static final long TICK_MS = 250;
+  // The tick that has input is not counted, so these are at most 1.5 s and 3 s.
+  private static final int PING_TICKS = 5;
+  private static final int STALE_TICKS = 11;
+
+  final Channel channel;
+  private final Set<WatchCall<?>> watches = new HashSet<>();
+  private boolean isRunning;
+
+  public SilenceMonitor(Channel channel) {
+    this.channel = channel;
+  }
+
+  void addWatch(WatchCall<?> watch) {
+    watches.add(watch);
+    if (!isRunning) {
+      checkSilence(-1, 0);
+    }
+  }
+
+  void removeWatch(WatchCall<?> watch) {
+    watches.remove(watch);
+  }
+
+  private void checkSilence(long previousResponseCount, int previousTicks) {
+    isRunning = !watches.isEmpty();
+    if (!isRunning) {
+      return;
+    }
+    long responseCount = channel.getResponseCount();
+    int silentTicks = responseCount == previousResponseCount ? previousTicks + 1 : 0;
+    channel.getScheduler().schedule(TICK_MS, () -> checkSilence(responseCount, silentTicks));
+    if (silentTicks == PING_TICKS) {
+      channel.sendRequest(Request.newBuilder().setOperation(Operation.OPERATION_PING), null);
+    } else if (silentTicks == STALE_TICKS) {
+      for (WatchCall<?> watch : watches) {
+        watch.setStale(true);
+        watch.transmit();
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package io.github.cinderholt.meridian.internal.link;
+
+import io.github.cinderholt.meridian.internal.core.BootClock;
+import io.github.cinderholt.meridian.internal.core.Channel;
+import io.github.cinderholt.meridian.internal.core.Scheduler;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.UnixDomainSocketAddress;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.RequestFrame;
+import meridian.v1.Wire.Response;
+import meridian.v1.Wire.ResponseFrame;
+import meridian.v1.Wire.Status;
+
+/** One socket to a gateway or a host agent, with a thread that reads and one that writes. */
+final class Connection {
+  /** Bounds one attempt, handshakes included. */
+  static final long DIAL_TIMEOUT_MS = 5000;
+
+  /** A frame takes no further request once it has this size. */
+  private static final int FLUSH_SIZE = 16 << 10;
+
+  private static final Request PING =
+      Request.newBuilder().setId(Channel.PING_ID).setOperation(Operation.OPERATION_PING).build();
+
+  /** Its methods run under the mutex. */
+  interface Listener {
+    void handleResponse(Response response);
+
+    /** Runs after the connection has closed, become suspect or recovered. */
+    void handleStateChange();
+  }
+
+  final SocketAddress address;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final BlockingQueue<Request> unwritten = new LinkedBlockingQueue<>(List.of(PING));
+  private final CountDownLatch connected = new CountDownLatch(1);
+  private final CountDownLatch handshakeEnded = new CountDownLatch(1);
+  private volatile Response firstPong;
+  private volatile IOException closeCause;
+  private Thread writer;
+  private LivenessMonitor liveness;
+  private Listener listener;
+
+  Connection(Scheduler scheduler, SocketAddress address, Credentials credentials)
+      throws IOException {
+    this.scheduler = scheduler;
+    this.address = address;
+    transport = isToAgent() ? new UnixTransport(address) : new TcpTransport(address, credentials);
+  }
+
+  /**
+   * Waits, without the mutex, until the first PING is answered.
+   *
+   * @throws SocketTimeoutException if the address is silent for {@code silenceTimeoutMs}
+   */
+  void open(long silenceTimeoutMs) throws IOException, InterruptedException {
+    long deadline = BootClock.now() + DIAL_TIMEOUT_MS;
+    Scheduler.createThread("reader", this::readFrames).start();
+    try {
+      if (!connected.await(silenceTimeoutMs, TimeUnit.MILLISECONDS)
+          || !handshakeEnded.await(silenceTimeoutMs, TimeUnit.MILLISECONDS)
+              && !transport.hasInput()) {
+        close(new SocketTimeoutException("no response for " + silenceTimeoutMs + " ms"));
+      } else if (!handshakeEnded.await(deadline - BootClock.now(), TimeUnit.MILLISECONDS)) {
+        close(new IOException("the handshake took over " + DIAL_TIMEOUT_MS + " ms"));
+      }
+    } catch (InterruptedException error) {
+      close();
+      throw error;
+    }
+    if (closeCause != null) {
+      throw closeCause;
+    }
+  }
+
+  boolean isToAgent() {
+    return address instanceof UnixDomainSocketAddress;
+  }
+
+  boolean isSuspect() {
+    return liveness.isSuspect();
+  }
+
+  Response getFirstPong() {
+    return firstPong;
+  }
+
+  /** Returns null while the connection is open. */
+  IOException getCloseCause() {
+    return closeCause;
+  }
+
+  void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  void sendRequest(Request request) {
+    if (closeCause == null) {
+      liveness.recordRequest();
+      unwritten.add(request);
+    }
+  }
+
+  void sendPing() {
+    sendRequest(PING);
+  }
+
+  void reportStateChange() {
+    if (listener != null) {
+      listener.handleStateChange();
+    }
+  }
+
+  /** Takes the mutex. */
+  void close() {
+    close(new IOException("the connection was closed"));
+  }
+
+  /** Takes the mutex. */
+  void close(IOException cause) {
+    scheduler.runLocked(
+        () -> {
+          if (closeCause == null) {
+            releaseResources(cause);
+          }
+        });
+  }
+
+  private void releaseResources(IOException cause) {
+    closeCause = cause;
+    try {
+      transport.close();
+    } catch (IOException error) {
+      cause.addSuppressed(error);
+    }
+    connected.countDown();
+    handshakeEnded.countDown();
+    if (writer != null) {
+      writer.interrupt();
+    }
+    if (liveness != null) {
+      liveness.stop();
+    }
+    reportStateChange();
+  }
+
+  private void readFrames() {
+    try {
+      transport.connect();
+      connected.countDown();
+      Transport.Streams streams = transport.openStreams();
+      scheduler.runLocked(() -> startWriter(streams.output()));
+      DataInputStream input =
+          new DataInputStream(new BufferedInputStream(observeInput(streams.input())));
+      Framing.readPreface(input);
+      while (closeCause == null) {
+        ResponseFrame frame = Framing.readFrame(input);
+        scheduler.runLocked(() -> frame.getResponsesList().forEach(this::handleResponse));
+      }
+    } catch (IOException error) {
+      close(
+          error instanceof EOFException
+              ? new IOException("the peer closed the connection")
+              : error);
+    } finally {
+      close();
+    }
+  }
+
+  /** Part of a large frame also shows that the gateway is alive. */
+  private InputStream observeInput(InputStream input) {
+    return new FilterInputStream(input) {
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        int count = super.read(buffer, offset, length);
+        if (firstPong != null && count > 0) {
+          scheduler.runLocked(liveness::recordInput);
+        }
+        return count;
+      }
+    };
+  }
+
+  private void startWriter(OutputStream output) {
+    if (closeCause == null) {
+      writer = Scheduler.createThread("writer", () -> writeFrames(output));
+      writer.start();
+    }
+  }
+
+  private void writeFrames(OutputStream output) {
+    try {
+      Framing.writePreface(output);
+      while (closeCause == null) {
+        RequestFrame.Builder frame = RequestFrame.newBuilder();
+        int size = 0;
+        for (Request request = unwritten.take();
+            request != null;
+            request = size < FLUSH_SIZE ? unwritten.poll() : null) {
+          frame.addRequests(request);
+          size += request.getSerializedSize();
+        }
+        Framing.writeFrame(output, frame.build());
+      }
+    } catch (IOException error) {
+      // During the handshake the reader has the better cause, such as a rejected certificate.
+      if (firstPong != null) {
+        close(error);
+      }
+    } catch (InterruptedException error) {
+      close();
+    }
+  }
+
+  private void handleResponse(Response response) {
+    boolean isOk = response.getStatus() == Status.STATUS_OK;
+    if (closeCause != null || !isOk && (response.getId() == 0 || firstPong == null)) {
+      close(new IOException(response.getMessage()));
+    } else if (firstPong == null) {
+      liveness = new LivenessMonitor(this, scheduler);
+      firstPong = response;
+      handshakeEnded.countDown();
+    } else {
+      if (response.getId() != 0) {
+        liveness.recordResponse(isOk && response.getId() == Channel.PING_ID);
+      }
+      if (listener != null) {
+        listener.handleResponse(response);
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.github.cinderholt.meridian.internal.link;
+
+import io.github.cinderholt.meridian.ClientConfig;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The content of the TLS files, and of the revocation list beside the CA file. */
+final class Credentials {
+  private static final String NODE_UNIT = "OU=meridian-node";
+  private static final Pattern PRIVATE_KEY =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+
+  private final SSLContext context;
+  private final Set<BigInteger> revokedSerials;
+
+  Credentials(ClientConfig.TlsFiles files) throws IOException {
+    revokedSerials = readRevokedSerials(files.caFile().resolveSibling("revoked.txt"));
+    try {
+      // The default type, PKCS12, would spend 10,000 hash iterations on a key that stays in memory.
+      KeyStore authorities = KeyStore.getInstance("JKS");
+      KeyStore identity = KeyStore.getInstance("JKS");
+      authorities.load(null, null);
+      identity.load(null, null);
+      for (Certificate authority : readCertificates(files.caFile())) {
+        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+      }
+      Certificate[] chain = readCertificates(files.certFile());
+      char[] password = {};
+      identity.setKeyEntry("client", readKey(files.keyFile(), chain[0]), password, chain);
+
+      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+      trustManagers.init(authorities);
+      KeyManagerFactory keyManagers =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keyManagers.init(identity, password);
+      context = SSLContext.getInstance("TLSv1.3");
+      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+    } catch (GeneralSecurityException | IllegalArgumentException error) {
+      throw new IOException("load " + files + ": " + error.getMessage(), error);
+    }
+  }
+
+  /** Returns whether either side has rejected the other's certificate. */
+  static boolean isAuthenticationFailure(IOException error) {
+    return error instanceof SSLPeerUnverifiedException
+        || error.getCause() instanceof CertificateException
+        || error instanceof SSLException
+            && String.valueOf(error.getMessage()).contains("Received fatal alert");
+  }
+
+  /**
+   * Reads a list that need not exist: a hexadecimal serial number on each line, and comments after
+   * "#".
+   */
+  static Set<BigInteger> readRevokedSerials(Path file) throws IOException {
+    List<String> lines;
+    try {
+      lines = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList();
+    } catch (NoSuchFileException error) {
+      return Set.of();
+    }
+    Set<BigInteger> serials = new HashSet<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String digits = lines.get(index).replaceAll("^\\x{FEFF}|#.*|:", "").strip();
+      if (!digits.matches("\\p{XDigit}*")) {
+        throw new IOException(
+            file + ": line " + (index + 1) + " must be a hexadecimal serial number");
+      }
+      if (!digits.isEmpty()) {
+        serials.add(new BigInteger(digits, 16));
+      }
+    }
+    return serials;
+  }
+
+  /**
+   * Completes a handshake on {@code socket}. The check for a node certificate replaces that of the
+   * host name.
+   */
+  SSLSocket secureSocket(Socket socket) throws IOException {
+    SSLSocket secured =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(
+                    socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
+    secured.setEnabledProtocols(new String[] {"TLSv1.3"});
+    secured.startHandshake();
+    X509Certificate certificate = (X509Certificate) secured.getSession().getPeerCertificates()[0];
+    String description = "certificate " + certificate.getSerialNumber().toString(16);
+    if (!isNodeCertificate(certificate)) {
+      throw new SSLPeerUnverifiedException(description + " is not a node certificate");
+    }
+    if (revokedSerials.contains(certificate.getSerialNumber())) {
+      throw new SSLPeerUnverifiedException(description + " is revoked");
+    }
+    return secured;
+  }
+
+  private static boolean isNodeCertificate(X509Certificate certificate) {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns()
+          .contains(new Rdn(NODE_UNIT));
+    } catch (InvalidNameException error) {
+      return false;
+    }
+  }
+
+  private static Certificate[] readCertificates(Path file)
+      throws IOException, CertificateException {
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      Certificate[] certificates =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(input)
+              .toArray(Certificate[]::new);
+      if (certificates.length == 0) {
+        throw new IOException(file + " has no certificate");
+      }
+      return certificates;
+    }
+  }
+
+  private static PrivateKey readKey(Path file, Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      Matcher block =
+          PRIVATE_KEY.matcher(new String(input.readAllBytes(), StandardCharsets.US_ASCII));
+      if (!block.find()) {
+        throw new IOException(
+            file + " has no unencrypted PKCS #8 key; `openssl pkey` converts other formats");
+      }
+      PKCS8EncodedKeySpec key =
+          new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1)));
+      return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm()).generatePrivate(key);
+    }
+  }
+}

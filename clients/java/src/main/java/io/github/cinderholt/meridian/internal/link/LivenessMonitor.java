@@ -1,0 +1,111 @@
+package io.github.cinderholt.meridian.internal.link;
+
+import io.github.cinderholt.meridian.internal.core.BootClock;
+import io.github.cinderholt.meridian.internal.core.Scheduler;
+import java.io.IOException;
+
+/**
+ * Pings a connection, and marks it suspect while an answer is overdue. Its timeouts count ticks
+ * instead of elapsed time, so a garbage collection pause is not attributed to the gateway. It ticks
+ * only while a response is due.
+ */
+final class LivenessMonitor {
+  private static final long TICK_MS = 50;
+  private static final int PING_TICKS = 2;
+
+  /**
+   * How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for a
+   * while.
+   */
+  private static final int MIN_TIMEOUT_TICKS = 3;
+
+  private static final int MAX_TIMEOUT_TICKS = 40;
+  private static final int SUSPECT_TICKS = 80;
+  private static final long BUSY_DURATION_MS = 5000;
+  private static final long IDLE_PING_INTERVAL_MS = 2000;
+
+  private final Connection connection;
+  private final Scheduler scheduler;
+  private Scheduler.Timer timer;
+
+  /** Estimates the responses due. */
+  private int unansweredCount;
+
+  private int silentTicks;
+  private int ticksSinceRequest;
+  private int timeoutTicks = MIN_TIMEOUT_TICKS;
+  private long busyUntil;
+  private boolean isIdle;
+  private boolean isSuspect;
+
+  LivenessMonitor(Connection connection, Scheduler scheduler) {
+    this.connection = connection;
+    this.scheduler = scheduler;
+    startIdleTimer();
+  }
+
+  boolean isSuspect() {
+    return isSuspect;
+  }
+
+  void stop() {
+    Scheduler.Timer.cancel(timer);
+  }
+
+  void recordRequest() {
+    unansweredCount++;
+    ticksSinceRequest = 0;
+    if (isIdle) {
+      stop();
+      isIdle = false;
+      timer = scheduler.schedule(TICK_MS, this::handleTick);
+    }
+  }
+
+  /** The answer to a PING covers the earlier requests, because some are never answered. */
+  void recordResponse(boolean isPong) {
+    unansweredCount = isPong ? 0 : Math.max(0, unansweredCount - 1);
+  }
+
+  void recordInput() {
+    int doubledDelayTicks = 2 * (silentTicks - PING_TICKS + 1);
+    if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
+      timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
+      busyUntil = BootClock.now() + BUSY_DURATION_MS;
+    }
+    silentTicks = isIdle ? 0 : -1; // The current tick is not silent.
+    if (isSuspect) {
+      isSuspect = false;
+      connection.reportStateChange();
+    }
+  }
+
+  private void startIdleTimer() {
+    isIdle = true;
+    silentTicks = 0;
+    timer = scheduler.schedule(IDLE_PING_INTERVAL_MS, connection::sendPing);
+  }
+
+  private void handleTick() {
+    if (unansweredCount == 0) {
+      startIdleTimer();
+      return;
+    }
+    timer = scheduler.schedule(TICK_MS, this::handleTick);
+    silentTicks++;
+    ticksSinceRequest++;
+    if (silentTicks == PING_TICKS && BootClock.now() >= busyUntil) {
+      timeoutTicks = MIN_TIMEOUT_TICKS;
+    }
+    if (silentTicks == PING_TICKS || ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) {
+      connection.sendPing();
+    }
+    int overdueTicks = silentTicks - PING_TICKS - timeoutTicks;
+    if (overdueTicks == 0) {
+      isSuspect = true;
+      connection.reportStateChange();
+    } else if (overdueTicks == SUSPECT_TICKS) {
+      connection.close(new IOException("no response for " + silentTicks * TICK_MS + " ms"));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.github.cinderholt.meridian.internal.link;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketAddress;
+
+/** The socket to a gateway. */
+final class TcpTransport extends Socket implements Transport {
+  private final SocketAddress address;
+  private final Credentials credentials;
+  private volatile boolean hasInput;
+
+  /** If {@code credentials} is null, the connection is plaintext. */
+  TcpTransport(SocketAddress address, Credentials credentials) {
+    super(Proxy.NO_PROXY);
+    this.address = address;
+    this.credentials = credentials;
+  }
+
+  @Override
+  public void connect() throws IOException {
+    setTcpNoDelay(true);
+    connect(address);
+  }
+
+  @Override
+  public Streams openStreams() throws IOException {
+    Socket socket = credentials == null ? this : credentials.secureSocket(this);
+    return new Streams(socket.getInputStream(), socket.getOutputStream());
+  }
+
+  @Override
+  public boolean hasInput() {
+    return hasInput;
+  }
+
+  @Override
+  public InputStream getInputStream() throws IOException {
+    return new FilterInputStream(super.getInputStream()) {
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        int count = super.read(buffer, offset, length);
+        hasInput = true;
+        return count;
+      }
+    };
+  }
+}

@@ -1,0 +1,116 @@
+package io.github.cinderholt.meridian;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.testing.TestServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClientTest extends ServerFixture {
+  @Test
+  void closingGrantReleasesItEvenOnInterruptedThread() throws Exception {
+    Session session = client.createSession();
+    try (Grant grant = session.acquire(path)) {
+      assertEquals(grant.getToken(), client.getAsync(path, CallOptions.DEFAULT).get().token());
+      assertTrue(session.tryAcquireAsync(List.of(path), CallOptions.DEFAULT).get().isEmpty());
+      Thread.currentThread().interrupt();
+    }
+    assertTrue(Thread.interrupted());
+    waitUntil(() -> !client.get(path).held());
+  }
+
+  @Test
+  void timeoutAndCancellationWithdrawAcquisitions() throws Exception {
+    Session session = client.createSession();
+    session.acquire(path);
+    assertFails(Code.TIMEOUT, () -> session.acquire(path, Duration.ofMillis(20)));
+    CompletableFuture<Grant> canceled = session.acquireAsync(List.of(path), CallOptions.DEFAULT);
+    CompletableFuture<Grant> expiring = session.acquireAsync(List.of(path), CallOptions.DEFAULT);
+    waitUntil(() -> client.get(path).waiterCount() == 2);
+    canceled.cancel(false);
+    expiring.orTimeout(1, TimeUnit.MILLISECONDS);
+    waitUntil(() -> client.get(path).waiterCount() == 0);
+  }
+
+  @Test
+  void cancellationThatRacesGrantLeaksNoLock() throws Exception {
+    Session session = client.createSession();
+    for (int delayMicros = 0; delayMicros < 5000; delayMicros += 50) {
+      session
+          .acquireAsync(List.of(path), CallOptions.DEFAULT)
+          .orTimeout(delayMicros, TimeUnit.MICROSECONDS)
+          .thenAccept(Grant::close);
+      try (Grant next = session.acquire(path)) {
+        assertTrue(next.isValid());
+      }
+    }
+  }
+
+  @Test
+  void blockedCallbackDelaysNoOtherCall() throws Exception {
+    Session session = client.createSession();
+    Grant grant = session.acquire(path);
+    CompletableFuture<LockState> nested =
+        grant.onEnd().thenApply(cause -> client.getAsync(path, CallOptions.DEFAULT).join());
+    grant.releaseAsync().get();
+    assertEquals("test", nested.get().region());
+  }
+
+  @Test
+  void lossIsReportedByClose() throws Exception {
+    TestServer other = TestServer.start("orders");
+    try (other;
+        MeridianClient holder = MeridianClient.connect(other.getConfig())) {
+      SessionOptions options = SessionOptions.DEFAULT.withTtl(Duration.ofSeconds(1));
+      Grant grant = holder.createSession(options).acquire("orders/a");
+      other.close();
+      assertEquals(Code.LOCK_LOST, grant.onEnd().get().getCode());
+      assertFalse(grant.isValid());
+      assertFails(Code.LOCK_LOST, grant::close);
+    }
+  }
+
+  @Test
+  void closeEndsCallsAndFreesLocks() throws Exception {
+    MeridianClient other = MeridianClient.connect(server.getConfig());
+    Session session = other.createSession();
+    Grant grant = session.acquire(path);
+    Watch<LockState> watch = other.watch(path);
+    assertEquals(grant.getToken(), watch.take().token());
+    assertTrue(watch.poll(Duration.ofMillis(10)).isEmpty());
+    other.close();
+    assertFalse(client.get(path).held());
+    assertEquals(Code.CLOSED, grant.onEnd().get().getCode());
+    assertFails(Code.CLOSED, watch::take);
+    assertFails(Code.CLOSED, () -> session.acquire(path));
+    other.close();
+  }
+
+  @Test
+  void malformedInputIsRejected() {
+    assertFails(Code.INVALID_ARGUMENT, () -> client.get(path + "\ud800"));
+    assertFails(Code.INVALID_ARGUMENT, () -> ClientConfig.of("127.0.0.1:65536"));
+    assertFails(Code.INVALID_ARGUMENT, ClientConfig::of);
+    assertThrows(IOException.class, () -> TestServer.start("INVALID"));
+  }
+
+  @Test
+  void missingFileIsNamed(@TempDir Path directory) {
+    Path missing = directory.resolve("missing.pem");
+    ClientConfig config =
+        server.getConfig().withTls(new ClientConfig.TlsFiles(missing, missing, missing));
+    String message =
+        assertThrows(MeridianException.class, () -> MeridianClient.connect(config)).getMessage();
+    assertTrue(message.contains("missing.pem"), message);
+  }
+}

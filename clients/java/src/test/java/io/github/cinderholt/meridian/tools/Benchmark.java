@@ -1,0 +1,80 @@
+package io.github.cinderholt.meridian.tools;
+
+import io.github.cinderholt.meridian.Grant;
+import io.github.cinderholt.meridian.MeridianClient;
+import io.github.cinderholt.meridian.Session;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Times acquire and release in a closed loop, on the cluster that the MERIDIAN_ variables name. The
+ * arguments are {@code NAMESPACE THREAD_COUNT [--shared]}. Each thread has its own lock, or with
+ * {@code --shared} all wait for one. A wrong answer fails the run.
+ */
+public final class Benchmark {
+  private static final long WARMUP_SECONDS = 4;
+  private static final long MEASURED_SECONDS = 3;
+
+  private final long measurementStart =
+      System.nanoTime() + TimeUnit.SECONDS.toNanos(WARMUP_SECONDS);
+  private final long measurementEnd = measurementStart + TimeUnit.SECONDS.toNanos(MEASURED_SECONDS);
+  private final Map<String, Long> lastTokens = new ConcurrentHashMap<>();
+
+  private Benchmark() {}
+
+  public static void main(String[] arguments) throws InterruptedException, ExecutionException {
+    List<Long> times = new ArrayList<>();
+    ExecutorService pool = Executors.newCachedThreadPool();
+    try (MeridianClient client = MeridianClient.connect()) {
+      Session session = client.createSession();
+      Benchmark benchmark = new Benchmark();
+      String prefix = arguments[0] + "/benchmark/" + ProcessHandle.current().pid() + "/";
+      List<Callable<List<Long>>> workers = new ArrayList<>();
+      for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
+        String path = prefix + (List.of(arguments).contains("--shared") ? 0 : index);
+        workers.add(() -> benchmark.timeCycles(session, path));
+      }
+      for (Future<List<Long>> worker : pool.invokeAll(workers)) {
+        times.addAll(worker.get());
+      }
+    } finally {
+      pool.shutdown();
+    }
+    Collections.sort(times);
+    System.out.printf(
+        "%d operations/s; acquire + release: p50 %.2f ms, p99 %.2f ms%n",
+        2 * times.size() / MEASURED_SECONDS,
+        times.get(times.size() / 2) / 1e6,
+        times.get((int) (times.size() * 0.99)) / 1e6);
+  }
+
+  private List<Long> timeCycles(Session session, String path) throws InterruptedException {
+    List<Long> times = new ArrayList<>();
+    for (long start = System.nanoTime(); start < measurementEnd; start = System.nanoTime()) {
+      try (Grant grant = session.acquire(path)) {
+        long previous = Objects.requireNonNullElse(lastTokens.put(path, grant.getToken()), 0L);
+        Thread.yield();
+        if (previous >= grant.getToken()
+            || lastTokens.get(path) != grant.getToken()
+            || !grant.isValid()) {
+          throw new AssertionError(
+              "grant " + grant.getToken() + " of " + path + " is not exclusive");
+        }
+      }
+      if (start >= measurementStart) {
+        times.add(System.nanoTime() - start);
+      }
+    }
+    return times;
+  }
+}
