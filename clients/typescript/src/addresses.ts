@@ -1,5 +1,6 @@
+import { createHash } from "node:crypto";
 import { lookup } from "node:dns/promises";
-import { isIP } from "node:net";
+import net, { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Config, parseEndpoint, type SocketAddress } from "./config.js";
 
@@ -12,7 +13,6 @@ export type GatewayAddress = SocketAddress & { description: string };
 
 /** Expands endpoints to addresses. Node alone would stop at a frozen gateway, whose kernel accepts connections. */
 export class AddressResolver {
-  lastConnected: GatewayAddress | undefined;
   /** The last successful lookups, so that an outage of DNS does not prevent a failover. */
   readonly #addressesByEndpoint = new Map<string, GatewayAddress[]>();
   /** A lookup outlasts its timeout, or a DNS server that is always slower could never change the addresses. */
@@ -21,12 +21,14 @@ export class AddressResolver {
   constructor(private readonly config: Config) {}
 
   /**
-   * Returns all addresses in random order, and the causes of failed lookups. lastConnected comes last, because its
+   * Returns all addresses by host affinity, and the causes of failed lookups. previous comes last, because its
    * connection has just failed. It is still listed, because a load balancer may choose another gateway this time.
    * Host agents precede all gateways, because only they release locks on exit.
    */
-  async listAddresses(): Promise<{ addresses: GatewayAddress[]; lookupFailures: string[] }> {
-    const { endpoints } = this.config;
+  async listAddresses(
+    previous?: GatewayAddress,
+    endpoints = this.config.endpoints,
+  ): Promise<{ addresses: GatewayAddress[]; lookupFailures: string[] }> {
     const lookupFailures: string[] = [];
     await Promise.all(
       endpoints.map((endpoint) =>
@@ -37,10 +39,18 @@ export class AddressResolver {
     );
     const addresses = endpoints
       .flatMap((endpoint) => this.#addressesByEndpoint.get(endpoint) ?? [])
-      .map((address) => ({ address, key: address.description === this.lastConnected?.description ? 1 : Math.random() }))
-      .sort((a, b) => Number("path" in b.address) - Number("path" in a.address) || a.key - b.key)
+      .map((address) => ({ address, key: this.#getSortKey(address, previous) }))
+      .sort((a, b) => Buffer.compare(a.key, b.key))
       .map(({ address }) => address);
     return { addresses, lookupFailures };
+  }
+
+  #getSortKey(address: GatewayAddress, previous: GatewayAddress | undefined): Buffer {
+    if ("path" in address) return Buffer.alloc(0);
+    const digest = createHash("sha256")
+      .update(`${this.config.hostId ?? ""} ${formatAddress(address)}`)
+      .digest();
+    return Buffer.of(Number(address.description === previous?.description), ...digest);
   }
 
   async #lookUpEndpoint(endpoint: string): Promise<void> {
@@ -71,6 +81,13 @@ export class AddressResolver {
     if (ips === null) this.#pendingLookups.set(endpoint, lookup);
     return ips ?? [];
   }
+}
+
+/** Returns IP:PORT, with IPv6 in brackets and as in RFC 5952. */
+export function formatAddress({ host, port }: { host: string; port: number }): string {
+  return net.isIPv6(host)
+    ? `[${new net.SocketAddress({ address: host, family: "ipv6" }).address}]:${port}`
+    : `${host}:${port}`;
 }
 
 async function lookUpSystemHost(host: string): Promise<string[]> {

@@ -1,16 +1,19 @@
 import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import { formatAddress, type GatewayAddress } from "./addresses.js";
 import type { CallOptions } from "./call.js";
 import { addJitter, readClock } from "./clock.js";
 import type { Config } from "./config.js";
 import { type Connection, PING_ID } from "./connection.js";
 import { CertificateRejectedError, Dialer } from "./dial.js";
 import { MeridianError } from "./errors.js";
-import { readProcessName } from "./process.js";
-import type { RequestFields, Response } from "./wire.js";
+import { readHostId, readProcessName } from "./process.js";
+import { Event, Operation, type RequestFields, type Response } from "./wire.js";
 
 const MIN_REDIAL_DELAY_MS = 20;
 const MAX_REDIAL_DELAY_MS = 500;
+/** Lets the waiters queue on the new connection before the old gateway reports them as disconnected. */
+const REDIRECT_CLOSE_DELAY_MS = 1000;
 /** Releases, cancellations and closes are exempt from this bound. */
 const MAX_UNFINISHED_CALLS = 1 << 17;
 
@@ -29,13 +32,17 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   readonly #dialer: Dialer;
   #connection: Connection | undefined;
   #lastId = PING_ID;
-  #hasConnected = false;
+  readonly #hostId: string;
+  #lastAddress: GatewayAddress | undefined;
+  /** Set during the pass that follows a redirect. */
+  #redirect: AbortController | undefined;
   #isDialing = false;
   #disconnectCause = "";
 
-  constructor(config: Config) {
+  constructor(private readonly config: Config) {
     super();
-    this.#dialer = new Dialer(config);
+    this.#hostId = readHostId(config.hostId);
+    this.#dialer = new Dialer({ ...config, hostId: this.#hostId });
   }
 
   get isConnected(): boolean {
@@ -52,6 +59,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
 
   close(): void {
     this.#lifetime.abort();
+    this.#redirect?.abort();
     this.#dropConnection();
   }
 
@@ -97,13 +105,18 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   #adoptConnection(connection: Connection): void {
     this.#dropConnection();
     this.#connection = connection;
-    this.#hasConnected = true;
-    this.processName = connection.isLocal ? readProcessName() : undefined;
+    const address = (this.#lastAddress = connection.address);
+    this.processName = "path" in address ? readProcessName() : undefined;
+    if ("host" in address) {
+      const host = { id: this.#hostId, dialedAddress: this.config.onlyListedEndpoints ? "" : formatAddress(address) };
+      connection.sendRequest({ id: PING_ID, operation: Operation.DESCRIBE_HOST, host });
+    }
     connection.on("response", (response) => {
       this.responseCount++;
       const transmission = this.#transmissions.get(response.id);
       transmission?.handler(response, transmission.sentAt);
-      if (response.id === 0n) this.emit("event", response);
+      if (response.event === Event.REDIRECT) void this.#followRedirect(response.gatewayAddress);
+      else if (response.id === 0n) this.emit("event", response);
     });
     connection.on("suspect", () => void this.#dialUntilConnected(this.#lifetime.signal));
     connection.on("close", (cause) => {
@@ -114,6 +127,24 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     });
     for (const call of this.calls) call.transmit();
     this.emit("connect");
+  }
+
+  /** Makes one pass while the current connection keeps working. After a failure, the gateway repeats its event. */
+  async #followRedirect(gatewayAddress: string): Promise<void> {
+    const previous = this.#connection;
+    if (this.#redirect || !previous) return;
+    const { signal } = (this.#redirect = new AbortController());
+    const endpoints = gatewayAddress ? [gatewayAddress] : undefined;
+    const next = await this.#dialer.dialAnyAddress(signal, previous.address, endpoints).catch(() => undefined);
+    this.#redirect = undefined;
+    if (!next || next.isDegraded || signal.aborted) {
+      next?.close();
+      return;
+    }
+    previous.removeAllListeners();
+    this.#connection = undefined;
+    setTimeout(() => previous.close(), REDIRECT_CLOSE_DELAY_MS);
+    this.#adoptConnection(next);
   }
 
   #needsConnection(signal: AbortSignal): boolean {
@@ -127,13 +158,13 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     const suspect = this.#connection?.on("recover", cancelPass);
     signal.addEventListener("abort", cancelPass);
     try {
-      const connection = await this.#dialer.dialAnyAddress(pass.signal);
+      const connection = await this.#dialer.dialAnyAddress(pass.signal, this.#lastAddress);
       if (this.#needsConnection(signal)) this.#adoptConnection(connection);
       else connection.close();
     } catch (error) {
       this.#disconnectCause = (error as Error).message;
       if (error instanceof CertificateRejectedError && !this.isConnected) {
-        if (!this.#hasConnected) throw this.createDisconnectedError();
+        if (!this.#lastAddress) throw this.createDisconnectedError();
         for (const call of [...this.calls]) call.cancel(this.createDisconnectedError());
       }
     } finally {
@@ -143,6 +174,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   }
 
   async #dialUntilConnected(signal: AbortSignal): Promise<void> {
+    this.#redirect?.abort();
     if (this.#isDialing) return;
     this.#isDialing = true;
     let delayMs = MIN_REDIAL_DELAY_MS;

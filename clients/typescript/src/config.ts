@@ -19,6 +19,10 @@ export interface Config {
   tls?: TlsFiles;
   /** Returns the IP addresses of a host name. Omitting it selects the system's resolver. */
   lookupHost?: (host: string) => Promise<string[]>;
+  /** Clients with one hostId prefer the same gateway. The default is MERIDIAN_HOST_ID, or identifies the machine. */
+  hostId?: string;
+  /** Prevents redirects to gateways that endpoints does not list. */
+  onlyListedEndpoints?: boolean;
 }
 
 /** Reads MERIDIAN_ENDPOINTS and, for TLS, all of MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE. */
@@ -28,6 +32,7 @@ export function readConfigFromEnvironment(): Config {
     MERIDIAN_CA_FILE: caFile,
     MERIDIAN_CERT_FILE: certFile,
     MERIDIAN_KEY_FILE: keyFile,
+    MERIDIAN_ONLY_LISTED_ENDPOINTS: onlyListed = "",
   } = process.env;
   const endpoints = list
     .split(",")
@@ -36,14 +41,18 @@ export function readConfigFromEnvironment(): Config {
   if (endpoints.length === 0) {
     throw new MeridianError("INVALID_ARGUMENT", "MERIDIAN_ENDPOINTS must list at least one gateway as host:port");
   }
-  if (caFile && certFile && keyFile) return { endpoints, tls: { caFile, certFile, keyFile } };
+  if (!/^(true|false|)$/i.test(onlyListed)) {
+    throw new MeridianError("INVALID_ARGUMENT", `MERIDIAN_ONLY_LISTED_ENDPOINTS (${onlyListed}) must be true or false`);
+  }
+  const onlyListedEndpoints = onlyListed.toLowerCase() === "true";
+  if (caFile && certFile && keyFile) return { endpoints, onlyListedEndpoints, tls: { caFile, certFile, keyFile } };
   if (caFile || certFile || keyFile) {
     throw new MeridianError(
       "INVALID_ARGUMENT",
       "MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE must be set together",
     );
   }
-  return { endpoints };
+  return { endpoints, onlyListedEndpoints };
 }
 
 /** A gateway's TCP address, or the path of a host agent's socket. */

@@ -30,29 +30,38 @@ export class Dialer {
   }
 
   /**
-   * Returns the first connection that answers a PING. It tries every address once. Until DIAL_TIMEOUT_MS has passed it
-   * then repeats the silent ones, with twice the timeout in each round, in case the network is slow.
+   * Returns the first connection that answers a PING, preferring one that is not degraded. It tries every address
+   * once. Until DIAL_TIMEOUT_MS has passed it then repeats the silent ones, with twice the timeout in each round.
    */
-  async dialAnyAddress(signal: AbortSignal): Promise<Connection> {
+  async dialAnyAddress(
+    signal: AbortSignal,
+    previous?: GatewayAddress,
+    endpoints?: readonly string[],
+  ): Promise<Connection> {
     const wrapSocket = await loadSocketWrapper(this.config.tls);
-    const { addresses, lookupFailures } = await this.#resolver.listAddresses();
+    const { addresses, lookupFailures } = await this.#resolver.listAddresses(previous, endpoints);
     const attempts = addresses.map((address) => ({ address, timeoutMs: INITIAL_SILENCE_TIMEOUT_MS }));
     const failures = new Map<GatewayAddress, string>();
     let rejectedCount = 0;
     const repeatUntil = readClock() + DIAL_TIMEOUT_MS;
+    let degraded: Connection | undefined;
     for (const { address, timeoutMs } of attempts) {
-      signal.throwIfAborted();
-      if (failures.has(address) && readClock() >= repeatUntil) break;
+      if (signal.aborted || (failures.has(address) && (degraded || readClock() >= repeatUntil))) break;
       try {
         const connection = await dialAddress(address, wrapSocket, timeoutMs, signal);
-        this.#resolver.lastConnected = address;
-        return connection;
+        if (!connection.isDegraded) {
+          degraded?.close();
+          return connection;
+        }
+        if (degraded) connection.close();
+        else degraded = connection;
       } catch (error) {
         failures.set(address, `${address.description}: ${(error as Error).message}`);
         if (AUTHENTICATION_FAILURE_CODE.test((error as NodeJS.ErrnoException).code ?? "")) rejectedCount++;
         if (error instanceof SilentAddressError) attempts.push({ address, timeoutMs: 2 * timeoutMs });
       }
     }
+    if (degraded && !degraded.isClosed) return degraded;
     const hint =
       this.config.tls || addresses.every((address) => "path" in address)
         ? ""
@@ -75,7 +84,7 @@ function dialAddress(
 ): Promise<Connection> {
   const isLocal = "path" in address;
   const socket = isLocal ? net.connect({ path: address.path }) : net.connect({ ...address, noDelay: true });
-  const connection = new Connection(isLocal ? socket : wrapSocket(socket, address.host), isLocal);
+  const connection = new Connection(isLocal ? socket : wrapSocket(socket, address.host), address);
   return new Promise((resolve, reject) => {
     function finishAttempt(error?: Error): void {
       clearTimeout(silenceTimer);

@@ -21,10 +21,12 @@ interface Command {
   text: string;
   token: string;
   durationMs: number;
+  keepOnExit: boolean;
 }
 
 type StartedTerm = Term & { finish(): void };
 
+console.log("{}");
 const lookupHost = () => Promise.resolve(process.env.CONFORMANCE_HOST_ADDRESSES?.split(",") ?? []);
 const client = await Client.connect({ ...readConfigFromEnvironment(), lookupHost }, { waitForAvailability: true });
 const controllers = new Map<number, AbortController>();
@@ -53,8 +55,8 @@ function storeGrant({ id }: Command, grant: Grant) {
 }
 
 const operations = {
-  createSession: ({ id, durationMs, text }: Command) =>
-    void objects.set(id, client.createSession({ ttlMs: durationMs, label: text })),
+  createSession: ({ id, durationMs, text, keepOnExit }: Command) =>
+    void objects.set(id, client.createSession({ ttlMs: durationMs, label: text, releaseOnExit: !keepOnExit })),
   closeSession: (command: Command) => getSession(command).close(),
   acquire: async (command: Command, signal: AbortSignal) =>
     storeGrant(command, await getSession(command).acquire(command.paths, { signal })),

@@ -1,0 +1,87 @@
+// Timeouts count ticks instead of elapsed time, so a pause of this process is not attributed to the gateway.
+const TICK_MS = 50;
+const PING_TICKS = 2;
+/** How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for BUSY_DURATION_MS. */
+const MIN_TIMEOUT_TICKS = 3;
+const MAX_TIMEOUT_TICKS = 40;
+const SUSPECT_TICKS = 80;
+const BUSY_DURATION_MS = 5000;
+const IDLE_PING_INTERVAL_MS = 2000;
+
+interface LivenessHandlers {
+  sendPing(): void;
+  handleSuspectChange(): void;
+  close(cause: Error): void;
+}
+
+/** Pings a connection, and marks it suspect while an answer is overdue. It ticks only while a response is due. */
+export class LivenessMonitor {
+  isSuspect = false;
+  /** Estimates the responses due. */
+  #unansweredCount = 0;
+  #silentTicks = 0;
+  #ticksSinceRequest = 0;
+  #timeoutTicks = MIN_TIMEOUT_TICKS;
+  #busyUntil = 0;
+  #isIdle = true;
+  #timer: NodeJS.Timeout | undefined;
+
+  constructor(private readonly handlers: LivenessHandlers) {
+    this.#startIdleTimer();
+  }
+
+  stop(): void {
+    clearTimeout(this.#timer);
+    this.#isIdle = false;
+  }
+
+  recordRequest(): void {
+    this.#unansweredCount++;
+    this.#ticksSinceRequest = 0;
+    if (!this.#isIdle) return;
+    this.stop();
+    this.#timer = setTimeout(() => this.#handleTick(), TICK_MS);
+  }
+
+  /** The answer to a PING covers the earlier requests, because some are never answered. */
+  recordResponse(isPong: boolean): void {
+    this.#unansweredCount = isPong ? 0 : Math.max(0, this.#unansweredCount - 1);
+  }
+
+  recordInput(): void {
+    const doubledDelayTicks = 2 * (this.#silentTicks - PING_TICKS + 1);
+    if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
+      this.#timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
+      this.#busyUntil = performance.now() + BUSY_DURATION_MS;
+    }
+    this.#silentTicks = this.#isIdle ? 0 : -1; // The current tick is not silent.
+    if (this.isSuspect) this.#setSuspect(false);
+  }
+
+  #setSuspect(isSuspect: boolean): void {
+    this.isSuspect = isSuspect;
+    this.handlers.handleSuspectChange();
+  }
+
+  #startIdleTimer(): void {
+    this.#isIdle = true;
+    this.#silentTicks = 0;
+    this.#timer = setTimeout(() => this.handlers.sendPing(), IDLE_PING_INTERVAL_MS);
+  }
+
+  #handleTick(): void {
+    if (this.#unansweredCount === 0) {
+      this.#startIdleTimer();
+      return;
+    }
+    this.#timer?.refresh();
+    const isPingDue = ++this.#silentTicks === PING_TICKS;
+    if (isPingDue && performance.now() >= this.#busyUntil) this.#timeoutTicks = MIN_TIMEOUT_TICKS;
+    if (isPingDue || ++this.#ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) this.handlers.sendPing();
+    const overdueTicks = this.#silentTicks - PING_TICKS - this.#timeoutTicks;
+    if (overdueTicks === 0) this.#setSuspect(true);
+    if (overdueTicks === SUSPECT_TICKS) {
+      this.handlers.close(new Error(`no response for ${this.#silentTicks * TICK_MS} ms`));
+    }
+  }
+}
