@@ -1,8 +1,5 @@
 TOOL := go tool -modfile=$(CURDIR)/tools/go.mod
-TYPESCRIPT := clients/typescript
-NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
 # A check whose program is missing is skipped, except with CI=true.
-CHECK_TYPESCRIPT := $(or $(filter true,$(CI)),$(shell command -v npm))
 CHECK_SPEC := $(or $(filter true,$(CI)),$(shell command -v spin))
 
 TEST_FLAGS := -timeout 60m
@@ -17,12 +14,14 @@ RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensu
 
 .NOTPARALLEL:
 .PHONY: build lint generate release bench-build bench-compare bench-scenarios check-faults simulate mutation
-.PHONY: test test-unit test-spec test-cluster test-race typescript-build typescript-lint typescript-test
+.PHONY: test test-unit test-spec test-cluster test-race
 
 build:
 	go build -o bin/meridian ./cmd/meridian
 
-test: test-unit typescript-test test-spec test-cluster
+include clients/clients.mk
+
+test: test-unit clients-test test-spec test-cluster
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
@@ -41,12 +40,13 @@ test-cluster:
 test-race:
 	go test $(TEST_FLAGS) -race $(RACE_PACKAGES)
 
-lint: page-lint shell-lint typescript-lint
+lint: page-lint shell-lint clients-lint
 	go vet ./...
 	$(TOOL) golangci-lint run --allow-parallel-runners ./...
 	cd bench && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
 
 PAGE := internal/observability/webui
+CHECK_TYPESCRIPT := $(filter typescript,$(CLIENT_LANGUAGES))
 .PHONY: page-lint shell-lint
 page-lint: $(if $(CHECK_TYPESCRIPT),$(NODE_MODULES))
 ifneq ($(CHECK_TYPESCRIPT),)
@@ -60,9 +60,10 @@ ifneq ($(or $(filter true,$(CI)),$(shell command -v shellcheck)),)
 	shellcheck --severity warning .ci/run $(shell git ls-files '*.sh')
 endif
 
-generate: $(NODE_MODULES)
+generate: $(NODE_MODULES) $(VIRTUALENV)
 	$(TOOL) buf generate
 	$(TOOL) buf generate --template $(TYPESCRIPT)/buf.gen.yaml
+	$(PYTHON)/tools/generate.sh
 
 bench-build:
 	cd bench && go build -o ../bin/meridian-bench ./cmd/meridian-bench
@@ -77,8 +78,8 @@ bench-scenarios: build bench-build
 	bin/meridian-bench scenario $(SCENARIOS) $(BENCH_FLAGS)
 
 # FAULT_FLAGS takes the flags of `go run ./test/faults run`, such as --seed 7.
-check-faults: $(if $(CHECK_TYPESCRIPT),typescript-build)
-	go run ./test/faults run --wall-clock-jumps $(if $(CHECK_TYPESCRIPT),--typescript-driver $(TYPESCRIPT)/dist/tools/conformance-driver.js) $(FAULT_FLAGS)
+check-faults: $(CLIENT_LANGUAGES:=-build)
+	go run ./test/faults run --wall-clock-jumps $(foreach name,$(CLIENT_LANGUAGES),--driver $(name)=clients/$(name)/tools/conformance-driver) $(FAULT_FLAGS)
 
 # SIMULATE_FLAGS takes the flags of `go run ./test/simulation/cmd/simulate`, such as -count 100000.
 simulate:
@@ -91,17 +92,3 @@ mutation:
 # VERSION and PLATFORMS override the defaults of the script.
 release:
 	scripts/release.sh dist
-
-$(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
-	cd $(TYPESCRIPT) && npm ci --no-audit --no-fund
-
-typescript-build: $(NODE_MODULES)
-	cd $(TYPESCRIPT) && npm run --silent build
-
-ifneq ($(CHECK_TYPESCRIPT),)
-typescript-lint typescript-test: typescript-%: $(NODE_MODULES)
-	cd $(TYPESCRIPT) && npm run --silent $*
-else
-typescript-lint typescript-test:
-	@echo "Skipping $@ and the TypeScript conformance scenarios: they need Node.js 20 and npm."
-endif

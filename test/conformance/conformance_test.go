@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/test/conformance/typescripttest"
+	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
 const region = "us-east"
@@ -24,6 +24,7 @@ var scenarios = map[string]func(*fixture){
 	"Election":                      checkElection,
 	"CloseFreesLocks":               checkCloseFreesLocks,
 	"RevokedGatewayIsRejected":      checkRevokedGatewayIsRejected,
+	"AgentReleasesOnExit":           checkAgentReleasesOnExit,
 	"InvalidInput":                  checkInvalidInput,
 	"ForcedReleaseEndsGrant":        checkForcedReleaseEndsGrant,
 	"DeadlineCountsFromSendTime":    checkDeadlineCountsFromSendTime,
@@ -61,37 +62,34 @@ var scenarios = map[string]func(*fixture){
 	"RepeatedExpiryIsReported":      checkRepeatedExpiryIsReported,
 }
 
-func TestGoClient(t *testing.T) {
-	t.Parallel()
-	driver := filepath.Join(t.TempDir(), "godriver")
-	runBuild(t, "go", "build", "-o", driver, "./godriver")
-	runScenarios(t, driver)
-}
-
-func TestTypeScriptClient(t *testing.T) {
-	t.Parallel()
-	runScenarios(t, "node", typescripttest.BuildDriver(t))
-}
-
-func runBuild(t *testing.T, program string, arguments ...string) {
-	output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
-
-func runScenarios(t *testing.T, driverArguments ...string) {
+func TestClients(t *testing.T) {
 	binary, err := devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
+	// The builds come first, because they would take the CPU time of timed scenarios.
+	driverPaths := map[string]string{"go": filepath.Join(t.TempDir(), "godriver")}
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", driverPaths["go"], "./godriver").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, language := range drivertest.ListLanguages(t) {
+		driverPaths[language] = drivertest.BuildDriver(t, language)
+	}
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: binary, DataDirectory: t.TempDir(), Regions: []string{region}})
 	require.NoError(t, err)
 	defer cluster.Stop()
 
-	// The scenarios mostly wait for timeouts, so they are not limited to GOMAXPROCS
+	// The subtests mostly wait for timeouts, so they are not limited to GOMAXPROCS
 	// as they would be by t.Parallel.
 	var group sync.WaitGroup
-	for name, runScenario := range scenarios {
-		group.Go(func() {
-			t.Run(name, func(t *testing.T) { runScenario(newFixture(t, cluster, driverArguments)) })
-		})
+	for language, driverPath := range driverPaths {
+		startSubtest := func(name string, run func(*testing.T)) { group.Go(func() { t.Run(language+"/"+name, run) }) }
+		for name, runScenario := range scenarios {
+			startSubtest(name, func(t *testing.T) { runScenario(newFixture(t, cluster, binary, []string{driverPath})) })
+		}
+		for name, file := range readVectorFiles(t) {
+			startSubtest("Vectors/"+name, func(t *testing.T) { runVectors(t, driverPath, file) })
+		}
+		for name, arguments := range fenceDrivers[language] {
+			startSubtest("Fence/"+name, func(t *testing.T) { runFenceScenario(t, arguments...) })
+		}
 	}
 	group.Wait()
 	require.NoError(t, cluster.CheckProcesses())

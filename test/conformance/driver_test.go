@@ -2,8 +2,10 @@ package conformance_test
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -20,7 +22,8 @@ const stepTimeout = 45 * time.Second
 type driver struct {
 	t       *testing.T
 	process *os.Process
-	encoder *json.Encoder
+	child   *exec.Cmd
+	input   io.WriteCloser
 	lastID  int
 	calls   sync.Map
 	exited  chan struct{}
@@ -35,24 +38,46 @@ type call struct {
 	done       chan struct{}
 }
 
-func startDriver(t *testing.T, arguments, environment []string) *driver {
-	child := exec.Command(arguments[0], arguments[1:]...)
-	child.Env, child.Stderr = append(os.Environ(), environment...), t.Output()
-	input, err := child.StdinPipe()
-	require.NoError(t, err)
-	output, err := child.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, child.Start())
+// startSlots keeps starting runtimes from taking the CPU time of the running scenarios.
+var startSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
-	d := &driver{t: t, process: child.Process, encoder: json.NewEncoder(input), exited: make(chan struct{})}
-	go d.readResults(json.NewDecoder(output))
+// startDriver returns a driver whose process starts with the first command, because
+// many scenarios replace their fixture's driver without using it.
+func startDriver(t *testing.T, arguments, environment []string) *driver {
+	d := &driver{t: t, child: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
+	d.child.Env, d.child.Stderr = append(os.Environ(), environment...), t.Output()
 	t.Cleanup(func() {
-		input.Close()
+		if d.process == nil {
+			return
+		}
+		d.input.Close()
 		defer time.AfterFunc(stepTimeout, func() { _ = d.process.Kill() }).Stop()
 		<-d.exited
-		require.NoError(t, child.Wait(), "the driver must exit with 0 once its client is closed")
+		require.NoError(t, d.child.Wait(), "the driver must exit with 0 once its client is closed")
 	})
 	return d
+}
+
+func (d *driver) startProcess() {
+	startSlots <- struct{}{}
+	defer func() { <-startSlots }()
+	output, err := d.child.StdoutPipe()
+	require.NoError(d.t, err)
+	d.input, err = d.child.StdinPipe()
+	require.NoError(d.t, err)
+	require.NoError(d.t, d.child.Start())
+	decoder := json.NewDecoder(output)
+	require.NoError(d.t, decoder.Decode(&command.Result{}), "the driver must report its start")
+	d.process = d.child.Process
+	go d.readResults(decoder)
+}
+
+func (d *driver) killProcess() {
+	if d.process != nil {
+		_ = d.process.Kill() // It fails only if the driver has exited.
+		<-d.exited
+		_, d.process = d.child.Wait(), nil
+	}
 }
 
 func (d *driver) readResults(decoder *json.Decoder) {
@@ -71,11 +96,14 @@ func (d *driver) readResults(decoder *json.Decoder) {
 }
 
 func (d *driver) sendCommand(input command.Command) *call {
+	if d.lastID == 0 {
+		d.startProcess()
+	}
 	d.lastID++
 	input.ID = d.lastID
 	started := &call{driver: d, input: input, done: make(chan struct{})}
 	d.calls.Store(input.ID, started)
-	require.NoError(d.t, d.encoder.Encode(input))
+	require.NoError(d.t, json.NewEncoder(d.input).Encode(input))
 	return started
 }
 
@@ -101,16 +129,21 @@ func (c *call) callMethodWithText(operation command.Operation, text string, path
 }
 
 func (c *call) requireError(expected string) {
+	c.driver.t.Helper()
+	require.Equal(c.driver.t, expected, c.waitForResult().Error, "the error of %s", c.input.Operation)
+}
+
+func (c *call) waitForResult() command.Result {
 	t := c.driver.t
 	t.Helper()
 	select {
 	case <-c.done:
-		require.Equal(t, expected, c.result.Error, "the error of %s", c.input.Operation)
 	case <-c.driver.exited:
 		t.Fatalf("the driver exited during %s", c.input.Operation)
 	case <-time.After(stepTimeout):
 		t.Fatalf("%s has no result after %s", c.input.Operation, stepTimeout)
 	}
+	return c.result
 }
 
 func (c *call) requireSuccess() *call {

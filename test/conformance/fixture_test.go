@@ -27,14 +27,15 @@ type fixture struct {
 	*driver
 	proxies
 	cluster         *devcluster.Cluster
+	binary          string
 	driverArguments []string
 	observer        *client.Client
 	competitor      *client.Session
 	path, otherPath string
 }
 
-func newFixture(t *testing.T, cluster *devcluster.Cluster, driverArguments []string) *fixture {
-	f := &fixture{cluster: cluster, driverArguments: driverArguments, path: region + "/" + t.Name(), otherPath: region + "/" + t.Name() + "/ünïcode 🔒"}
+func newFixture(t *testing.T, cluster *devcluster.Cluster, binary string, driverArguments []string) *fixture {
+	f := &fixture{cluster: cluster, binary: binary, driverArguments: driverArguments, path: region + "/" + t.Name(), otherPath: region + "/" + t.Name() + "/ünïcode 🔒"}
 	settings, err := cluster.GetClientSettings(region)
 	require.NoError(t, err)
 	for index, endpoint := range settings.Endpoints {

@@ -41,5 +41,10 @@ func checkPrefixWatchResumes(f *fixture) {
 	poll.sendResponse(&meridianv1.Response{Stale: true})
 	require.True(f.t, update.requireSuccess().result.Stale)
 	require.Equal(f.t, "complete", readUntilCurrent(watch, command.ReadPrefix).Text)
-	f.sendQuery(command.WatchPrefix, region).requireSuccess().callMethod(command.ReadPrefix).requireError("INVALID_ARGUMENT")
+	// A client that starts a watch only at its first read reports the error there.
+	invalid := f.sendQuery(command.WatchPrefix, region)
+	if invalid.waitForResult().Error == "" {
+		invalid = invalid.callMethod(command.ReadPrefix)
+	}
+	invalid.requireError("INVALID_ARGUMENT")
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/test/conformance/typescripttest"
+	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
 const (
@@ -391,7 +391,7 @@ await client.createSession({ ttlMs: +ttlMs }).acquire(path, { waitForAvailabilit
 
 // Node.js has no pidfd, so it names its process by PID namespace and PID.
 func testAgentTypeScriptClient(t *testing.T, c *testCluster) {
-	module, err := filepath.Abs(filepath.Join(typescripttest.BuildDriver(t), "../../src/index.js"))
+	module, err := filepath.Abs(filepath.Join(drivertest.BuildDriver(t, "typescript"), "../../dist/src/index.js"))
 	require.NoError(t, err)
 	for _, restartsAgent := range []bool{false, true} {
 		a := c.startAgent()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/test/conformance/typescripttest"
+	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
 // TestMain lets the workload start the test binary as its holder process.
@@ -22,10 +22,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a five-region cluster for about a minute")
 	}
-	var driverPath string
-	t.Run("build the TypeScript client", func(t *testing.T) { driverPath = typescripttest.BuildDriver(t) })
-	command := newRootCommand()
 	// Reboots in both tiers can stop a namespace for 80 s.
-	command.SetArgs([]string{"run", "--seed=1", "--duration=35s", "--workers=2", "--groups=2", "--reboots=false", "--typescript-driver=" + driverPath})
+	arguments := []string{"run", "--seed=1", "--duration=35s", "--workers=2", "--groups=2", "--reboots=false"}
+	for _, language := range drivertest.ListLanguages(t) {
+		arguments = append(arguments, "--driver="+language+"="+drivertest.BuildDriver(t, language))
+	}
+	command := newRootCommand()
+	command.SetArgs(arguments)
 	require.NoError(t, command.ExecuteContext(t.Context()))
 }

@@ -67,7 +67,7 @@ func bindWorkloadFlags(command *cobra.Command) *workload.Config {
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")
 	flags.IntVar(&config.WorkerCount, "workers", 3, "sessions for each pair of region and namespace")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "time after the load within which every namespace must serve")
-	flags.StringVar(&config.TypeScriptDriver, "typescript-driver", "", "path of the compiled conformance-driver.js; adds TypeScript callers")
+	flags.StringToStringVar(&config.Drivers, "driver", nil, "LANGUAGE=PATH of a client's tools/conformance-driver; adds callers in that language")
 	return config
 }
 

@@ -1,8 +1,9 @@
 // Package command defines the messages between the conformance scenarios and a
 // driver, a process that wraps one language's client.
 //
-// A driver connects with the MERIDIAN_ environment variables, and waits for
-// availability. It reads one JSON Command per line, executes the commands
+// A driver prints "{}" once its runtime has started. It then connects with the
+// MERIDIAN_ environment variables, and waits for availability.
+// It reads one JSON Command per line, executes the commands
 // concurrently, and prints one Result per line. At the end of its input it closes
 // the client and exits with 0.
 package command
@@ -16,7 +17,7 @@ type Operation string
 
 // Each comment lists the fields of the Command, then those of the Result.
 const (
-	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label)
+	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label), KeepOnExit
 	CloseSession  Operation = "closeSession"  // Target (session)
 	Acquire       Operation = "acquire"       // Target (session), Paths; Token
 	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths; Token
@@ -34,6 +35,16 @@ const (
 	ReadPrefix    Operation = "readPrefix"    // Target (prefix watch); Text ("restart", each "NAME=TOKEN" and "complete", as they apply, with commas)
 )
 
+// These operate an elector. A term also takes GetRemaining, and WaitForEnd, which
+// returns once its work is asked to stop. That work runs until FinishTerm.
+const (
+	StartElector Operation = "startElector" // Paths (the set, then its elections), Text (label), DurationMs (TTL and shutdown timeout)
+	SetElections Operation = "setElections" // Target (elector), Paths (elections)
+	CloseElector Operation = "closeElector" // Target (elector)
+	ReadTerm     Operation = "readTerm"     // Target (elector); Token, Text (election) of the next term that starts
+	FinishTerm   Operation = "finishTerm"   // Target (term)
+)
+
 // Command is one call.
 type Command struct {
 	ID        int       `json:"id"`
@@ -44,6 +55,7 @@ type Command struct {
 	Text       string   `json:"text"`
 	Token      int64    `json:"token,string"`
 	DurationMs int64    `json:"durationMs"`
+	KeepOnExit bool     `json:"keepOnExit"`
 }
 
 // Result is the outcome of the command with the same ID.

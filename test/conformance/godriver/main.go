@@ -26,6 +26,9 @@ var errorNames = map[error]string{
 	client.ErrNotFound:           "NOT_FOUND",
 	client.ErrPermissionDenied:   "PERMISSION_DENIED",
 	client.ErrFailedPrecondition: "FAILED_PRECONDITION",
+	client.ErrResourceExhausted:  "RESOURCE_EXHAUSTED",
+	client.ErrHandover:           "HANDOVER",
+	client.ErrShutdownTimeout:    "SHUTDOWN_TIMEOUT",
 	client.ErrClosed:             "CLOSED",
 	context.Canceled:             "CANCELED",
 }
@@ -52,6 +55,7 @@ func serveCommands() error {
 	config.LookupHost = func(context.Context, string) ([]string, error) {
 		return strings.Split(os.Getenv(command.HostAddressesVariable), ","), nil
 	}
+	fmt.Println("{}")
 	var d driver
 	if d.client, err = client.Connect(context.Background(), config, client.WithWaitForAvailability()); err != nil {
 		return err
@@ -95,7 +99,7 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	var output any
 	switch input.Operation {
 	case command.CreateSession:
-		output, err = d.client.NewSession(client.WithTTL(time.Duration(input.DurationMs)*time.Millisecond), client.WithLabel(input.Text))
+		output, err = d.createSession(input)
 	case command.CloseSession:
 		return session.Close(ctx)
 	case command.Acquire:
@@ -117,10 +121,10 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	case command.Proclaim:
 		return leadership.Proclaim(ctx, []byte(input.Text))
 	case command.GetRemaining:
-		output = grant.Remaining()
+		output = target.(lease).Remaining()
 	case command.WaitForEnd:
-		<-grant.Context().Done()
-		return context.Cause(grant.Context())
+		<-target.(lease).Context().Done()
+		return context.Cause(target.(lease).Context())
 	case command.Get:
 		output, err = d.client.Get(ctx, input.Paths[0])
 	case command.ValidateToken:
@@ -134,7 +138,7 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	case command.ReadPrefix:
 		output, err, _ = target.(func() (*client.PrefixUpdate, error, bool))()
 	default:
-		return fmt.Errorf("unknown operation %q", input.Operation)
+		output, err = d.executeElectorCommand(ctx, input, target)
 	}
 	if err != nil {
 		return err
@@ -143,6 +147,8 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	switch output := output.(type) {
 	case *client.Grant:
 		result.Token = output.Token()
+	case *term:
+		result.Token, result.Text = output.Token(), output.election
 	case *client.LockState:
 		result.Token, result.Text, result.Label = output.Token, string(output.Value), output.Label
 		result.Stale = output.Stale
@@ -152,6 +158,14 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 		result.DurationMs = output.Milliseconds()
 	}
 	return nil
+}
+
+func (d *driver) createSession(input command.Command) (*client.Session, error) {
+	options := []client.SessionOption{client.WithTTL(time.Duration(input.DurationMs) * time.Millisecond), client.WithLabel(input.Text)}
+	if input.KeepOnExit {
+		options = append(options, client.WithoutReleaseOnExit())
+	}
+	return d.client.NewSession(options...)
 }
 
 func formatPrefixUpdate(update *client.PrefixUpdate) string {

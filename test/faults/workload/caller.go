@@ -18,12 +18,11 @@ import (
 // maxCallerThinkTime limits the rate at which CLI callers start processes.
 const maxCallerThinkTime = 200 * time.Millisecond
 
-// The kinds of caller, other than the Go client.
+// The kinds of caller, other than the Go client and the keys of Config.Drivers.
 const (
-	httpKind       = "http"
-	grpcKind       = "grpc"
-	typeScriptKind = "typescript"
-	cliKind        = "cli"
+	httpKind = "http"
+	grpcKind = "grpc"
+	cliKind  = "cli"
 )
 
 // caller reaches one namespace through an interface other than the Go client. It
@@ -44,8 +43,8 @@ func (c Config) listCallerConstructors() map[string]func(*callerWorker) (caller,
 	if len(c.HTTPAddresses) > 0 {
 		constructors[httpKind], constructors[grpcKind] = newRPCCaller, newRPCCaller
 	}
-	if c.TypeScriptDriver != "" {
-		constructors[typeScriptKind] = newTypeScriptCaller
+	for language := range c.Drivers {
+		constructors[language] = newDriverCaller
 	}
 	if c.Binary != "" {
 		constructors[cliKind] = newCLICaller

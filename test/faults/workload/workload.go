@@ -33,9 +33,8 @@ type Config struct {
 	// HTTPAddresses maps each region to its gateways' HTTP ports, as HOST:PORT. If
 	// it is empty, there are no HTTP/JSON and gRPC callers.
 	HTTPAddresses map[string][]string
-	// TypeScriptDriver is the path of the compiled conformance-driver.ts, or empty
-	// for no TypeScript callers.
-	TypeScriptDriver string
+	// Drivers maps the language of each further client to its conformance driver's executable.
+	Drivers map[string]string
 	// Binary is the meridian executable, or empty for no CLI callers.
 	Binary string
 	// An empty CAFile selects plaintext.

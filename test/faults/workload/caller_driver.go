@@ -14,10 +14,10 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
-var errDriverExited = errors.New("the TypeScript driver has exited")
+var errDriverExited = errors.New("the conformance driver has exited")
 
-// typeScriptCaller operates the TypeScript client through its conformance driver.
-type typeScriptCaller struct {
+// driverCaller operates the client of another language through its conformance driver.
+type driverCaller struct {
 	worker *callerWorker
 	// sessionID is the session of every waiting acquisition.
 	sessionID int
@@ -29,14 +29,14 @@ type typeScriptCaller struct {
 	lastID int
 }
 
-func newTypeScriptCaller(worker *callerWorker) (caller, error) {
-	process := exec.Command("node", worker.config.TypeScriptDriver)
+func newDriverCaller(worker *callerWorker) (caller, error) {
+	process := exec.Command(worker.config.Drivers[worker.callerKind])
 	process.Env, process.Stderr = worker.formatEnvironment(), os.Stderr
 	input, output, err := startWithPipes(process)
 	if err != nil {
 		return nil, err
 	}
-	c := &typeScriptCaller{worker: worker, input: input, exited: make(chan struct{})}
+	c := &driverCaller{worker: worker, input: input, exited: make(chan struct{})}
 	go func() {
 		defer close(c.exited)
 		c.readResults(json.NewDecoder(output))
@@ -46,7 +46,7 @@ func newTypeScriptCaller(worker *callerWorker) (caller, error) {
 	return c, err
 }
 
-func (c *typeScriptCaller) readResults(decoder *json.Decoder) {
+func (c *driverCaller) readResults(decoder *json.Decoder) {
 	for result := (command.Result{}); decoder.Decode(&result) == nil; result = (command.Result{}) {
 		if results, isAwaited := c.results.LoadAndDelete(result.ID); isAwaited {
 			results.(chan command.Result) <- result
@@ -54,14 +54,14 @@ func (c *typeScriptCaller) readResults(decoder *json.Decoder) {
 	}
 }
 
-func (*typeScriptCaller) mayRestart() bool { return true }
+func (*driverCaller) mayRestart() bool { return true }
 
-func (c *typeScriptCaller) close() {
+func (c *driverCaller) close() {
 	c.input.Close()
 	<-c.exited
 }
 
-func (c *typeScriptCaller) sendCommand(input command.Command) (id int, results chan command.Result) {
+func (c *driverCaller) sendCommand(input command.Command) (id int, results chan command.Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastID++
@@ -73,7 +73,7 @@ func (c *typeScriptCaller) sendCommand(input command.Command) (id int, results c
 
 // executeCommand aborts the command when ctx ends. It still awaits the result of
 // an acquisition, which may be a grant.
-func (c *typeScriptCaller) executeCommand(ctx context.Context, input command.Command) (result command.Result, err error) {
+func (c *driverCaller) executeCommand(ctx context.Context, input command.Command) (result command.Result, err error) {
 	id, results := c.sendCommand(input)
 	defer context.AfterFunc(ctx, func() { c.sendCommand(command.Command{Operation: command.Cancel, Target: id}) })()
 	var timeout <-chan struct{}
@@ -96,17 +96,17 @@ func (c *typeScriptCaller) executeCommand(ctx context.Context, input command.Com
 	return result, errors.New(result.Error)
 }
 
-func (c *typeScriptCaller) createSession(label string) (id int, err error) {
+func (c *driverCaller) createSession(label string) (id int, err error) {
 	result, err := c.executeCommand(context.Background(), command.Command{Operation: command.CreateSession, DurationMs: c.worker.ttl.Milliseconds(), Text: label})
 	return result.ID, err
 }
 
-func (c *typeScriptCaller) getLock(ctx context.Context, path string) (*client.LockState, error) {
+func (c *driverCaller) getLock(ctx context.Context, path string) (*client.LockState, error) {
 	result, err := c.executeCommand(ctx, command.Command{Operation: command.Get, Paths: []string{path}})
 	return &client.LockState{Name: c.worker.trimNamespace(path), Held: result.Token != 0, Token: result.Token, Value: []byte(result.Text), Label: result.Label}, err
 }
 
-func (c *typeScriptCaller) acquireLock(ctx context.Context, path, value string, wait bool) (_ grant, err error) {
+func (c *driverCaller) acquireLock(ctx context.Context, path, value string, wait bool) (_ grant, err error) {
 	input := command.Command{Operation: command.Campaign, Target: c.sessionID, Paths: []string{path}, Text: value}
 	if !wait { // tryAcquire takes no value, so a new session has it as its label.
 		input.Operation = command.TryAcquire
@@ -115,23 +115,23 @@ func (c *typeScriptCaller) acquireLock(ctx context.Context, path, value string, 
 		}
 	}
 	result, err := c.executeCommand(ctx, input)
-	return typeScriptGrant{c, result}, err
+	return driverGrant{c, result}, err
 }
 
-type typeScriptGrant struct {
-	caller      *typeScriptCaller
+type driverGrant struct {
+	caller      *driverCaller
 	acquisition command.Result
 }
 
-func (g typeScriptGrant) Token() int64 { return g.acquisition.Token }
+func (g driverGrant) Token() int64 { return g.acquisition.Token }
 
 // Remaining subtracts the millisecond by which the driver rounds up.
-func (g typeScriptGrant) Remaining() time.Duration {
+func (g driverGrant) Remaining() time.Duration {
 	result, _ := g.caller.executeCommand(context.Background(), command.Command{Operation: command.GetRemaining, Target: g.acquisition.ID}) // An error leaves 0.
 	return time.Duration(max(result.DurationMs-1, 0)) * time.Millisecond
 }
 
-func (g typeScriptGrant) Release(ctx context.Context) error {
+func (g driverGrant) Release(ctx context.Context) error {
 	_, err := g.caller.executeCommand(ctx, command.Command{Operation: command.Release, Target: g.acquisition.ID})
 	return err
 }

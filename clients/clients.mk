@@ -1,0 +1,62 @@
+# The targets for the clients in other languages. Paths are relative to the repository's root.
+
+TYPESCRIPT := clients/typescript
+NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
+PYTHON := clients/python
+VIRTUALENV := $(PYTHON)/.venv/installed
+JAVA := clients/java
+JAVA_BUILD := $(JAVA)/target/built
+# Without the optimizing compiler, these short runs take half of the CPU time.
+MAVEN := MAVEN_OPTS="-XX:TieredStopAtLevel=1 $$MAVEN_OPTS" mvn --quiet --batch-mode --file $(JAVA)
+
+# A language whose tools are missing is skipped, except with CI=true.
+ALL_CLIENT_LANGUAGES := java python typescript
+CLIENT_LANGUAGES := $(if $(filter true,$(CI)),$(ALL_CLIENT_LANGUAGES),$(shell \
+	command -v mvn >/dev/null && echo java; \
+	python3 -c 'import ensurepip, sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null && echo python; \
+	command -v npm >/dev/null && echo typescript))
+SKIPPED_LANGUAGES := $(filter-out $(CLIENT_LANGUAGES),$(ALL_CLIENT_LANGUAGES))
+
+.PHONY: list-client-languages clients-lint clients-test
+.PHONY: $(foreach step,build lint test,$(ALL_CLIENT_LANGUAGES:=-$(step)))
+
+list-client-languages:
+	@echo $(CLIENT_LANGUAGES)
+
+clients-lint: $(CLIENT_LANGUAGES:=-lint)
+clients-test: $(CLIENT_LANGUAGES:=-test)
+clients-lint clients-test:
+	@$(if $(SKIPPED_LANGUAGES),echo "Skipping the clients for $(SKIPPED_LANGUAGES): docs/install.md lists their tools.",:)
+
+$(ALL_CLIENT_LANGUAGES:=-test): build
+$(ALL_CLIENT_LANGUAGES:=-test): export MERIDIAN_BINARY := $(CURDIR)/bin/meridian
+
+$(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
+	cd $(TYPESCRIPT) && npm ci --no-audit --no-fund
+
+typescript-build typescript-lint typescript-test: typescript-%: $(NODE_MODULES)
+	cd $(TYPESCRIPT) && npm run --silent $*
+
+$(VIRTUALENV): $(PYTHON)/requirements-dev.txt $(PYTHON)/pyproject.toml
+	cd $(PYTHON) && python3 -m venv .venv && .venv/bin/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
+	touch $@
+
+python-build: $(VIRTUALENV)
+
+python-lint: $(VIRTUALENV)
+	cd $(PYTHON) && .venv/bin/ruff check && .venv/bin/ruff format --check && .venv/bin/mypy
+
+python-test: $(VIRTUALENV)
+	cd $(PYTHON) && .venv/bin/pytest --quiet
+
+$(JAVA_BUILD): $(JAVA)/pom.xml $(wildcard api/meridian/v1/*.proto fence/pgfence/sql/*) $(shell find $(JAVA)/src)
+	$(MAVEN) -DskipTests package jar:test-jar dependency:copy-dependencies
+	touch $@
+
+java-build: $(JAVA_BUILD)
+
+java-lint:
+	$(MAVEN) checkstyle:check
+
+java-test:
+	$(MAVEN) test

@@ -1,0 +1,52 @@
+package conformance_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+// The agent restarts between the two acquisitions, so the client must bind the first session again.
+func checkAgentReleasesOnExit(f *fixture) {
+	const ttl = 15 * time.Second
+	if runtime.GOOS != "linux" {
+		f.t.Skip("release on exit needs Linux")
+	}
+	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a socket.
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { os.RemoveAll(directory) })
+	socketPath, keptPath := filepath.Join(directory, "socket"), f.path+"/kept"
+	stopAgent := f.startAgent(socketPath)
+	f.driver = startDriver(f.t, f.driverArguments, []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath})
+	f.createSession(ttl, "").callMethod(command.Acquire, f.path).requireSuccess()
+	stopAgent()
+	f.startAgent(socketPath)
+	f.createSession(ttl, "").callMethod(command.Acquire, f.otherPath).requireSuccess()
+	// Its TTL is shorter, so it is still held below only if the others were released before their expiry.
+	kept := f.sendCommand(command.Command{Operation: command.CreateSession, DurationMs: longTTL.Milliseconds(), KeepOnExit: true})
+	kept.requireSuccess().callMethod(command.Acquire, keptPath).requireSuccess()
+
+	f.killProcess()
+	_, err = f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath})
+	require.NoError(f.t, err)
+	state, err := f.observer.Get(f.t.Context(), keptPath)
+	require.NoError(f.t, err)
+	require.True(f.t, state.Held)
+}
+
+func (f *fixture) startAgent(socketPath string) (stop func()) {
+	settings, err := f.cluster.GetClientSettings(region)
+	require.NoError(f.t, err)
+	agent := exec.Command(f.binary, "agent", "--socket", socketPath)
+	agent.Env = append(os.Environ(), settings.FormatEnvironment()...)
+	require.NoError(f.t, agent.Start())
+	stop = func() { _, _ = agent.Process.Kill(), agent.Wait() }
+	f.t.Cleanup(stop)
+	return stop
+}

@@ -1,0 +1,185 @@
+package conformance_test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/fence"
+	"github.com/cinderholt/meridian/fence/pgfence"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
+	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
+)
+
+// transactionAborted is the SQLSTATE of a statement in a transaction that has failed.
+const transactionAborted = "25P02"
+
+// fenceDrivers has the command lines of each language's fence drivers.
+var fenceDrivers = map[string]map[string][]string{
+	"java": {"jdbc": {"java", "-cp", "../../clients/java/target/*:../../clients/java/target/dependency/*", "io.github.cinderholt.meridian.tools.FenceDriver"}},
+	"python": {
+		"blocking": {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "blocking"},
+		"asyncio":  {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "asyncio"},
+	},
+}
+
+// fenceDriver is a process with one connection to PostgreSQL, without autocommit. It
+// executes each input line: "create", "check LOCK TOKEN", "advance LOCK TOKEN",
+// "autocommit", or SQL. It answers with OK, the client's error code, or an SQLSTATE.
+type fenceDriver struct {
+	t      *testing.T
+	input  io.Writer
+	output *bufio.Scanner
+	// database is the connection of the Go fence.
+	database *pgx.Conn
+}
+
+// runFenceScenario starts arguments, with the database's port on 127.0.0.1 appended.
+func runFenceScenario(t *testing.T, arguments ...string) {
+	d := startFenceDriver(t, arguments)
+	d.requireResult("check l 1", "FAILED_PRECONDITION")
+	d.executeLines("ROLLBACK", "create", "create", "CREATE TABLE ledger (token bigint)", "COMMIT")
+	d.checkMarksAreShared()
+	d.checkTransactionsAreSerialized()
+	d.checkUnsafeUseIsRejected()
+	d.checkCanceledReplicationIsReported()
+	d.executeLines("autocommit")
+	d.requireResult("check l 1", "INVALID_ARGUMENT")
+}
+
+func (d *fenceDriver) checkMarksAreShared() {
+	const lock, token = "orders/it's-%s-?-$1-🔒", 1<<62 + 1
+	check := fmt.Sprintf("check %s %d", lock, token)
+	d.executeLines(check, "INSERT INTO ledger VALUES (1)", "COMMIT", check, "COMMIT")
+	require.ErrorIs(d.t, pgfence.Advance(d.t.Context(), d.database, lock, token-1), fence.ErrStaleToken)
+	require.NoError(d.t, pgfence.Advance(d.t.Context(), d.database, lock, token+1))
+
+	// This caller ignores the error.
+	d.requireResult(check, "STALE_TOKEN")
+	d.requireResult("INSERT INTO ledger VALUES (2)", transactionAborted)
+	d.executeLines("ROLLBACK")
+	d.requireResult(fmt.Sprintf("advance %s %d", lock, token), "STALE_TOKEN")
+	d.executeLines(fmt.Sprintf("advance %s %d", lock, token+2))
+	require.ErrorIs(d.t, pgfence.Advance(d.t.Context(), d.database, lock, token+1), fence.ErrStaleToken)
+	require.Equal(d.t, 1, d.queryInteger("SELECT count(*) FROM ledger"))
+}
+
+func (d *fenceDriver) checkTransactionsAreSerialized() {
+	ctx := d.t.Context()
+	transaction, err := d.database.Begin(ctx)
+	require.NoError(d.t, err)
+	require.NoError(d.t, pgfence.Check(ctx, transaction, "contended", 2))
+	fmt.Fprintln(d.input, "check contended 1")
+	polltest.WaitUntil(d.t, stepTimeout, func() bool { return d.queryInteger("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0 })
+	require.NoError(d.t, transaction.Commit(ctx))
+	require.Equal(d.t, "STALE_TOKEN", d.readResult())
+	d.executeLines("ROLLBACK")
+}
+
+func (d *fenceDriver) checkUnsafeUseIsRejected() {
+	for statement, expected := range map[string]string{
+		"SAVEPOINT nested":                        "INVALID_ARGUMENT",
+		"ALTER TABLE meridian_fence SET UNLOGGED": "FAILED_PRECONDITION",
+		"CREATE SCHEMA other CREATE TABLE meridian_fence (LIKE public.meridian_fence)": "FAILED_PRECONDITION",
+	} {
+		d.executeLines(statement)
+		d.requireResult("check l 1", expected)
+		d.requireResult("SELECT 1", transactionAborted)
+		d.executeLines("ROLLBACK")
+	}
+	d.requireResult("check l 0", "INVALID_ARGUMENT")
+	d.requireResult("SELECT 1", transactionAborted)
+	d.executeLines("ROLLBACK")
+}
+
+func (d *fenceDriver) checkCanceledReplicationIsReported() {
+	d.executeLines("SET synchronous_commit = off", "SET client_min_messages = error", "COMMIT")
+	// The checkpointer applies the setting for all backends, before its next checkpoint.
+	for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = absent", "SELECT pg_reload_conf()"} {
+		_, err := d.database.Exec(d.t.Context(), statement)
+		require.NoError(d.t, err)
+	}
+	polltest.WaitUntil(d.t, stepTimeout, func() bool { return d.queryInteger("SELECT length(current_setting('synchronous_standby_names'))") > 0 })
+	_, err := d.database.Exec(d.t.Context(), "CHECKPOINT")
+	require.NoError(d.t, err)
+	fmt.Fprintln(d.input, "advance l 1")
+	polltest.WaitUntil(d.t, stepTimeout, func() bool {
+		return d.queryInteger("SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") > 0
+	})
+	require.Equal(d.t, "UNAVAILABLE", d.readResult())
+}
+
+func startFenceDriver(t *testing.T, arguments []string) *fenceDriver {
+	server, err := postgrestest.Start(t.Context())
+	if errors.Is(err, postgrestest.ErrNotInstalled) && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	database, err := pgx.Connect(t.Context(), server.URL)
+	require.NoError(t, err)
+
+	child := exec.CommandContext(t.Context(), arguments[0], append(arguments[1:], relayFromTCP(t, &database.Config().Config))...)
+	child.Stderr = t.Output()
+	input, err := child.StdinPipe()
+	require.NoError(t, err)
+	output, err := child.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() }) // The end of t has killed it.
+	return &fenceDriver{t: t, input: input, output: bufio.NewScanner(output), database: database}
+}
+
+// relayFromTCP returns a port that relays one connection to the server's Unix socket, which JDBC cannot open.
+func relayFromTCP(t *testing.T, server *pgconn.Config) (port string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	network, address := pgconn.NetworkAddress(server.Host, server.Port)
+	serverSocket, err := net.Dial(network, address)
+	require.NoError(t, err)
+	go func() {
+		defer serverSocket.Close()
+		if clientSocket, err := listener.Accept(); err == nil {
+			defer clientSocket.Close()
+			go func() { _, _ = io.Copy(serverSocket, clientSocket) }()
+			_, _ = io.Copy(clientSocket, serverSocket)
+		}
+	}()
+	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+}
+
+func (d *fenceDriver) readResult() string {
+	d.t.Helper()
+	require.True(d.t, d.output.Scan(), "the driver has exited")
+	return d.output.Text()
+}
+
+func (d *fenceDriver) requireResult(line, expected string) {
+	d.t.Helper()
+	fmt.Fprintln(d.input, line)
+	require.Equal(d.t, expected, d.readResult(), line)
+}
+
+func (d *fenceDriver) executeLines(lines ...string) {
+	d.t.Helper()
+	for _, line := range lines {
+		d.requireResult(line, "OK")
+	}
+}
+
+func (d *fenceDriver) queryInteger(query string) (result int) {
+	d.t.Helper()
+	require.NoError(d.t, d.database.QueryRow(d.t.Context(), query).Scan(&result))
+	return result
+}

@@ -1,0 +1,86 @@
+package conformance_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	scriptedGatewayCount = 3
+	vectorHostID         = "vector-host"
+)
+
+// scriptedGateways answer only PING. A test vector gives every other response.
+type scriptedGateways struct {
+	// addresses is in the order of host affinity for vectorHostID.
+	addresses []string
+	degraded  atomic.Pointer[[]int]
+	requests  chan scriptedRequest
+}
+
+type scriptedRequest struct {
+	*meridianv1.Request
+	gatewayIndex int
+	socket       net.Conn
+	closed       <-chan struct{}
+}
+
+func startScriptedGateways(t *testing.T) *scriptedGateways {
+	listeners := make([]net.Listener, scriptedGatewayCount)
+	for index := range listeners {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		listeners[index] = listener
+	}
+	slices.SortFunc(listeners, func(a, b net.Listener) int { return bytes.Compare(computeAffinity(a), computeAffinity(b)) })
+
+	g := &scriptedGateways{requests: make(chan scriptedRequest, 1<<12)}
+	g.degraded.Store(&[]int{})
+	for index, listener := range listeners {
+		g.addresses = append(g.addresses, listener.Addr().String())
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				go g.serveConnection(index, socket)
+			}
+		}()
+	}
+	return g
+}
+
+func computeAffinity(listener net.Listener) []byte {
+	digest := sha256.Sum256([]byte(vectorHostID + " " + listener.Addr().String()))
+	return digest[:]
+}
+
+func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
+	closed := make(chan struct{})
+	defer close(closed)
+	defer socket.Close()
+	if protocol.ReadPreface(socket, protocol.ClientMagic) != nil || protocol.WritePreface(socket, protocol.ClientMagic) != nil {
+		return
+	}
+	for frames := protocol.NewFrameReader(socket, protocol.MaxFrameSize); ; {
+		var frame meridianv1.RequestFrame
+		if payload, err := frames.ReadFrame(); err != nil || frame.UnmarshalVT(payload) != nil {
+			return
+		}
+		for _, request := range frame.Requests {
+			if request.Operation == meridianv1.Operation_OPERATION_PING {
+				pong := &meridianv1.Response{Id: request.Id, Message: region, GatewayDegraded: slices.Contains(*g.degraded.Load(), index)}
+				writeFrame(socket, protocol.AppendItem(nil, pong))
+			} else {
+				g.requests <- scriptedRequest{request, index, socket, closed}
+			}
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package install_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/test/conformance/drivertest"
+)
+
+// These tests install the commit HEAD, without the changes of the working tree.
+
+func TestPythonClientInstallsFromGit(t *testing.T) {
+	t.Parallel()
+	drivertest.RequireTools(t, "python")
+	s := &shell{t: t, directory: t.TempDir()}
+	s.runProgram("python3", "-m", "venv", ".")
+	s.runProgram("bin/pip", "install", "--quiet", "git+file://"+getRepositoryPath(t, ".")+"#subdirectory=clients/python")
+	s.requireGrant("bin/python", getRepositoryPath(t, "test/install/testdata/consumer.py"))
+}
+
+func TestJavaClientBuildsFromGit(t *testing.T) {
+	t.Parallel()
+	drivertest.RequireTools(t, "java")
+	s := &shell{t: t, directory: t.TempDir()}
+	s.runProgram("git", "clone", "--quiet", "--depth=1", "file://"+getRepositoryPath(t, "."), "checkout")
+	s.runProgram("mvn", "--quiet", "--batch-mode", "--file=checkout/clients/java", "-Dmaven.test.skip", "package",
+		"dependency:copy-dependencies", "-DincludeScope=runtime", "-DoutputDirectory="+s.directory)
+	s.runProgram("sh", "-c", "cp checkout/clients/java/target/*.jar . && rm -rf checkout")
+	s.requireGrant("java", "-cp", "*", getRepositoryPath(t, "test/install/testdata/Consumer.java"))
+}
+
+// requireGrant runs a program that prints the token of the lock in its last argument.
+func (s *shell) requireGrant(program string, arguments ...string) {
+	binary, err := devcluster.BuildBinary(s.t.Context(), s.t.TempDir())
+	require.NoError(s.t, err)
+	s.startCluster(binary)
+	require.Positive(s.t, s.readToken(program, append(arguments, lockPath)...))
+}
