@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// ClusterName is the name of every development cluster.
+	// ClusterName is the name of a development cluster. One that Options.EditConfig
+	// renames waits for earlier grants, like a production cluster.
 	ClusterName = "dev"
 	// FirstStartVariable tells `meridian init` that no earlier cluster exists, so that
 	// the new one need not wait for its grants. It is accepted only for ClusterName.
@@ -36,13 +37,17 @@ const (
 func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingMember func(*node) bool, initFlags ...string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	var options ProcessOptions
+	if c.config.Cluster == ClusterName {
+		options.Environment = []string{FirstStartVariable + "=1"}
+	}
 	for _, node := range nodes {
 		group.Go(func() error {
 			err := pki.IssueNodeCertificate(c.CertificateDirectory(), node.Name, []string{loopbackHost, "localhost"}, certificateValidity)
 			if err != nil || !node.hasDisk() || !isFoundingMember(node) {
 				return err
 			}
-			child, err := c.launchSubcommand(ctx, "init", node, ProcessOptions{Environment: []string{FirstStartVariable + "=1"}}, initFlags...)
+			child, err := c.launchSubcommand(ctx, "init", node, options, initFlags...)
 			if err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
 const (
@@ -66,19 +67,7 @@ func acquireNodeCapacity(t *testing.T, regionCount int) {
 	t.Cleanup(func() { nodeCapacity.Release(nodeCount) })
 }
 
-// createDataDirectory returns a directory that is deleted unless t fails.
-func createDataDirectory(t *testing.T) string {
-	dataDirectory, err := os.MkdirTemp("", "meridian-e2e") //nolint:usetesting // t.TempDir would delete the logs of a failure.
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log("the cluster's logs and disks are in", dataDirectory)
-		} else {
-			require.NoError(t, os.RemoveAll(dataDirectory))
-		}
-	})
-	return dataDirectory
-}
+var createDataDirectory = clustertest.CreateDataDirectory
 
 // waitUntil calls check until its assertions pass.
 func waitUntil(t *testing.T, check func(t *assert.CollectT)) {

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"flag"
 	"os"
+	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +18,8 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
+	const cpusPerCluster = 4
+	_ = flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/cpusPerCluster, 1))) // The command line still overrides this.
 	m.Run()
 }
 
@@ -22,6 +27,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a five-region cluster for about a minute")
 	}
+	t.Parallel()
 	// Reboots in both tiers can stop a namespace for 80 s.
 	arguments := []string{"run", "--seed=1", "--duration=35s", "--workers=2", "--groups=2", "--reboots=false"}
 	for _, language := range drivertest.ListLanguages(t) {

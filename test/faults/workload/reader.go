@@ -100,7 +100,7 @@ func (r *reader) forceRelease(ctx context.Context, path string, token int64) err
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	record := r.startRecord(history.ForceRelease, token, path)
-	_, err := r.connection.ForceRelease(ctx, path, token)
+	_, err := cmp.Or(r.config.Operator, r.connection).ForceRelease(ctx, path, token)
 	return r.finishRecord(record, err)
 }
 

@@ -39,7 +39,9 @@ type Config struct {
 	Binary string
 	// An empty CAFile selects plaintext.
 	CAFile, CertFile, KeyFile string
-	Namespaces                []string
+	// Operator, if set, forces the releases, so that CertFile needs no admin right.
+	Operator   *client.Client
+	Namespaces []string
 	// WorkerCount is the number of sessions for each region and namespace.
 	WorkerCount int
 	// MaxTTL must not exceed the cluster's delegation duration.
