@@ -9,9 +9,9 @@ import (
 
 const retryInterval = 50 * time.Millisecond
 
-// retryUntilSuccess is retry.RetryUntilSuccess with a timeout for all attempts.
+// retryUntilSuccess is retry.RunUntilSuccess with a timeout for all attempts.
 func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return retry.RetryUntilSuccess(ctx, retryInterval, func() error { return attempt(ctx) })
+	return retry.RunUntilSuccess(ctx, retryInterval, func() error { return attempt(ctx) })
 }

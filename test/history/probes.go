@@ -51,7 +51,7 @@ func StartClockProbes(address string, clock Clock, writeRecord func(*Record)) (s
 	}
 	firstCtx, cancelFirst := context.WithTimeout(context.Background(), firstProbeTimeout)
 	defer cancelFirst()
-	if err := retry.RetryUntilSuccess(firstCtx, clockProbeInterval, recordProbe); err != nil {
+	if err := retry.RunUntilSuccess(firstCtx, clockProbeInterval, recordProbe); err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("the reference clock at %s does not answer: %w", address, err)
 	}

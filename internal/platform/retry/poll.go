@@ -17,10 +17,10 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// RetryUntilSuccess calls attempt, with interval between the calls, until it
+// RunUntilSuccess calls attempt, with interval between the calls, until it
 // returns nil. If ctx ends first, it returns the error of the last attempt that
 // ran to completion, which says more than that of an interrupted one.
-func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
+func RunUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
 	err := attempt()
 	for err != nil && Sleep(ctx, interval) {
 		if next := attempt(); next == nil || ctx.Err() == nil {

@@ -10,9 +10,9 @@ import (
 
 const retryInterval = 100 * time.Millisecond
 
-// RetryUntilSuccess is retry.RetryUntilSuccess with the workload's retry interval.
+// RetryUntilSuccess is retry.RunUntilSuccess with the workload's retry interval.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
-	return retry.RetryUntilSuccess(ctx, retryInterval, attempt)
+	return retry.RunUntilSuccess(ctx, retryInterval, attempt)
 }
 
 // DrawDuration returns a uniformly distributed duration from low to high.
