@@ -25,3 +25,20 @@ until that has committed, so a replica of release 0.1.0 cannot rely on a mode th
 
 `mass-expiry-leader-kill` at a tenth of its scale then had a latest regrant of 383 ms. With two leaders killed in turn, a frozen
 holder's lock was regranted 1.3 s and 2.4 s late in two runs of real processes.
+
+## Reporting once
+
+The repetition was too expensive. When 400,000 sessions died at once, it wrote 95 MB of log instead of 6 MB, and raised a neighbor's p99 from 7 to about 100 ms.
+By reading, that latency came from rounding the repeats to the 250 ms scans, which put 100,000 sessions in one entry.
+
+| Option | Assessment |
+|---|---|
+| Repeat with exponential backoff | Still four reports per session, and a restarted replica waits for up to 4 s. Not built. |
+| Report only after half of the TTL | A round of renewals that is 2 s late would write nothing, but a leader's death could delay a regrant by 5 s. Not built. |
+| Put marks in snapshots, and log the leader's clock | No repetition at all, but a new stored field, and clock comparisons in a rule that safety depends on. Not built. |
+| **Repeat only after a follower has restarted, paused or lagged** | Chosen. Followers already poll the leader every second with their process ID. |
+
+Each part by itself, for a session with a TTL of 10 s: one report instead of ten, and 10 bytes instead of about 20 without the incarnation. An entry has at most
+4,096 sessions of a table. For 400,000 sessions that computes to 4 MB of reports, besides the expiries. A late round of renewals still logs each renewal once.
+
+The old code hid an off-by-one: a replica whose snapshot ended at the leader's last entry ignored the next report, and relied on the one after it.

@@ -42,6 +42,7 @@ type leadership struct {
 	pacer           flowcontrol.Pacer
 	reclaims        reclaimPacer
 	reads, renewals readQueue
+	followerPolls   followerPolls
 	links           map[string]*gatewayLink
 	demand          flowcontrol.DemandTracker
 
@@ -102,6 +103,9 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		for _, table := range r.state.Tables() {
 			table.ExpireWatchers(now)
 		}
+	}
+	if leader.followerPolls.takeRepeat(now) {
+		r.state.RepeatSilenceReports(now)
 	}
 	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
 	r.state.PushThrottledChanges(&r.context)

@@ -4,7 +4,7 @@ package main
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"REPORT_CURRENT", "regional/lockstate/marks.go", " || known.renewalIndex > report.AppliedIndex", ""},
-		{"REPORT_AFTER_SNAPSHOT", "regional/lockstate/marks.go", " || report.AppliedIndex < s.firstAppliedIndex", ""},
+		{"REPORT_AFTER_SNAPSHOT", "regional/lockstate/marks.go", " || report.AppliedIndex+1 < s.firstAppliedIndex", ""},
 		{"mark-version", "regional/lockstate/marks.go", "= now, s.version >= markVersion", "= now, true"},
 		{"mark-inherited-validity", "regional/lockstate/marks.go", "known.isExpiring || known.isInherited", "known.isExpiring"},
 	}...)

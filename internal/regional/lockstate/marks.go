@@ -6,7 +6,7 @@ package lockstate
 //
 //   - The start of a term marks every session. One that was unmarked counts as renewed then.
 //   - A silence report marks the sessions that have missed a renewal, and has the time since
-//     the last one. It is repeated for replicas that have restarted.
+//     the last one. It is repeated only for replicas that have restarted or lagged.
 //
 // Invariant: if a replica has applied every committed entry and has a session marked, no
 // acknowledged renewal of that session was sent after its renewedAt.
@@ -26,6 +26,7 @@ package lockstate
 import (
 	"time"
 
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -36,8 +37,10 @@ const (
 	markVersion = 3
 	// renewalTolerance is how late a renewal may be without causing a log write.
 	renewalTolerance = 300 * time.Millisecond
-	// silenceReportInterval is the longest time between two reports of a silent session.
-	silenceReportInterval = time.Second
+	// From compactReportVersion, a report has no incarnations. REPORT_CURRENT excludes a later one anyway.
+	compactReportVersion = 4
+	// A table reports maxReportsPerTick sessions at a time, so that a wave of them delays no other command for long.
+	maxReportsPerTick = 4096
 )
 
 // getReportDelay returns how long a session with ttl is silent before it is reported.
@@ -56,6 +59,7 @@ func (s *State) StartLeading(now clock.Instant) *statepb.Command {
 			known := &table.presences[index]
 			known.isInherited, known.hasProbedWaiters, known.probeDeadline = true, false, 0
 			known.validatedAt = now
+			known.isReported = false
 		}
 	}
 	event := statepb.TermEvent_TERM_EVENT_STARTED
@@ -63,6 +67,24 @@ func (s *State) StartLeading(now clock.Instant) *statepb.Command {
 		event = statepb.TermEvent_TERM_EVENT_STABLE
 	}
 	return &statepb.Command{Kind: &statepb.Command_TermEvent{TermEvent: event}}
+}
+
+// RepeatSilenceReports makes the leader report each silent session once more.
+func (s *State) RepeatSilenceReports(now clock.Instant) {
+	count := 0
+	for _, table := range s.tables {
+		for index := range table.presences {
+			if known := &table.presences[index]; known.isReported {
+				known.isReported, count = false, count+1
+				table.scheduleCheck(sessionSlot(index), getReportTime(count, now))
+			}
+		}
+	}
+}
+
+// getReportTime returns when to report the session at position among those that are due now.
+func getReportTime(position int, now clock.Instant) clock.Instant {
+	return now.Add(time.Duration(position/maxReportsPerTick) * actor.TickInterval)
 }
 
 func (s *State) applyTermEvent(event statepb.TermEvent, now clock.Instant) {
@@ -93,11 +115,19 @@ func (t *Table) needsLoggedRenewal(index sessionSlot, c *call) bool {
 	return !c.isLogged && !known.isExpiring && (known.isMarked || known.isInherited)
 }
 
-// buildSilenceReport marks the sessions at indexes.
-func (t *Table) buildSilenceReport(indexes []sessionSlot, context *Context) *statepb.Command {
+// buildSilenceReport marks the first sessions at indexes, and schedules the others.
+func (t *Table) buildSilenceReport(indexes []sessionSlot, context *Context, version uint32) *statepb.Command {
+	for position := maxReportsPerTick; position < len(indexes); position++ {
+		t.scheduleCheck(indexes[position], getReportTime(position, context.Now))
+	}
+	indexes = indexes[:min(len(indexes), maxReportsPerTick)]
 	report := &statepb.SilenceReport{Sessions: t.buildSessionList(indexes), AppliedIndex: context.AppliedIndex}
+	if version >= compactReportVersion {
+		report.Sessions.Incarnations = nil
+	}
 	for _, index := range indexes {
 		t.presences[index].isMarked = true
+		t.presences[index].isReported = true
 		report.SilenceMs = append(report.SilenceMs, clock.ToMilliseconds(context.Now.Sub(t.presences[index].renewedAt)))
 	}
 	return &statepb.Command{Kind: &statepb.Command_ReportSilence{ReportSilence: report}}
@@ -105,10 +135,14 @@ func (t *Table) buildSilenceReport(indexes []sessionSlot, context *Context) *sta
 
 func (s *State) applySilenceReport(report *statepb.SilenceReport, now clock.Instant) {
 	table := s.findListedTable(report.Sessions)
-	if table == nil || report.AppliedIndex < s.firstAppliedIndex {
+	if table == nil || report.AppliedIndex+1 < s.firstAppliedIndex {
 		return
 	}
-	for position, index := range table.iterateLiveSessions(report.Sessions) {
+	for position, id := range report.Sessions.SessionIds {
+		index := table.findSession(id)
+		if index == 0 {
+			continue
+		}
 		known := &table.presences[index]
 		if position >= len(report.SilenceMs) || known.renewalIndex > report.AppliedIndex {
 			continue

@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -56,11 +57,26 @@ func TestRestartedReplicaKeepsTheExpiryOfASilentSession(t *testing.T) {
 	leader.acquire(1, "a")
 	leader.advanceClock(testTTL / 2)
 	follower := leader.newFollower()
-	for range 2 {
-		leader.advanceClock(silenceReportInterval)
-		follower.catchUpWith(leader)
+	leader.state.RepeatSilenceReports(leader.context.Now)
+	leader.advanceClock(time.Second)
+	follower.catchUpWith(leader)
+	follower.requireExpiryAfterElection(leader.context.Drift.Stretch(testTTL) - testTTL/2 - time.Second)
+}
+
+func TestMassDeathLogsEachSessionOnceInSmallEntries(t *testing.T) {
+	const sessionCount, maxBytesPerSession = 3 * maxReportsPerTick, 11
+	f := newFixture(t)
+	for id := range uint64(sessionCount) {
+		f.acquire(id+1, strconv.FormatUint(id, 10))
 	}
-	follower.requireExpiryAfterElection(leader.context.Drift.Stretch(testTTL) - testTTL/2 - 2*silenceReportInterval)
+	firstIndex := len(f.entries)
+	for range testTTL / scanInterval {
+		require.Empty(t, f.advanceClock(scanInterval))
+	}
+	require.Len(t, f.entries[firstIndex:], sessionCount/maxReportsPerTick)
+	for _, entry := range f.entries[firstIndex:] {
+		require.Less(t, len(entry), maxBytesPerSession*maxReportsPerTick)
+	}
 }
 
 func TestSilenceReportShortensNoAcknowledgedRenewal(t *testing.T) {

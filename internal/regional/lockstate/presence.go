@@ -29,6 +29,8 @@ type presence struct {
 	renewalIndex uint64
 	// isMarked is set while the session is renewed only through the log (marks.go).
 	isMarked bool
+	// isReported is set once this leader has logged the session's current silence.
+	isReported bool
 	// isInherited is set on a leader while other replicas may have an earlier renewedAt.
 	isInherited bool
 	// isExpiring is set once this leader has decided to expire the session.
@@ -49,7 +51,7 @@ type presence struct {
 }
 
 func (p *presence) recordRenewal(now clock.Instant) {
-	p.renewedAt, p.hasProbedWaiters, p.probeDeadline = now, false, 0
+	p.renewedAt, p.isReported, p.hasProbedWaiters, p.probeDeadline = now, false, false, 0
 }
 
 func (t *Table) resetPresence(index sessionSlot, firstCheckTime clock.Instant) {
@@ -182,7 +184,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	// Sessions are reclaimed in this order.
 	expired = slices.Concat(expiredLeaders, expired)
 	if len(overdue) > 0 {
-		commands = append(commands, t.buildSilenceReport(overdue, context))
+		commands = append(commands, t.buildSilenceReport(overdue, context, version))
 	}
 	if len(stale) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(stale)}})
@@ -218,15 +220,17 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	return context.Now >= silenceTime
 }
 
-// checkRenewalOverdue reports whether a session has missed a renewal, and schedules the next check for that.
+// checkRenewalOverdue reports whether a session has missed a renewal that has not been reported,
+// and schedules the next check for that.
 func (t *Table) checkRenewalOverdue(index sessionSlot, now clock.Instant) bool {
-	reportTime := t.presences[index].renewedAt.Add(getReportDelay(t.getTTL(index)))
+	known, delay := &t.presences[index], getReportDelay(t.getTTL(index))
+	reportTime := known.renewedAt.Add(delay)
 	isOverdue := now >= reportTime
 	if isOverdue {
-		reportTime = now.Add(silenceReportInterval)
+		reportTime = now.Add(delay) // It may be renewed now, and then be silent again.
 	}
 	t.scheduleRoundedCheck(index, reportTime, now)
-	return isOverdue
+	return isOverdue && !known.isReported
 }
 
 // scheduleRoundedCheck uses the last regular scan before checkTime, unless that has passed.

@@ -493,8 +493,9 @@ func (x *SessionList) GetIncarnations() []uint64 {
 
 // SilenceReport lists sessions that have missed a renewal. Their next one is logged.
 type SilenceReport struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sessions *SessionList           `protobuf:"bytes,1,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From version 4, without incarnations.
+	Sessions *SessionList `protobuf:"bytes,1,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// For each session, the time since its last renewal on the leader's clock.
 	SilenceMs []uint32 `protobuf:"varint,2,rep,packed,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// The last entry that the leader had applied when it measured silence_ms.
