@@ -42,3 +42,18 @@ only until one round trip before that, so its `CANCEL` crosses the grant.
 
 Total grants fell from 309 to about 250, because a remote holder occupies the lock for a round trip more. A crossed grant still idles the lock for
 a round trip, and a caller that retries in a new session gains nothing.
+
+That last case is every run of `meridian lock --timeout`. So the lock itself now counts up to four turns that remote callers missed, and the next remote
+acquisitions take them. Giving a missed turn to the newest waiter needs no stored field, but by calculation yields a ratio of only 0.33, and was not built.
+
+On real processes, equally many local and remote callers competed for 40 s, once for each case, at round trips of 115 and 200 ms. The figures are remote grants per local grant.
+
+| Callers on each side, hold, timeout | New sessions, before | After | One session, before | After |
+|---|---|---|---|---|
+| 10, 100 ms, 2 s | 0.34, 0.12 | 0.62, 0.85 | 0.64, 0.90 | 0.72, 0.78 |
+| 30, 100 ms, 2 s | 0.02, 0.02 | 0.97, 0.95 | 0.80, 0.94 | 0.56, 0.90 |
+| 50, 50 ms, 1 s | 0.00, 0.00 | 1.30, 0.95 | 0.79, 1.01 | 0.82, 0.76 |
+| 8, 300 ms, 1 s | 0.05, 0.00 | 0.80, 0.82 | 1.26, 0.80 | 1.02, 1.16 |
+| 20, 20 ms, 500 ms | 0.00, 0.00 | 0.88, 0.61 | 0.89, 0.70 | 1.15, 0.71 |
+
+Fairness costs throughput when holds are short. In the last row at 200 ms, all grants together fell from 1,113 to 293.

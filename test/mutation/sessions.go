@@ -24,6 +24,8 @@ func init() {
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"missed-turn-once", "regional/lockstate/missedturn.go", " && key.acquireID != owner.promotedAcquireID", ""},
+		{"remote-turn-version", "regional/lockstate/missedturn.go", "c.version >= remoteTurnVersion && ", ""},
+		{"remote-turn-once", "regional/lockstate/missedturn.go", "record.remoteTurnCount--", ""},
 		{"missed-turn-version", "regional/lockstate/missedturn.go", "c.version >= missedTurnVersion && ", ""},
 	}...)
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // runOversubscribedLock has equally many local and remote callers wait for one lock with
-// the same timeout, which is too short for all of them, and compares their grants.
+// the same timeout, which is too short for all of them, and compares their grants. With odd
+// seeds, each attempt has a new session.
 func (s *simulation) runOversubscribedLock() {
 	const callersPerRegion, holdTime, timeout = 10, 100 * time.Millisecond, 2 * time.Second
 	s.configureScript(3, 1)
@@ -25,6 +26,9 @@ func (s *simulation) runOversubscribedLock() {
 	startAttempt = func(c *client, region string) {
 		if s.now >= endsAt {
 			return
+		}
+		if s.seed%2 == 1 {
+			c.sessions[0] = c.openSession(scriptDuration)
 		}
 		acquisition, isGranted := &clientcore.Acquisition{Namespace: scriptNamespace, Name: scriptLock, Wait: true}, false
 		c.acquire(acquisition, func(g *grant) {

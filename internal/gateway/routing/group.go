@@ -141,6 +141,7 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 		Gateway:      router.environment.Node().Name,
 		Segments:     slices.Clone(queue.segments),
 		LinkEpoch:    g.linkEpoch,
+		IsRemote:     !g.isLocal(),
 		IsBackground: !queue.open.isInteractive,
 		HasBulk:      queue.open.usage[flowcontrol.Bulk] > 0,
 	}}

@@ -915,7 +915,9 @@ type Batch struct {
 	// The latest LeaderInfo.link_epoch that the gateway knew when it sent this copy, or 0.
 	LinkEpoch int64 `protobuf:"fixed64,6,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	// No request is interactive, as flowcontrol.Run defines that.
-	IsBackground  bool `protobuf:"varint,100,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,100,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// The gateway is in another region than the group.
+	IsRemote      bool `protobuf:"varint,101,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *Batch) GetLinkEpoch() int64 {
 func (x *Batch) GetIsBackground() bool {
 	if x != nil {
 		return x.IsBackground
+	}
+	return false
+}
+
+func (x *Batch) GetIsRemote() bool {
+	if x != nil {
+		return x.IsRemote
 	}
 	return false
 }
@@ -2594,7 +2603,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xda\x01\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xf7\x01\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -2603,7 +2612,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bhas_bulk\x18\x05 \x01(\bR\ahasBulk\x12\x1d\n" +
 	"\n" +
 	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\x12#\n" +
-	"\ris_background\x18d \x01(\bR\fisBackground\"\xe1\x01\n" +
+	"\ris_background\x18d \x01(\bR\fisBackground\x12\x1b\n" +
+	"\tis_remote\x18e \x01(\bR\bisRemote\"\xe1\x01\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +

@@ -347,6 +347,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.HasBulk = m.HasBulk
 	r.LinkEpoch = m.LinkEpoch
 	r.IsBackground = m.IsBackground
+	r.IsRemote = m.IsRemote
 	if rhs := m.Segments; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1649,6 +1650,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.IsBackground != that.IsBackground {
+		return false
+	}
+	if this.IsRemote != that.IsRemote {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3312,6 +3316,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRemote {
+		i--
+		if m.IsRemote {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsBackground {
 		i--
@@ -5293,6 +5309,9 @@ func (m *Batch) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsBackground {
+		n += 3
+	}
+	if m.IsRemote {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7566,6 +7585,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemote = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12567,6 +12606,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemote = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

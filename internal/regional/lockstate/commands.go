@@ -22,6 +22,8 @@ type command struct {
 	maxTTLMilliseconds uint32
 	// version is the format version of the state.
 	version uint32
+	// isRemote is Batch.is_remote.
+	isRemote bool
 	// names and lockSlots are reused across requests.
 	names     []string
 	lockSlots []lockSlot

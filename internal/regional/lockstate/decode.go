@@ -110,6 +110,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < grantRevocationVersion && record.Lock != nil {
 			record.Lock.Revoked = false
 		}
+		if version < remoteTurnVersion && record.Lock != nil {
+			record.Lock.RemoteTurnCount = 0
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -164,6 +167,9 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 		record := t.editLock(index)
 		record.valueSequence, record.isRevoked = encoded.ValueSequence, encoded.Revoked
+	}
+	if encoded.RemoteTurnCount != 0 {
+		t.editLock(index).remoteTurnCount = uint8(min(encoded.RemoteTurnCount, maxRemoteTurns))
 	}
 	if encoded.Urgent {
 		t.markUrgent(index)

@@ -5,10 +5,19 @@ package lockstate
 // succeeds. So a session whose CANCEL releases a contended lock keeps its turn: if it next
 // queues for that lock, it is first. That acquisition cannot keep its turn again, so a
 // session that always cancels gets at most two turns for each pass through the queue.
+//
+// A caller may retry in a new session, as each run of a command does. So the lock also counts the
+// turns that remote callers have missed, and the next remote acquisitions take them. The other
+// waiters lose nothing by that, because those turns were ahead of them.
 
 import "hash/crc32"
 
-const missedTurnVersion = 3
+const (
+	missedTurnVersion = 3
+	remoteTurnVersion = 4
+	// maxRemoteTurns bounds how many acquisitions in a row pass the queue.
+	maxRemoteTurns = 4
+)
 
 // checksumName is replicated, unlike hashName. It is never 0.
 func checksumName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
@@ -17,8 +26,13 @@ func checksumName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) 
 // acquisition stays queued when its call times out, so it misses no turn.
 func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 	owner := t.sessions.edit(key.session)
-	if c.version >= missedTurnVersion && !c.request.SingleUse && t.locks.get(key.lock).waiters != 0 && key.acquireID != owner.promotedAcquireID {
+	isMissed := t.locks.get(key.lock).waiters != 0 && key.acquireID != owner.promotedAcquireID
+	if c.version >= missedTurnVersion && !c.request.SingleUse && isMissed {
 		owner.missedLockChecksum = checksumName(c.request.Name)
+	}
+	if c.version >= remoteTurnVersion && c.isRemote && isMissed {
+		record := t.editLock(key.lock)
+		record.remoteTurnCount = min(record.remoteTurnCount+1, maxRemoteTurns)
 	}
 }
 
@@ -26,8 +40,14 @@ func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 // their order in every queue, and a free lock is reserved for one of them.
 func (t *rules) restoreMissedTurn(c *command, key waiterKey) {
 	owner := t.sessions.edit(key.session)
-	if owner.missedLockChecksum != 0 && owner.missedLockChecksum == checksumName(c.request.Name) && len(c.names) == 1 && t.locks.get(key.lock).holder != 0 {
-		t.queueList.moveToFront(&t.editLock(key.lock).waiters, t.findWaiter(key))
+	hasOwnTurn := owner.missedLockChecksum != 0 && owner.missedLockChecksum == checksumName(c.request.Name)
+	takesRemoteTurn := c.isRemote && t.locks.get(key.lock).remoteTurnCount > 0
+	if (hasOwnTurn || takesRemoteTurn) && len(c.names) == 1 && t.locks.get(key.lock).holder != 0 {
+		record := t.editLock(key.lock)
+		if takesRemoteTurn {
+			record.remoteTurnCount--
+		}
+		t.queueList.moveToFront(&record.waiters, t.findWaiter(key))
 		owner.promotedAcquireID = key.acquireID
 	}
 	owner.missedLockChecksum = 0

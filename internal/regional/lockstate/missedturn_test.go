@@ -29,3 +29,23 @@ func TestCanceledGrantKeepsItsTurnOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTurnThatARemoteCallerMissedGoesToOneLaterRemoteCaller(t *testing.T) {
+	for version, expectedHolders := range map[uint32][]uint64{remoteTurnVersion: {2, 4, 3, 5}, remoteTurnVersion - 1: {2, 3, 4, 5}} {
+		f := newFixture(t)
+		f.state.version = version
+		acquireID := f.acquire(1, "a").Id
+		f.acquire(2, "a")
+		f.isRemote = true
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 1, Name: "a", AcquireId: acquireID})
+		f = f.newFollower()
+		f.acquire(3, "a")
+		f.isRemote = true
+		f.acquire(4, "a")
+		f.acquire(5, "a")
+		for _, expected := range expectedHolders {
+			require.Equal(t, expected, f.getLock("a").SessionId)
+			f.releaseHolder("a")
+		}
+	}
+}

@@ -58,6 +58,8 @@ type lock struct {
 	isUrgent bool
 	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
 	isRevoked bool
+	// remoteTurnCount missed turns may be taken by acquisitions from other regions (missedturn.go).
+	remoteTurnCount uint8
 }
 
 // waiter is the position of one acquisition in the queue of one lock.

@@ -1055,9 +1055,11 @@ type Lock struct {
 	// The grant's highest Request.value_sequence. From version 3.
 	ValueSequence uint64 `protobuf:"varint,20,opt,name=value_sequence,json=valueSequence,proto3" json:"value_sequence,omitempty"`
 	// An operator has revoked the grant, so it gets no further validity. From version 4.
-	Revoked       bool `protobuf:"varint,90,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revoked bool `protobuf:"varint,90,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The number of missed turns that later acquisitions from other regions may take. From version 4.
+	RemoteTurnCount uint32 `protobuf:"varint,100,opt,name=remote_turn_count,json=remoteTurnCount,proto3" json:"remote_turn_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
@@ -1144,6 +1146,13 @@ func (x *Lock) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Lock) GetRemoteTurnCount() uint32 {
+	if x != nil {
+		return x.RemoteTurnCount
+	}
+	return 0
 }
 
 type Waiter struct {
@@ -1380,7 +1389,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05stale\x18< \x01(\bR\x05stale\x122\n" +
 	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\x120\n" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
-	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\xdd\x01\n" +
+	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\x89\x02\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1391,7 +1400,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12%\n" +
 	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\x12\x18\n" +
-	"\arevoked\x18Z \x01(\bR\arevoked\"\xa9\x01\n" +
+	"\arevoked\x18Z \x01(\bR\arevoked\x12*\n" +
+	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\"\xa9\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

@@ -410,6 +410,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.Urgent = m.Urgent
 	r.ValueSequence = m.ValueSequence
 	r.Revoked = m.Revoked
+	r.RemoteTurnCount = m.RemoteTurnCount
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1189,6 +1190,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if this.Revoked != that.Revoked {
+		return false
+	}
+	if this.RemoteTurnCount != that.RemoteTurnCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2342,6 +2346,13 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemoteTurnCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteTurnCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Revoked {
 		i--
 		if m.Revoked {
@@ -3027,6 +3038,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 3
+	}
+	if m.RemoteTurnCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemoteTurnCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5504,6 +5518,25 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteTurnCount", wireType)
+			}
+			m.RemoteTurnCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteTurnCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8327,6 +8360,25 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteTurnCount", wireType)
+			}
+			m.RemoteTurnCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteTurnCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
