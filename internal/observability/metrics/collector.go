@@ -95,7 +95,7 @@ func (o output) addNamespaces(status *meridianv1.NodeStatus) {
 		o.addGauge("namespace_sessions", "Sessions attached to the namespace.", labels, float64(namespace.SessionCount))
 		o.addGauge("namespace_locks", "Locks that are held or awaited.", labels, float64(namespace.LockCount))
 		o.addGauge("namespace_waiters", "Entries in the namespace's wait queues.", labels, float64(namespace.WaiterCount))
-		o.addElectionSets(namespace)
+		o.addElectionSets(status.Group, namespace)
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-func (o output) addElectionSets(namespace *meridianv1.NamespaceStatus) {
+func (o output) addElectionSets(group string, namespace *meridianv1.NamespaceStatus) {
 	for _, set := range namespace.ElectionSets {
-		labels := prometheus.Labels{"namespace": namespace.Name, "set": set.Name}
+		labels := prometheus.Labels{"group": group, "namespace": namespace.Name, "set": set.Name}
 		o.addGauge("election_set_members", "Instances in the election set.", labels, float64(set.MemberCount))
 		o.addGauge("election_set_failing_members", "Instances in backoff, or on probation after a failure.", labels, float64(set.FailingMemberCount))
 		o.addGauge("election_set_elections", "Elections that some instance lists.", labels, float64(set.ElectionCount))
