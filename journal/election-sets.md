@@ -64,4 +64,5 @@ per election. None had a safety violation. These runs are too noisy to compare t
 ## Not built
 
 - Chains of moves between instances with different lists.
-- A growing delay for an instance whose work always fails. It is offered its share again every second.
+
+[Probation, backoff and warm handover](bad-electors.md) came later.
