@@ -59,6 +59,13 @@ func (g *mockGateway) stop() {
 	}
 }
 
+func (g *mockGateway) sendRedirect(address string) {
+	event := protocol.AppendItem(nil, &meridianv1.Response{Event: meridianv1.Event_EVENT_REDIRECT, GatewayAddress: address})
+	for socket := range g.sockets.Range {
+		_, _ = socket.(net.Conn).Write(protocol.AppendFrame(nil, event)) // The client may have closed it.
+	}
+}
+
 func (g *mockGateway) serveSocket(socket net.Conn) {
 	defer socket.Close()
 	if protocol.ReadPreface(socket, protocol.ClientMagic) != nil || protocol.WritePreface(socket, protocol.ClientMagic) != nil {

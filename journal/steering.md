@@ -57,6 +57,15 @@ The model region of the unit tests found three more faults: one stall of 200 ms 
 slow together each saw themselves as the slowest, and all stayed ejected; and the guard against general overload lagged by its own average. The test on real processes
 found that an isolated gateway named no address, so a client that listed only that gateway stayed.
 
+## Pairs of faults
+
+| Case | What happened | Change |
+|---|---|---|
+| A region is down, and a gateway of another restarts | Gateways compared their counts of silent groups. For its first second the new one counted none, so in three of three restarts both others sent it all their clients | Reports count the leaders that have answered. A remote group moves clients only if half of the gateways hear it |
+| A region is down, and most gateways of another are stopped or send no reports yet | The others reported themselves as cut off | Isolation needs a silent local group, or no leader at all |
+| A gateway is cut off, and a firewall hides the one that it names | The client dialed for 5 s or more and ignored the advice to search. Failed redirects for balance had also raised the interval to 8 s, near the default TTL | The attempt ends after 1.5 s, and an evacuation resets the interval |
+| A machine with 400 connections, among 150 small ones | Its parts joined again, since the limits were checked for two parts at a time: 1,025 moves in the model | The limits apply to the sum: 348 moves |
+
 ## Variants that gained nothing
 
 All servers switched together every 2 s within the run of 68 s. Figures are medians over each variant's eight seconds; the reference's p99 ranged from 31 to 55 ms.

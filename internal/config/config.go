@@ -107,6 +107,12 @@ func (n *Node) GetRedirectAddress() string {
 	return net.JoinHostPort(host, port)
 }
 
+// IsLoopbackAddress reports whether address, a HOST:PORT, can be reached only from its own machine.
+func IsLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
 // IsGateway reports whether the node accepts clients.
 func (n *Node) IsGateway() bool { return n.ClientAddress != "" }
 

@@ -98,7 +98,7 @@ func (p *placement) expireLeaderRecord(now clock.Instant) {
 func (p *placement) isMostlyBulk() bool { return 2*p.bulkBatchCount > p.batchCount }
 
 func (p *placement) checkLeaderSpeed(now clock.Instant) {
-	if !p.member.IsLeader() || p.handedOverAt != 0 && now.Sub(p.handedOverAt) < handoverRetryDelay {
+	if !p.member.IsLeader() || !p.member.IsHistoryProven() || p.handedOverAt != 0 && now.Sub(p.handedOverAt) < handoverRetryDelay {
 		p.evidence = 0
 		return
 	}

@@ -69,8 +69,9 @@ func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, 
 		addresses = append(addresses, endpoint.addresses...)
 	}
 	sortByAffinity(addresses, r.config.HostID)
-	if index := slices.Index(addresses, r.lastConnected); index >= 0 {
-		addresses = append(slices.Delete(addresses, index, index+1), r.lastConnected)
+	// After a redirect, lastConnected can have another endpoint than the listed one.
+	if index := slices.IndexFunc(addresses, func(a gatewayAddress) bool { return a.resolved == r.lastConnected.resolved }); index >= 0 {
+		addresses = slices.Concat(addresses[:index], addresses[index+1:], addresses[index:index+1])
 	}
 	return append(agents, addresses...), errors.Join(errs...)
 }

@@ -26,11 +26,11 @@ func TestResolverKeepsAddressesThroughOutageOfDNS(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, expected, addresses)
 
-	isAvailable, resolver.lastConnected = false, expected[0]
+	isAvailable, resolver.lastConnected = false, gatewayAddress{"redirected.test:7401", expected[0].resolved}
 	addresses, err = resolver.listAddresses(t.Context())
 	require.ErrorContains(t, err, "gateways.test:7401")
 	require.ElementsMatch(t, expected, addresses)
-	require.Equal(t, resolver.lastConnected, addresses[2])
+	require.Equal(t, expected[0], addresses[2])
 }
 
 func TestResolverLearnsNewAddressesFromSlowDNS(t *testing.T) {

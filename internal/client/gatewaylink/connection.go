@@ -98,13 +98,14 @@ func (l *Link) readResponses(connection *connection) {
 		if err == nil {
 			err = l.core.Receive(clock.Now(), payload)
 		}
+		address, isRedirected := l.core.TakeRedirect() // Also after an error, or the next connection would follow it.
 		if err != nil {
 			l.dropConnection(err)
 			l.endUpdate()
 			return
 		}
 		connection.liveness.recordReceive(l.core.Now(), l.core.IsAwaitingResponse())
-		if address, isRedirected := l.core.TakeRedirect(); isRedirected {
+		if isRedirected {
 			l.startRedirect(address)
 		}
 		l.hooks.FinishReceive()

@@ -29,12 +29,17 @@ func (c *Connection) describeHost(host *meridianv1.Host) {
 
 func (r *Router) describeRoutes() (routes steering.Routes) {
 	var localCount, ledCount float32
+	routes.Local.HasSilentGroup = len(r.groups) == 0
 	for _, g := range r.groups {
-		if r.now.Sub(g.heardAt) >= peerdelay.SilenceTimeout {
-			routes.SilentGroupCount++
-		}
+		reachability := &routes.Remote
 		if g.isLocal() {
+			reachability = &routes.Local
 			localCount++
+		}
+		if r.now.Sub(g.heardAt) >= peerdelay.SilenceTimeout {
+			reachability.HasSilentGroup = true
+		} else if g.term != 0 { // Until the first answer, heardAt is when the group was added.
+			reachability.LeaderCount++
 		}
 		if g.leader == r.environment.Node().Name {
 			ledCount++

@@ -24,10 +24,18 @@ import (
 
 // Routes is what the gateway's router knows about the groups.
 type Routes struct {
-	// SilentGroupCount counts the groups whose leader has not answered for peerdelay.SilenceTimeout.
-	SilentGroupCount uint32
+	// Local covers the groups of this region, and Remote those of the others.
+	Local, Remote Reachability
 	// LeaderShare is the fraction of the region's groups that this node leads.
 	LeaderShare float32
+}
+
+// Reachability describes a set of groups over the last peerdelay.SilenceTimeout.
+type Reachability struct {
+	// LeaderCount counts the groups whose leader has answered.
+	LeaderCount uint32
+	// HasSilentGroup is also set while the gateway has no directory.
+	HasSilentGroup bool
 }
 
 // Balancer is one gateway's part in steering. Except for IsDegraded, its methods must run on
@@ -41,7 +49,9 @@ type Balancer struct {
 	peers      map[string]*peer
 	peerConfig *config.Config
 	health     health
-	isDegraded atomic.Bool
+	// degradation is the cause for which the current moves were planned.
+	degradation string
+	isDegraded  atomic.Bool
 
 	clients clientSet
 	// hosts is the list that this gateway reports.
@@ -53,6 +63,7 @@ type Balancer struct {
 
 // peer is another gateway of the region.
 type peer struct {
+	// clientAddress is empty if this gateway's clients cannot reach the peer.
 	clientAddress string
 	// hosts is the peer's latest list, and sentHosts the latest that it was sent.
 	hosts, sentHosts *peerpb.HostList
@@ -111,18 +122,23 @@ func (b *Balancer) Tick(now clock.Instant, routes Routes) {
 	b.moves.sendRedirects(now, b.meter.PeerCount())
 }
 
-// updateDegradation reports whether IsDegraded has changed. If so, it replaces the planned moves.
+// updateDegradation reports whether the cause of degradation has changed. If so, it replaces the planned moves.
 func (b *Balancer) updateDegradation() bool {
 	cause := b.health.describeDegradation()
-	if b.isDegraded.Swap(cause != "") == (cause != "") {
+	if cause == b.degradation {
 		return false
 	}
+	b.degradation = cause
+	b.isDegraded.Store(cause != "")
 	if logger := b.environment.Logger(); cause == "" {
 		logger.Info("the gateway takes clients again")
 	} else if !b.health.isStopping {
 		logger.Warn("sending clients to other gateways", "cause", cause, "round_trip", b.meter.RoundTrip())
 	}
 	b.moves.cancelMoves()
+	if cause != "" {
+		b.clients.resetBackoffs()
+	}
 	b.planMoves()
 	return true
 }
@@ -138,13 +154,23 @@ func (b *Balancer) updatePeers() {
 	b.meter.SetPeers(names, b.now, b.environment.Random())
 	b.peerConfig, b.peers = current, map[string]*peer{}
 	for _, name := range names {
-		b.peers[name] = &peer{clientAddress: current.FindNode(name).GetRedirectAddress()}
+		b.peers[name] = &peer{clientAddress: getClientAddress(self, current.FindNode(name))}
 	}
+}
+
+// getClientAddress returns "" for a loopback address of another machine, at which
+// a client would find nothing, or a server that is not the peer.
+func getClientAddress(self, peer *config.Node) string {
+	if address := peer.GetRedirectAddress(); !config.IsLoopbackAddress(address) || config.IsLoopbackAddress(self.PeerAddress) {
+		return address
+	}
+	return ""
 }
 
 func (b *Balancer) buildReport() *peerpb.GatewayReport {
 	return &peerpb.GatewayReport{
-		Load: uint32(b.clients.load), LeaderShare: b.routes.LeaderShare, SilentGroupCount: b.routes.SilentGroupCount,
+		Load: uint32(b.clients.load), LeaderShare: b.routes.LeaderShare,
+		LocalLeaderCount: b.routes.Local.LeaderCount, RemoteLeaderCount: b.routes.Remote.LeaderCount,
 		SmoothedRoundTripUs: peerdelay.ToMicroseconds(b.health.smoothedRoundTrip), IsDegraded: b.IsDegraded(),
 	}
 }

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -82,7 +83,7 @@ func TestGeneralOverloadMovesNobody(t *testing.T) {
 func TestGatewayThatAloneMissesALeaderLosesItsClients(t *testing.T) {
 	for _, isIsolated := range []bool{false, true} {
 		r := newBalancedRegion(t, 3)
-		r.gateways[0].routes.SilentGroupCount, r.gateways[0].isIsolated = 1, isIsolated
+		r.gateways[0].routes.Local, r.gateways[0].isIsolated = silent, isIsolated
 		r.runFor(3 * time.Second)
 		require.Zero(t, r.countHosts()[0])
 	}
@@ -91,7 +92,7 @@ func TestGatewayThatAloneMissesALeaderLosesItsClients(t *testing.T) {
 func TestGroupThatIsSilentForAllMovesNobody(t *testing.T) {
 	r := newBalancedRegion(t, 3)
 	for _, g := range r.gateways {
-		g.routes.SilentGroupCount = 1
+		g.routes.Local = silent
 		require.Zero(t, r.runFor(250*time.Millisecond))
 	}
 	require.Zero(t, r.runFor(10*time.Second))
@@ -131,7 +132,7 @@ func TestProxiedClientGetsNoAddress(t *testing.T) {
 
 func TestClientThatCannotReachTheAddressSearchesItsEndpoints(t *testing.T) {
 	r := newBalancedRegion(t, 3)
-	r.instances[0].isStuck, r.gateways[0].routes.SilentGroupCount = true, 1
+	r.instances[0].isStuck, r.gateways[0].routes.Local = true, silent
 	r.runFor(5 * time.Second)
 	require.Len(t, r.instances[0].addresses, 2)
 	require.Zero(t, r.countHosts()[0])
@@ -140,9 +141,72 @@ func TestClientThatCannotReachTheAddressSearchesItsEndpoints(t *testing.T) {
 func TestRedirectsBackOffWhileNoGatewayIsBetter(t *testing.T) {
 	r := newBalancedRegion(t, 3)
 	for _, g := range r.gateways {
-		g.routes.SilentGroupCount, g.isIsolated = 1, true
+		g.routes.Local, g.isIsolated = silent, true
 	}
 	r.runFor(3 * time.Second)
 	require.Zero(t, r.runFor(time.Minute))
 	require.Less(t, len(r.instances[0].addresses), 12)
+}
+
+func TestSpreadHostsDoNotJoinAgain(t *testing.T) {
+	for _, test := range []struct{ hostCount, connectionCount int }{{1, 400}, {1, 200}, {3, 200}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			r := newRegion(10)
+			r.addHosts(slices.Repeat([]int{15}, 10)...)
+			for index := range test.hostCount * test.connectionCount {
+				r.instances = append(r.instances, &instance{hostID: fmt.Sprint("large", index%test.hostCount)})
+				r.connectInstance(r.instances[len(r.instances)-1], r.gateways[index%test.hostCount%10])
+			}
+			require.Less(t, r.runFor(time.Minute), test.hostCount*test.connectionCount)
+			require.Zero(t, r.runFor(time.Minute))
+		})
+	}
+}
+
+func TestClientWithFailedRedirectsLeavesACutOffGatewayAtOnce(t *testing.T) {
+	for redirectCount := range 5 {
+		r := newBalancedRegion(t, 3)
+		stuck, cutOff := r.instances[0], r.gateways[0]
+		stuck.isStuck = true
+		for range redirectCount + 1 {
+			cutOff.balancer.moves.sendRedirect(stuck.client, "gateway1:2", r.now)
+		}
+		cutOff.routes.Local = silent
+		r.runFor(2 * time.Second)
+		require.Zero(t, r.countHosts()[0])
+	}
+}
+
+func TestRestartedGatewayAttractsNoClientsDuringARemoteOutage(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	r.gateways[0].routes.Remote, r.gateways[1].routes.Remote, r.gateways[2].routes.Remote = Reachability{}, silent, silent
+	require.Zero(t, r.runFor(10*time.Second))
+}
+
+func TestRemoteGroupMovesClientsOnlyToHalfOfTheGatewaysOrMore(t *testing.T) {
+	for silentCount, isDegraded := range map[int]bool{1: true, 5: true, 6: false, 9: false} {
+		r := newBalancedRegion(t, 10)
+		for _, g := range r.gateways[:silentCount] {
+			g.routes.Remote = silent
+		}
+		r.runFor(3 * time.Second)
+		require.Equal(t, isDegraded, r.gateways[0].balancer.IsDegraded(), "silentCount %d", silentCount)
+	}
+}
+
+// The other gateways may be stopped, or of a release that sends no reports.
+func TestGatewayWithoutReportsKeepsItsClientsDuringARemoteOutage(t *testing.T) {
+	r := newBalancedRegion(t, 3)
+	r.gateways[0].routes.Remote, r.gateways[0].isIsolated = silent, true
+	require.Zero(t, r.runFor(10*time.Second))
+}
+
+func TestLoopbackAddressOfAnotherMachineIsNeverNamed(t *testing.T) {
+	r := newRegion(3)
+	r.config.Nodes[2].ClientAddress = "127.0.0.1:2"
+	r.addHosts(20, 20)
+	require.Zero(t, r.runFor(20*time.Second))
+	r.gateways[0].balancer.StartDrain()
+	r.runFor(time.Second)
+	require.Equal(t, []int{0, 40, 0}, r.countHosts())
 }

@@ -68,6 +68,14 @@ func (s *clientSet) updateLoads(now clock.Instant) {
 	}
 }
 
+// resetBackoffs starts an evacuation, which earlier redirects must not delay. A client that has
+// stayed after one first searches among its own endpoints.
+func (s *clientSet) resetBackoffs() {
+	for _, c := range s.all {
+		c.leavingUntil, c.redirectCount = 0, min(c.redirectCount, 1)
+	}
+}
+
 // host is the part of one machine's connections that moves together.
 type host struct {
 	// clients is oldest first, and not empty.

@@ -69,7 +69,7 @@ func (b *Balancer) checkSlowness() {
 
 	// Gateways that are degraded already have precedence. If too many became so at once, their names decide.
 	precedingCount := b.countReports(func(name string, report *peerpb.GatewayReport) bool {
-		return report.IsDegraded && (!h.isSlow || cmp.Or(cmp.Compare(report.SilentGroupCount, b.routes.SilentGroupCount), cmp.Compare(name, b.environment.Node().Name)) > 0)
+		return report.IsDegraded && (!h.isSlow || cmp.Or(-b.compareReachability(report), cmp.Compare(name, b.environment.Node().Name)) > 0)
 	})
 	h.isSlow = b.now < h.slowUntil && precedingCount < len(roundTrips)/ejectionDivisor
 }
@@ -90,14 +90,32 @@ func (h *health) recordWindow(isSlow bool, now clock.Instant) {
 	h.slowUntil = now.Add(h.holdDown)
 }
 
-// checkReachability finds a gateway that still answers its clients, but cannot serve them. A
-// group that is silent for all gateways is no reason to move. A gateway that hears no majority
-// of them cannot tell; its clients then stay unless they find one that is not degraded.
+// compareReachability is positive if the sender of report hears more leaders than this gateway.
+// Local groups have precedence.
+func (b *Balancer) compareReachability(report *peerpb.GatewayReport) int {
+	return cmp.Or(cmp.Compare(report.LocalLeaderCount, b.routes.Local.LeaderCount), cmp.Compare(report.RemoteLeaderCount, b.routes.Remote.LeaderCount))
+}
+
+// isMissingLeader is false for a group that is silent for all gateways.
+func (b *Balancer) isMissingLeader() bool {
+	local, remote := b.routes.Local, b.routes.Remote
+	if !local.HasSilentGroup && !remote.HasSilentGroup {
+		return false
+	}
+	gatewayCount := 1 + b.countReports(func(string, *peerpb.GatewayReport) bool { return true })
+	// A minority cannot tell. Its clients stay unless they find a gateway that is not degraded.
+	isIsolated := 2*gatewayCount <= b.meter.PeerCount()+1 && (local.HasSilentGroup || local.LeaderCount+remote.LeaderCount == 0)
+	missesLocalLeader := local.HasSilentGroup &&
+		b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return report.LocalLeaderCount > local.LeaderCount }) > 0
+	// Most requests are local, so a remote group does not justify more than doubling a gateway's load.
+	missesRemoteLeader := remote.HasSilentGroup &&
+		2*b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return b.compareReachability(report) > 0 }) >= gatewayCount
+	return isIsolated || missesLocalLeader || missesRemoteLeader
+}
+
+// checkReachability finds a gateway that still answers its clients, but cannot serve them.
 func (b *Balancer) checkReachability() {
-	h, own := &b.health, b.routes.SilentGroupCount
-	isSuspect := own > 0 && b.meter.PeerCount() > 0 &&
-		(b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return report.SilentGroupCount < own }) > 0 ||
-			b.countReports(func(string, *peerpb.GatewayReport) bool { return true }) < (b.meter.PeerCount()+1)/2)
+	h, isSuspect := &b.health, b.isMissingLeader()
 	if !isSuspect {
 		h.cutOffAt = 0
 	} else if h.cutOffAt == 0 {

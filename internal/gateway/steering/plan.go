@@ -84,7 +84,7 @@ func (b *Balancer) planMoves() {
 func (b *Balancer) newPlan() *plan {
 	names, reports, totalLoad := []string{b.environment.Node().Name}, []*peerpb.GatewayReport{b.buildReport()}, b.clients.load
 	for name, report := range b.meter.ListReports(b.now) {
-		if !report.IsDegraded && report.SmoothedRoundTripUs > 0 && report.SilentGroupCount <= b.routes.SilentGroupCount {
+		if !report.IsDegraded && report.SmoothedRoundTripUs > 0 && b.compareReachability(report) >= 0 && b.peers[name].clientAddress != "" {
 			names, reports, totalLoad = append(names, name), append(reports, report), totalLoad+float64(report.Load)
 		}
 	}
@@ -115,7 +115,7 @@ func (p *plan) evacuateClients() {
 	if p.health.isStopping && len(p.targets) == 0 {
 		return // The end of the connection starts the same search.
 	}
-	silentPeers := p.meter.ListSilentPeers(p.now)
+	silentPeers := slices.DeleteFunc(p.meter.ListSilentPeers(p.now), func(name string) bool { return p.peers[name].clientAddress == "" })
 	needsSearch := func(c *Client) bool {
 		return len(p.targets)+len(silentPeers) == 0 || !c.isDirect || c.redirectCount%2 == 1
 	}
@@ -135,6 +135,7 @@ func (p *plan) evacuateClients() {
 }
 
 // joinHosts moves each host to the gateway that has most of its connections, and returns the others.
+// All parts of a host move at once, so the limits of splitLargeHosts apply to their sum.
 func (p *plan) joinHosts(hosts []*host) (remaining []*host) {
 	type part struct {
 		gateway         *gateway
@@ -143,22 +144,25 @@ func (p *plan) joinHosts(hosts []*host) (remaining []*host) {
 	isLarger := func(a, b part) bool {
 		return a.connectionCount > b.connectionCount || a.connectionCount == b.connectionCount && a.gateway.name > b.gateway.name
 	}
-	largestParts := map[uint64]part{}
+	largestParts, otherCounts := map[uint64]part{}, map[uint64]int{}
 	for _, h := range hosts {
 		largestParts[h.clients[0].hostHash] = part{p.self, len(h.clients)}
 	}
 	for _, target := range p.targets {
 		list := p.peers[target.name].hosts
 		for index, hash := range list.GetHostHashes() {
-			if largest, isHere := largestParts[hash]; isHere && isLarger(part{target, int(list.ConnectionCounts[index])}, largest) {
-				largestParts[hash] = part{target, int(list.ConnectionCounts[index])}
+			if largest, isHere := largestParts[hash]; isHere {
+				other := part{target, int(list.ConnectionCounts[index])}
+				if otherCounts[hash] += other.connectionCount; isLarger(other, largest) {
+					largestParts[hash] = other
+				}
 			}
 		}
 	}
 	return slices.DeleteFunc(hosts, func(h *host) bool {
-		largest := largestParts[h.clients[0].hostHash]
+		largest, totalCount := largestParts[h.clients[0].hostHash], otherCounts[h.clients[0].hostHash]+len(h.clients)
 		shouldMove := largest.gateway != p.self && !largest.gateway.isOverloaded && h.isMovable(p.now, minJoinAge) &&
-			largest.connectionCount+len(h.clients) <= maxHostConnections
+			totalCount <= maxHostConnections && h.load/float64(len(h.clients))*float64(totalCount) <= p.maxHostLoad
 		if shouldMove {
 			p.moveHost(h, largest.gateway)
 		}

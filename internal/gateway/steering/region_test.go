@@ -13,6 +13,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
+var reachable, silent = Reachability{LeaderCount: 1}, Reachability{HasSilentGroup: true}
+
 // region runs balancers in steps of 1 ms, with clients that follow their redirects.
 type region struct {
 	now        clock.Instant
@@ -64,7 +66,7 @@ func newRegion(gatewayCount int) *region {
 	for index := range gatewayCount {
 		name := fmt.Sprint("gateway", index)
 		r.config.Nodes = append(r.config.Nodes, config.Node{Name: name, PeerAddress: name + ":1", ClientAddress: ":2"})
-		g := &testGateway{region: r, index: index, delay: time.Millisecond}
+		g := &testGateway{region: r, index: index, delay: time.Millisecond, routes: Routes{Local: reachable, Remote: reachable}}
 		g.balancer, r.gateways = NewBalancer(g), append(r.gateways, g)
 	}
 	return r

@@ -116,8 +116,9 @@ type GatewayReport struct {
 	SmoothedRoundTripUs uint32 `protobuf:"varint,4,opt,name=smoothed_round_trip_us,json=smoothedRoundTripUs,proto3" json:"smoothed_round_trip_us,omitempty"`
 	// The gateway is slow, cut off or stopping, and sends its clients away.
 	IsDegraded bool `protobuf:"varint,5,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
-	// The groups whose leader the gateway has not heard from recently.
-	SilentGroupCount uint32 `protobuf:"varint,6,opt,name=silent_group_count,json=silentGroupCount,proto3" json:"silent_group_count,omitempty"`
+	// The groups, of this region and of the others, whose leader has answered the gateway recently.
+	LocalLeaderCount  uint32 `protobuf:"varint,6,opt,name=local_leader_count,json=localLeaderCount,proto3" json:"local_leader_count,omitempty"`
+	RemoteLeaderCount uint32 `protobuf:"varint,8,opt,name=remote_leader_count,json=remoteLeaderCount,proto3" json:"remote_leader_count,omitempty"`
 	// Set in some reports. It then replaces the previous list.
 	Hosts         *HostList `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -189,9 +190,16 @@ func (x *GatewayReport) GetIsDegraded() bool {
 	return false
 }
 
-func (x *GatewayReport) GetSilentGroupCount() uint32 {
+func (x *GatewayReport) GetLocalLeaderCount() uint32 {
 	if x != nil {
-		return x.SilentGroupCount
+		return x.LocalLeaderCount
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetRemoteLeaderCount() uint32 {
+	if x != nil {
+		return x.RemoteLeaderCount
 	}
 	return 0
 }
@@ -330,7 +338,7 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x1b\n" +
 	"\tsample_us\x18\x03 \x01(\rR\bsampleUs\x12\"\n" +
 	"\rround_trip_us\x18\x04 \x01(\rR\vroundTripUs\x12)\n" +
-	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\"\xaa\x02\n" +
+	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\"\xda\x02\n" +
 	"\rGatewayReport\x12/\n" +
 	"\x05probe\x18\x01 \x01(\v2\x19.meridian.peer.DelayProbeR\x05probe\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\rR\x04load\x12!\n" +
@@ -338,7 +346,8 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"\x16smoothed_round_trip_us\x18\x04 \x01(\rR\x13smoothedRoundTripUs\x12\x1f\n" +
 	"\vis_degraded\x18\x05 \x01(\bR\n" +
 	"isDegraded\x12,\n" +
-	"\x12silent_group_count\x18\x06 \x01(\rR\x10silentGroupCount\x12-\n" +
+	"\x12local_leader_count\x18\x06 \x01(\rR\x10localLeaderCount\x12.\n" +
+	"\x13remote_leader_count\x18\b \x01(\rR\x11remoteLeaderCount\x12-\n" +
 	"\x05hosts\x18\a \x01(\v2\x17.meridian.peer.HostListR\x05hosts\"X\n" +
 	"\bHostList\x12\x1f\n" +
 	"\vhost_hashes\x18\x01 \x03(\x06R\n" +

@@ -52,7 +52,8 @@ func (m *GatewayReport) CloneVT() *GatewayReport {
 	r.LeaderShare = m.LeaderShare
 	r.SmoothedRoundTripUs = m.SmoothedRoundTripUs
 	r.IsDegraded = m.IsDegraded
-	r.SilentGroupCount = m.SilentGroupCount
+	r.LocalLeaderCount = m.LocalLeaderCount
+	r.RemoteLeaderCount = m.RemoteLeaderCount
 	r.Hosts = m.Hosts.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -162,10 +163,13 @@ func (this *GatewayReport) EqualVT(that *GatewayReport) bool {
 	if this.IsDegraded != that.IsDegraded {
 		return false
 	}
-	if this.SilentGroupCount != that.SilentGroupCount {
+	if this.LocalLeaderCount != that.LocalLeaderCount {
 		return false
 	}
 	if !this.Hosts.EqualVT(that.Hosts) {
+		return false
+	}
+	if this.RemoteLeaderCount != that.RemoteLeaderCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -331,6 +335,11 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemoteLeaderCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteLeaderCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Hosts != nil {
 		size, err := m.Hosts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -341,8 +350,8 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.SilentGroupCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentGroupCount))
+	if m.LocalLeaderCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocalLeaderCount))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -552,12 +561,15 @@ func (m *GatewayReport) SizeVT() (n int) {
 	if m.IsDegraded {
 		n += 2
 	}
-	if m.SilentGroupCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentGroupCount))
+	if m.LocalLeaderCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LocalLeaderCount))
 	}
 	if m.Hosts != nil {
 		l = m.Hosts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemoteLeaderCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteLeaderCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -877,9 +889,9 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 			m.IsDegraded = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentGroupCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalLeaderCount", wireType)
 			}
-			m.SilentGroupCount = 0
+			m.LocalLeaderCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -889,7 +901,7 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SilentGroupCount |= uint32(b&0x7F) << shift
+				m.LocalLeaderCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -930,6 +942,25 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteLeaderCount", wireType)
+			}
+			m.RemoteLeaderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteLeaderCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1531,9 +1562,9 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsDegraded = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentGroupCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalLeaderCount", wireType)
 			}
-			m.SilentGroupCount = 0
+			m.LocalLeaderCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1543,7 +1574,7 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SilentGroupCount |= uint32(b&0x7F) << shift
+				m.LocalLeaderCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1584,6 +1615,25 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteLeaderCount", wireType)
+			}
+			m.RemoteLeaderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteLeaderCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
