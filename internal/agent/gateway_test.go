@@ -164,3 +164,27 @@ func BenchmarkChangeOfGateway(b *testing.B) {
 		})
 	}
 }
+
+func TestChangeOfGatewayLetsAProcessAtItsConnectionLimitReconnect(t *testing.T) {
+	f, proxies, sessions := startRedirectFixture(t)
+	var grants []*client.Grant
+	for index, session := range sessions {
+		grant, err := session.Acquire(f.ctx, fmt.Sprint("test/held-", index))
+		require.NoError(t, err)
+		grants = append(grants, grant)
+	}
+	f.agent.mutex.Lock()
+	f.agent.connectionLimit = hostClientCount
+	f.agent.mutex.Unlock()
+	_, err := client.Connect(f.ctx, client.Config{Endpoints: []string{"unix:" + f.socketPath}, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		defer time.Sleep(100 * time.Millisecond) // The rejection precedes the client's handshake.
+		return f.dialSocket(), nil
+	}})
+	require.ErrorContains(t, err, "must not have more than")
+
+	f.redirectAgent(proxies[0], proxies[1])
+	for index, session := range sessions {
+		f.cycleLock(session, index)
+		require.True(t, grants[index].Valid())
+	}
+}

@@ -43,6 +43,8 @@ type process struct {
 	// includes those that wait for a gateway.
 	connections     map[*connection]struct{}
 	connectionCount int
+	// exemptCount of them ended with a gateway connection. Their clients must be able to reconnect.
+	exemptCount     int
 	largeFrameQueue []*connection
 	hasExited       bool
 }
@@ -76,7 +78,7 @@ func (a *Agent) acceptConnection(conn *net.UnixConn) {
 	case err != nil:
 		a.logWarning(acceptWarning, err.Error())
 		a.releaseProcess(owner)
-	case owner.connectionCount > a.connectionLimit:
+	case owner.connectionCount-owner.exemptCount > a.connectionLimit:
 		rejectSocket(socket, fmt.Sprintf("a process must not have more than %d connections to the host agent", a.connectionLimit))
 		a.releaseProcess(owner)
 	case a.multiplexer.IsConnected():
@@ -155,6 +157,9 @@ func (a *Agent) watchExit(p *process) {
 
 // retainConnection keeps a closed connection until its bindings no longer matter.
 func (a *Agent) retainConnection(c *connection) {
+	if c.stream.HasLostGateway() {
+		c.process.exemptCount++
+	}
 	time.AfterFunc(max(c.stream.BindingLifetime(), minRetention), func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -164,6 +169,9 @@ func (a *Agent) retainConnection(c *connection) {
 
 func (a *Agent) removeConnection(c *connection) {
 	if _, isListed := c.process.connections[c]; isListed {
+		if c.stream.HasLostGateway() {
+			c.process.exemptCount--
+		}
 		c.stream.Discard()
 		delete(c.process.connections, c)
 		a.releaseProcess(c.process)

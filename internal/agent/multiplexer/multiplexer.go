@@ -88,6 +88,7 @@ func (m *Multiplexer) SetDisconnected(cause error) {
 	for _, id := range slices.Sorted(maps.Keys(m.streams)) {
 		stream := m.streams[id]
 		stream.acknowledgeBlocks(len(stream.window.blockSizes), 0)
+		stream.hasLostGateway = !stream.isClosed
 		stream.failAsUnavailable()
 		stream.removeIfFinished()
 	}

@@ -27,6 +27,7 @@ type Stream struct {
 	output      []byte
 	// isUsed is set once the gateway has been told of the stream.
 	isClosed, isUsed bool
+	hasLostGateway   bool
 	window           streamWindow
 	// bindings outlive the connection, because a closed socket is no proof of an exit.
 	bindings   map[attachmentKey]*meridianv1.Attach
@@ -132,6 +133,9 @@ func (s *Stream) removeIfFinished() {
 
 // IsClosed reports whether the stream has ended.
 func (s *Stream) IsClosed() bool { return s.isClosed }
+
+// HasLostGateway reports whether the end of the gateway connection has closed the stream.
+func (s *Stream) HasLostGateway() bool { return s.hasLostGateway }
 
 func (s *Stream) deliver(item []byte) {
 	switch {

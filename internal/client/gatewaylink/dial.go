@@ -169,7 +169,8 @@ func (c *firstByteConn) Read(data []byte) (int, error) {
 func (c *connection) performHandshake(requiredCapability string) error {
 	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, ListCapabilities: requiredCapability != ""}
 	handshake := protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), protocol.AppendItem(nil, ping))
-	if _, err := c.stream.Write(handshake); err != nil {
+	// A host agent can reject a connection before this write. Its cause is still readable.
+	if _, err := c.stream.Write(handshake); err != nil && !c.address.isLocal() {
 		return err
 	}
 	if err := protocol.ReadPreface(c.stream, protocol.ClientMagic); err != nil {
