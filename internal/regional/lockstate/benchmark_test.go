@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
@@ -51,4 +52,59 @@ func BenchmarkApply(b *testing.B) {
 			require.Equal(b, revision, f.getTable().revision)
 		})
 	}
+}
+
+// BenchmarkApplyOverNamespaces is a follower's share of pipelined traffic: each lock is
+// released one round trip after its grant, and consecutive requests differ in their namespace.
+func BenchmarkApplyOverNamespaces(b *testing.B) {
+	const namespaceCount, sessionCount, loopCount, batchSize, requestCount = 21, 24, 1 << 15, 512, 1 << 19
+	current := &meridianv1.Directory{Index: 2, DurationMs: 15_000, Groups: []*meridianv1.Group{{Name: "local"}}}
+	for index := range namespaceCount {
+		current.Namespaces = append(current.Namespaces, &meridianv1.Namespace{
+			Name: fmt.Sprintf("orders-%02d", index), Group: "local", Policy: meridianv1.Policy_POLICY_ANY_PEER,
+			Epoch: 1, TableId: 2, TokenFloor: 1 << 60, TokenLimit: 1 << 61,
+		})
+	}
+	newReplica := func() *fixture {
+		f := newFixture(b)
+		f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: BuildView(current, "local")}})
+		return f
+	}
+	leader, random := newReplica(), rand.New(rand.NewPCG(1, 4))
+
+	var entries [][]byte
+	var incarnations [namespaceCount][sessionCount]uint64
+	releases, batch := make([]*meridianv1.Request, loopCount), &peerpb.Batch{}
+	for count := range requestCount {
+		loop := count % loopCount
+		request, namespace, session := releases[loop], random.IntN(namespaceCount), loop/64%sessionCount
+		if request == nil {
+			request = buildAcquire(uint64(1+session), false, fmt.Sprint("book-", random.Uint32()))
+			request.Namespace, request.Incarnation = current.Namespaces[namespace].Name, incarnations[namespace][session]
+		}
+		leader.identity, leader.entries, releases[loop] = protocol.IdentityID(session%4), nil, nil
+		if response := leader.write(request); response.Token != 0 {
+			incarnations[namespace][session] = max(request.Incarnation, response.Incarnation)
+			releases[loop] = buildRelease(request.SessionId, response.Token, request.Name)
+			releases[loop].Namespace, releases[loop].Incarnation = request.Namespace, incarnations[namespace][session]
+		}
+		if batch.Segments = append(batch.Segments, leader.buildBatch(request).Segments...); (count+1)%batchSize == 0 {
+			entries = append(entries, EncodeEntry(nil, LatestVersion, []*statepb.Command{{Kind: &statepb.Command_Batch{Batch: batch}}}))
+			batch = &peerpb.Batch{}
+		}
+	}
+
+	b.Run("follower", func(b *testing.B) {
+		for b.Loop() {
+			follower := newReplica()
+			follower.context.Output = nil
+			for _, entry := range entries {
+				require.NoError(b, follower.state.Apply(follower.context, entry))
+			}
+			for index, table := range follower.state.Tables() {
+				require.Equal(b, leader.state.Tables()[index].revision, table.revision)
+			}
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestCount), "ns/op")
+	})
 }
