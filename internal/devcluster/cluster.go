@@ -128,7 +128,7 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	if err := pki.IssueClientCertificate(c.CertificateDirectory(), ClientIdentity, certificateValidity); err != nil {
 		return err
 	}
-	if err := c.provisionNodes(ctx, c.nodes, func(*node) bool { return true }); err != nil {
+	if err := c.provisionNodes(ctx, c.nodes, true); err != nil {
 		return err
 	}
 	return c.saveManifest(true)

@@ -109,7 +109,7 @@ func TestRestoreDiskRollsBack(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(disk, "newer"))
 }
 
-func TestOnlyNewGroupsAreInitialized(t *testing.T) {
+func TestOnlyANewClusterIsInitialized(t *testing.T) {
 	options := newMockOptions(t.TempDir(), "us-east")
 	options.GroupsPerRegion, options.SeparateGateways = 2, 1
 	cluster := startCluster(t, options)
@@ -125,7 +125,8 @@ func TestOnlyNewGroupsAreInitialized(t *testing.T) {
 	require.Len(t, cluster.ListNodes(), 16)
 	require.NoDirExists(t, getNode(t, cluster, "us-east-4").DataDirectory)
 	require.NoDirExists(t, getNode(t, cluster, "af-south-voter").DataDirectory)
-	require.DirExists(t, getNode(t, cluster, "af-south-g2-1").DataDirectory)
+	require.NoDirExists(t, getNode(t, cluster, "af-south-g2-1").DataDirectory)
+	require.DirExists(t, getNode(t, cluster, "us-east-g2-1").DataDirectory)
 }
 
 func TestControlSocketWithLongPath(t *testing.T) {

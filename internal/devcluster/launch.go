@@ -32,9 +32,8 @@ const (
 	logTailSize = 2048
 )
 
-// provisionNodes issues the certificates of new nodes, and formats the disks of
-// those that are founding members of a group.
-func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingMember func(*node) bool, initFlags ...string) error {
+// provisionNodes issues the certificates of new nodes, and formats the disks of a new cluster.
+func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isNewCluster bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	var options ProcessOptions
@@ -44,10 +43,10 @@ func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingM
 	for _, node := range nodes {
 		group.Go(func() error {
 			err := pki.IssueNodeCertificate(c.CertificateDirectory(), node.Name, []string{loopbackHost, "localhost"}, certificateValidity)
-			if err != nil || !node.hasDisk() || !isFoundingMember(node) {
+			if err != nil || !node.hasDisk() || !isNewCluster {
 				return err
 			}
-			child, err := c.launchSubcommand(ctx, "init", node, options, initFlags...)
+			child, err := c.launchSubcommand(ctx, "init", node, options)
 			if err != nil {
 				return err
 			}
@@ -62,14 +61,13 @@ func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isFoundingM
 }
 
 // launchSubcommand runs `meridian subcommand` for a node until ctx ends.
-func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node *node, options ProcessOptions, flags ...string) (*process, error) {
+func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node *node, options ProcessOptions) (*process, error) {
 	logFile, err := os.OpenFile(node.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
 	command := exec.CommandContext(ctx, c.options.Binary, subcommand, "--config", node.ConfigPath, "--node", node.Name)
-	command.Args = append(command.Args, flags...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), options.Environment...)
 	command.ExtraFiles = []*os.File{c.lockFile}

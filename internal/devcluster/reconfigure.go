@@ -11,8 +11,7 @@ import (
 )
 
 // AddNodes adds nodes to the configuration, reloads it everywhere and starts
-// them. The replicas of a new group, which must come in one call, are
-// initialized. Other nodes start with empty disks. The caller then sends the
+// them with empty disks. The caller then sends the
 // AddGroup or AddMember admin requests, as an operator would.
 func (c *Cluster) AddNodes(ctx context.Context, specs ...NodeSpec) error {
 	var added []*node
@@ -21,11 +20,7 @@ func (c *Cluster) AddNodes(ctx context.Context, specs ...NodeSpec) error {
 			return err
 		}
 		c.nodes = append(c.nodes, added...)
-		previous := c.config
-		if err := c.writeConfigs(ctx); err != nil { // `meridian init` reads the files.
-			return err
-		}
-		return c.provisionNodes(ctx, added, func(n *node) bool { return n.Group != "" && len(previous.ListReplicas(n.Group)) == 0 }, "--replica-only")
+		return c.provisionNodes(ctx, added, false)
 	})
 	if err != nil {
 		return err

@@ -28,16 +28,17 @@ func (c *testCluster) waitForDistinctLeaders(groups []string) {
 	})
 }
 
-func (c *testCluster) readMetrics(t require.TestingT, node string) string {
+func (c *testCluster) readEndpoint(t require.TestingT, node, path string) string {
 	clientConfig, err := c.GetClientConfig(node)
 	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "https://"+c.getNode(node).HTTPAddress+"/metrics", nil)
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "https://"+c.getNode(node).HTTPAddress+path, nil)
 	require.NoError(t, err)
 	response, err := (&http.Transport{TLSClientConfig: clientConfig.TLS, DisableKeepAlives: true}).RoundTrip(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode, "%s", body)
 	return string(body)
 }
 
@@ -66,6 +67,7 @@ func TestGroupsAreAddedToRunningServersAndShareTheLoad(t *testing.T) {
 		for _, server := range servers {
 			_, err := c.ListNodeStatuses(c.ctx, server, meridianv1.Role_ROLE_REPLICA)
 			require.NoError(t, err)
+			c.readEndpoint(t, server, "/readyz")
 		}
 	})
 	for _, group := range groups[1:] {
@@ -100,7 +102,7 @@ func TestGroupIsRemovedFromRunningServers(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, GroupsPerNode: 2})
 	cli, load := c.newCLI(usEast), c.startLoad(removed, usEast)
 	waitUntil(t, func(t *assert.CollectT) {
-		require.Regexp(t, `meridian_namespace_requests_per_second\{group="us-east-b",namespace="us-east-b"\} [1-9]`, c.readMetrics(t, c.findLeader(removed)))
+		require.Regexp(t, `meridian_namespace_requests_per_second\{group="us-east-b",namespace="us-east-b"\} [1-9]`, c.readEndpoint(t, c.findLeader(removed), "/metrics"))
 	})
 	cli.runCommand("namespace", "move", removed, "--to-group", usEast)
 	cli.runCommand("group", "remove", removed)

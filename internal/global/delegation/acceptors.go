@@ -5,6 +5,7 @@ package delegation
 // lease follow from that record. So a change of acceptors is a change of terms.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -54,7 +55,7 @@ func selectAcceptorSets(current *meridianv1.Directory) (sets []*meridianv1.Accep
 // selectAcceptors returns the replicas of the region's group, or its voters if it has
 // none. Several groups of three or more supply equally many replicas, and a voter breaks
 // the tie between two, so that the region keeps a majority without any one group. A group that
-// shares a node with an earlier one supplies none, or that machine would count twice.
+// shares a node with an older one supplies none, or that machine would count twice.
 func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []*meridianv1.Acceptor) {
 	var voters []*meridianv1.Acceptor
 	for _, voter := range current.Voters {
@@ -62,13 +63,10 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 			voters = append(voters, &meridianv1.Acceptor{Node: voter.Node})
 		}
 	}
-	var groups []*meridianv1.Group
+	groups := selectAcceptorGroups(current, region)
 	var sizes []int
-	for _, group := range current.Groups {
-		if group.Region == region && !group.Destroyed && group.Members != nil && len(groups) < maxAcceptorGroupCount &&
-			(current.Version < sharedNodeVersion || !sharesNode(group, groups)) {
-			groups, sizes = append(groups, group), append(sizes, len(group.Members.Nodes))
-		}
+	for _, group := range groups {
+		sizes = append(sizes, len(group.Members.Nodes))
 	}
 	for _, group := range groups {
 		for _, node := range group.Members.Nodes[:min(len(group.Members.Nodes), max(slices.Min(sizes), minFaultTolerantSize))] {
@@ -82,6 +80,19 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 		return append(acceptors, voters[0])
 	}
 	return acceptors
+}
+
+// selectAcceptorGroups prefers the older of two groups on one node, so that adding a group
+// to running servers changes no terms, and that group can always be removed again.
+func selectAcceptorGroups(current *meridianv1.Directory, region string) (groups []*meridianv1.Group) {
+	compareAges := func(a, b *meridianv1.Group) int { return cmp.Compare(a.StartIndex, b.StartIndex) }
+	for _, group := range slices.SortedStableFunc(slices.Values(current.Groups), compareAges) {
+		if group.Region == region && !group.Destroyed && group.Members != nil && (current.Version < sharedNodeVersion || !sharesNode(group, groups)) {
+			groups = append(groups, group)
+		}
+	}
+	slices.SortFunc(groups, func(a, b *meridianv1.Group) int { return cmp.Compare(a.Name, b.Name) })
+	return groups[:min(len(groups), maxAcceptorGroupCount)]
 }
 
 func sharesNode(group *meridianv1.Group, others []*meridianv1.Group) bool {

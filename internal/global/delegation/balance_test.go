@@ -160,4 +160,7 @@ func TestAcceptorsCountAMachineOnce(t *testing.T) {
 		nodes = append(nodes, acceptor.Node)
 	}
 	require.Equal(t, []string{"1", "2", "3", "4", "5", "6", "7", "8", "9"}, nodes)
+
+	current.Groups[0].StartIndex = 50
+	require.Equal(t, "1", selectAcceptors(current, "a")[0].Group, "the older group keeps its acceptors")
 }

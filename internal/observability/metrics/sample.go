@@ -59,12 +59,20 @@ func (s *Sample) checkRole(status *meridianv1.NodeStatus) error {
 		if s.IsClusterRecovering {
 			return errors.New(directory.DescribeRecovery(s.Directory.GetRecovery()))
 		}
+	case status.Role == meridianv1.Role_ROLE_REPLICA && s.isGroupUnused(status.Group):
 	case !clusterstatus.Member{State: state}.IsVoting():
 		return fmt.Errorf("the %s does not vote yet (%s)", formatRole(status.Role), state)
 	case status.Role == meridianv1.Role_ROLE_REPLICA && status.Consensus.Leader == "":
 		return fmt.Errorf("the replica knows no leader of group %s", status.Group)
 	}
 	return nil
+}
+
+// isGroupUnused reports whether a group is not added yet, or still being founded. That holds
+// on all of its servers at once, and must not take their gateways out of a load balancer.
+func (s *Sample) isGroupUnused(name string) bool {
+	group := directory.FindGroup(s.Directory, name)
+	return s.Directory != nil && (group == nil || len(group.Founders) > 0)
 }
 
 func formatRole(role meridianv1.Role) string { return formatEnum(role, "ROLE_") }
