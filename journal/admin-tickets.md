@@ -25,6 +25,10 @@ A ticket ends with its first answer, with its term, or after 8 s, so forgetting 
 entry rejected a nonce because every election would fail the call. That was too pessimistic: after a linearizable read, the new leader knows
 whether the call took effect, and otherwise the client takes a new ticket. The log's hashes now serve only that question.
 
+Membership changes and leadership transfers have no such hash. At first the leader compared the request with the current state, and otherwise answered
+that it had no effect. A removal whose answer was lost then ran again after the member had been added back. A ticket now contains the count of membership
+changes. If that count has changed, or the request is a transfer, the answer is that the outcome is unknown.
+
 A client of the earlier release still has the third path, and the ticket does nothing while the leader is of that release.
 
 ## What failed

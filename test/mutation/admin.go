@@ -10,6 +10,7 @@ func init() {
 		{"ticket-term", tickets, "issued.term != m.Term() ||", ""},
 		{"ticket-lifetime", tickets, "m.environment.Now() >= issued.expiresAt", "false"},
 		{"ticket-proposed", tickets, "return !issued.isProposed", "return true"},
+		{"ticket-unknown-outcome", "consensus/replication/admin.go", "case mayHaveActed:", "case mayHaveActed && false:"},
 		{"ticket-request", tickets, "!issued.call.Request.EqualVT(call.Request)", "false"},
 		{"admin-unknown-outcome", "client/clientcore/admin.go", "a.sendCount > 1", "false"},
 		{"incomplete-proc", "cli/supervisor/descendants_linux.go", "!isProcComplete()", "false"},

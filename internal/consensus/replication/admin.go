@@ -46,10 +46,11 @@ func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 	return true
 }
 
-// findConsensusResult returns success if the group is in the state that request asks for, and otherwise nil.
-func (m *Member) findConsensusResult(request *meridianv1.AdminRequest) *meridianv1.Response {
-	isDone := false
-	switch action := request.GetAction().(type) {
+// findConsensusResult returns success if the group is in the state that call asks for, and
+// UNAVAILABLE if a later change may have undone its effect. Otherwise it returns nil.
+func (m *Member) findConsensusResult(call *peerpb.AdminCall) *meridianv1.Response {
+	isDone, mayHaveActed := false, (call.Ticket^m.Membership().NodesVersion)&nodesVersionMask != 0
+	switch action := call.Request.GetAction().(type) {
 	case *meridianv1.AdminRequest_AddMember:
 		isDone = slices.Contains(m.Membership().Nodes, action.AddMember.GetNode())
 	case *meridianv1.AdminRequest_RemoveMember:
@@ -57,11 +58,18 @@ func (m *Member) findConsensusResult(request *meridianv1.AdminRequest) *meridian
 		isDone = !slices.Contains(m.Membership().Nodes, name) && m.environment.Config().FindNode(name) != nil
 	case *meridianv1.AdminRequest_TransferLeadership:
 		isDone = m.Leader() != "" && m.Leader() == action.TransferLeadership.GetNode()
-	}
-	if !isDone {
+		mayHaveActed = m.tickets[call.Ticket] == nil // A transfer leaves no log entry.
+	default:
 		return nil
 	}
-	return &meridianv1.Response{}
+	switch {
+	case isDone:
+		return &meridianv1.Response{}
+	case mayHaveActed:
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: fmt.Sprintf(
+			"the request's ticket has expired, and its outcome is unknown: group %s now has the leader %q and the members %v", m.options.Group, m.Leader(), m.Membership().Nodes)}
+	}
+	return nil
 }
 
 func (m *Member) sendAdminReply(gateway string, reply *peerpb.AdminReply) {

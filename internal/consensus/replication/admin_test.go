@@ -60,12 +60,12 @@ func TestDelayedMembershipCallUndoesNoLaterChange(t *testing.T) {
 	leader.requireCallStatus(removal, meridianv1.Status_STATUS_OK)
 
 	addition := leader.executeRequest(newAddition(followers[0]))
-	leader.requireCallStatus(removal, meridianv1.Status_STATUS_RETRY)
+	leader.requireCallStatus(removal, meridianv1.Status_STATUS_UNAVAILABLE)
 	require.Len(t, leader.member.GetStatus().Voters, 3)
 
 	leader.executeRequest(newRemoval(followers[0]))
 	leader.executeRequest(newTransfer(followers[1]))
-	followers[1].requireCallStatus(addition, meridianv1.Status_STATUS_RETRY)
+	followers[1].requireCallStatus(addition, meridianv1.Status_STATUS_UNAVAILABLE)
 	require.Len(t, followers[1].member.Membership().Nodes, 2)
 }
 
@@ -90,7 +90,7 @@ func TestDelayedTransferUndoesNoLaterTransfer(t *testing.T) {
 	transfer := leader.executeRequest(newTransfer(followers[0]))
 	followers[0].requireCallStatus(transfer, meridianv1.Status_STATUS_OK)
 	followers[0].executeRequest(newTransfer(leader))
-	leader.requireCallStatus(transfer, meridianv1.Status_STATUS_RETRY)
+	leader.requireCallStatus(transfer, meridianv1.Status_STATUS_UNAVAILABLE)
 	require.True(t, leader.member.IsLeader())
 }
 
@@ -119,9 +119,8 @@ func TestRejectedCallHasNoEffectOnceItsCauseHasEnded(t *testing.T) {
 	}
 	followers[0].isIsolated = false
 	leader.runFor(2 * time.Second)
-	for _, call := range calls {
-		leader.requireCallStatus(call, meridianv1.Status_STATUS_RETRY)
-	}
+	leader.requireCallStatus(calls[0], meridianv1.Status_STATUS_RETRY)
+	leader.requireCallStatus(calls[1], meridianv1.Status_STATUS_UNAVAILABLE)
 	require.True(t, leader.member.IsLeader())
 	require.Len(t, leader.member.Membership().Nodes, 3)
 }
@@ -150,4 +149,29 @@ func TestTicketAdmitsOneProposalOfOneRequest(t *testing.T) {
 
 	leader.receiveCall(removal)
 	require.False(t, leader.member.AdmitAdminCall(removal, nil), "a copy of a proposed call could be rejected")
+}
+
+// repeatCall acts like a client that has lost the answer to call: after RETRY it takes a new ticket.
+func (n *testNode) repeatCall(call *peerpb.AdminCall) {
+	n.receiveCall(call)
+	n.runFor(5 * time.Second)
+	if n.adminReplies[call.Id].GetResponse().GetStatus() == meridianv1.Status_STATUS_RETRY {
+		n.executeRequest(call.Request)
+	}
+}
+
+func TestRepeatedRemovalUndoesNoLaterAddition(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	removal := leader.executeRequest(newRemoval(followers[0]))
+	leader.executeRequest(newAddition(followers[0]))
+	leader.repeatCall(removal)
+	require.Len(t, leader.member.Membership().Nodes, 3)
+}
+
+func TestRepeatedTransferUndoesNoLaterTransfer(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	transfer := leader.executeRequest(newTransfer(followers[0]))
+	followers[0].executeRequest(newTransfer(leader))
+	leader.repeatCall(transfer)
+	require.True(t, leader.member.IsLeader())
 }

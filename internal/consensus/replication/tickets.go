@@ -18,6 +18,8 @@ import (
 const (
 	ticketLifetime = protocol.AdminCallTimeout
 	maxTicketCount = 16384
+	// nodesVersionMask selects the bits of a ticket that are from Membership.NodesVersion at its issue.
+	nodesVersionMask = 1<<16 - 1
 )
 
 // ticket is the permission to execute one request once.
@@ -61,7 +63,7 @@ func (m *Member) issueTicket(call *peerpb.AdminCall) {
 	if m.tickets == nil {
 		m.tickets = map[uint64]*ticket{}
 	}
-	number := m.environment.Random().Uint64() | 1
+	number := 1<<63 | m.environment.Random().Uint64()&^nodesVersionMask | m.Membership().GetNodesVersion()&nodesVersionMask
 	m.tickets[number] = &ticket{call: call, expiresAt: m.environment.Now().Add(ticketLifetime), term: m.Term(), nodesVersion: m.Membership().GetNodesVersion()}
 	m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Ticket: number})
 }
@@ -70,7 +72,7 @@ func (m *Member) hasExpired(issued *ticket) bool {
 	return issued.term != m.Term() || !issued.isProposed && m.environment.Now() >= issued.expiresAt
 }
 
-// answerExpiredTicket answers with success if call has taken effect, and otherwise with RETRY.
+// answerExpiredTicket answers with success if call has taken effect, and with RETRY only if it certainly has not.
 func (m *Member) answerExpiredTicket(call *peerpb.AdminCall, findResult func(*peerpb.AdminCall) *meridianv1.Response) {
 	if call.Request.GetAttestDiskCurrent() != nil {
 		m.answerExpiredAttestation(call)
@@ -82,7 +84,7 @@ func (m *Member) answerExpiredTicket(call *peerpb.AdminCall, findResult func(*pe
 		if !confirmed {
 			return
 		}
-		response := m.findConsensusResult(call.Request)
+		response := m.findConsensusResult(call)
 		if response == nil && findResult != nil {
 			response = findResult(call)
 		}

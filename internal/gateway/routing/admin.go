@@ -270,6 +270,7 @@ func (a *adminRelay) handleMemberReply(call *adminCall, member string, reply *pe
 		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Ticket: reply.Ticket}}
 	case reply.Response == nil:
 		a.setTicket(call, member, reply.Ticket)
+	case status == meridianv1.Status_STATUS_UNAVAILABLE: // Another copy may have taken effect.
 	case status != meridianv1.Status_STATUS_OK && call.request.Ticket != 0:
 		rejection := reply.Response.CloneVT()
 		rejection.Admin = &meridianv1.AdminResponse{Ticket: call.request.Ticket}
