@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,7 +21,8 @@ import (
 const floodDuration = time.Second
 
 func TestNoisyNeighbor(t *testing.T) {
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
+	reserveMachine(t)
+	c := startReservedCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
 		cfg.Limits = []config.IdentityLimits{{Identity: "limited", MaxRequestsPerSecond: 100}}
 		for _, identity := range []string{"flooder", "limited"} {
 			cfg.Access = append(cfg.Access, config.AccessRule{Identity: identity, Namespaces: []string{usEast}, Rights: []string{"lock"}})
@@ -162,7 +164,9 @@ func testConcurrentResignTo(t *testing.T, c *testCluster) {
 
 func testIdleWatches(t *testing.T, c *testCluster, grants []*client.Grant) {
 	leader := c.findLeader(usEast)
-	connection, states := c.newClient(usEast), make(chan *client.LockState, 2*len(grants))
+	// A client that is redirected to another gateway reads each watched lock again.
+	gateway := slices.DeleteFunc(c.Config().ListReplicas(usEast), func(node string) bool { return node == leader })[0]
+	connection, states := c.newClient(gateway), make(chan *client.LockState, 2*len(grants))
 	for index := range grants {
 		go connection.Watch(c.ctx, fmt.Sprint("us-east/flood/", index))(func(state *client.LockState, err error) bool {
 			states <- state
