@@ -6,7 +6,8 @@ PYTHON := clients/python
 VIRTUALENV := $(PYTHON)/.venv/installed
 JAVA := clients/java
 JAVA_BUILD := $(JAVA)/target/built
-# Without the optimizing compiler, these short runs take half of the CPU time.
+JAVA_GOALS := package jar:test-jar dependency:copy-dependencies
+# These runs are too short for the optimizing compiler to pay off.
 MAVEN := MAVEN_OPTS="-XX:TieredStopAtLevel=1 $$MAVEN_OPTS" mvn --quiet --batch-mode --file $(JAVA)
 
 # A language whose tools are missing is skipped, except with CI=true.
@@ -23,12 +24,12 @@ SKIPPED_LANGUAGES := $(filter-out $(CLIENT_LANGUAGES),$(ALL_CLIENT_LANGUAGES))
 list-client-languages:
 	@echo $(CLIENT_LANGUAGES)
 
-clients-lint: $(CLIENT_LANGUAGES:=-lint)
-clients-test: $(CLIENT_LANGUAGES:=-test)
-clients-lint clients-test:
+# The main Makefile runs one recipe at a time, so a separate make runs the languages at once.
+clients-lint clients-test: clients-%:
+	$(if $(CLIENT_LANGUAGES),$(MAKE) --no-print-directory --file clients/clients.mk --jobs 3 --old-file build $(CLIENT_LANGUAGES:=-$*))
 	@$(if $(SKIPPED_LANGUAGES),echo "Skipping the clients for $(SKIPPED_LANGUAGES): docs/install.md lists their tools.",:)
 
-$(ALL_CLIENT_LANGUAGES:=-test): build
+clients-test $(ALL_CLIENT_LANGUAGES:=-test): build
 $(ALL_CLIENT_LANGUAGES:=-test): export MERIDIAN_BINARY := $(CURDIR)/bin/meridian
 
 $(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
@@ -50,7 +51,7 @@ python-test: $(VIRTUALENV)
 	cd $(PYTHON) && .venv/bin/pytest --quiet
 
 $(JAVA_BUILD): $(JAVA)/pom.xml $(wildcard api/meridian/v1/*.proto fence/pgfence/sql/*) $(shell find $(JAVA)/src)
-	$(MAVEN) -DskipTests package jar:test-jar dependency:copy-dependencies
+	$(MAVEN) -DskipTests $(JAVA_GOALS)
 	touch $@
 
 java-build: $(JAVA_BUILD)
@@ -59,4 +60,5 @@ java-lint:
 	$(MAVEN) checkstyle:check
 
 java-test:
-	$(MAVEN) test
+	$(MAVEN) $(JAVA_GOALS)
+	touch $(JAVA_BUILD)

@@ -30,6 +30,11 @@ The price is a full implementation of the client rules in each language, which i
 - The fences abort the transaction with a failing statement instead of rolling back as Go does. A pgx transaction is dead after a
   rollback, but a JDBC or psycopg connection silently starts another, so a caller that ignored the error would commit unfenced.
 
+Two mistakes in the first Java version passed every test. Internal listeners were stages of a `CompletableFuture`, which a thread that
+wakes from `get` may run itself, without the mutex; a timeout could then have released a grant that was already delivered. They are now a
+plain list. And a rejected client certificate appeared as "Broken pipe", because Java writes its last handshake messages one by one. The
+transport now ignores write errors, and the reader reports the alert.
+
 Generating the Java code showed that the `.proto` files had never compiled in Java: a string field `x` gets `getXBytes()`, which collided
 with a field `x_bytes`.
 

@@ -137,6 +137,26 @@ func checkOtherAuthorityEndsWatch(f *fixture) {
 	read.requireError("UNAVAILABLE")
 }
 
+// The driver connects with wait for availability, so it exits only if its client recognizes the rejection.
+func checkRejectedCertificateEndsConnect(f *fixture) {
+	directory := f.t.TempDir()
+	require.NoError(f.t, pki.CreateAuthority(directory))
+	require.NoError(f.t, pki.IssueNodeCertificate(directory, "other", nil, time.Hour))
+	settings, err := f.cluster.GetClientSettings(region)
+	require.NoError(f.t, err)
+	settings.CertFile, settings.KeyFile = pki.GetCertificatePath(directory, "other"), pki.GetKeyPath(directory, "other")
+	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
+	var errorOutput strings.Builder
+	f.child.Stderr = &errorOutput
+	f.startProcess()
+	select {
+	case <-f.exited:
+	case <-time.After(stepTimeout):
+	}
+	f.killProcess()
+	require.Contains(f.t, errorOutput.String(), "certificate")
+}
+
 // switchAuthority answers new connections with the certificate of another cluster.
 func (b *balancer) switchAuthority() {
 	directory := b.fixture.t.TempDir()

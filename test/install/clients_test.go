@@ -1,6 +1,7 @@
 package install_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,7 +24,7 @@ func TestPythonClientInstallsFromGit(t *testing.T) {
 func TestJavaClientBuildsFromGit(t *testing.T) {
 	t.Parallel()
 	drivertest.RequireTools(t, "java")
-	s := &shell{t: t, directory: t.TempDir()}
+	s := &shell{t: t, directory: t.TempDir(), environment: []string{"MAVEN_OPTS=-XX:TieredStopAtLevel=1 " + os.Getenv("MAVEN_OPTS")}}
 	s.runProgram("git", "clone", "--quiet", "--depth=1", "file://"+getRepositoryPath(t, "."), "checkout")
 	s.runProgram("mvn", "--quiet", "--batch-mode", "--file=checkout/clients/java", "-Dmaven.test.skip", "package",
 		"dependency:copy-dependencies", "-DincludeScope=runtime", "-DoutputDirectory="+s.directory)

@@ -16,13 +16,14 @@ class Credentials:
     """The content of TlsFiles, and of the revocation list beside the CA file."""
 
     def __init__(self, files: TlsFiles) -> None:
-        for path in (files.ca_file, files.cert_file, files.key_file):
-            Path(path).open("rb").close()  # The errors of the module ssl do not name the file.
         self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.context.check_hostname = False  # check_certificate replaces that check.
-        self.context.load_verify_locations(files.ca_file)
-        self.context.load_cert_chain(files.cert_file, files.key_file, password="")
+        try:
+            self.context.load_verify_locations(files.ca_file)
+            self.context.load_cert_chain(files.cert_file, files.key_file, password="")
+        except OSError as error:
+            raise OSError(f"load {files}: {error}") from error
         self._revoked_serials = read_revoked_serials(Path(files.ca_file).with_name("revoked.txt"))
 
     def check_certificate(self, certificate: dict[str, Any]) -> None:

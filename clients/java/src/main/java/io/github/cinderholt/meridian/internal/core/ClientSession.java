@@ -44,13 +44,13 @@ public final class ClientSession implements Session {
   @Override
   public Optional<Grant> tryAcquire(List<String> paths, CallOptions options)
       throws InterruptedException {
-    return startAttempt(paths, options).await();
+    return scheduler.callLocked(() -> startAttempt(paths, options)).await();
   }
 
   @Override
   public CompletableFuture<Optional<Grant>> tryAcquireAsync(
       List<String> paths, CallOptions options) {
-    return startAttempt(paths, options).toFuture();
+    return scheduler.callLocked(() -> startAttempt(paths, options)).toFuture();
   }
 
   @Override

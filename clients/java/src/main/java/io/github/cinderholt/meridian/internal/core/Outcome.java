@@ -3,7 +3,9 @@ package io.github.cinderholt.meridian.internal.core;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -19,8 +21,14 @@ public final class Outcome<T> {
       Executors.newCachedThreadPool(task -> Scheduler.createThread("callback", task));
 
   private final CompletableFuture<T> future = new CompletableFuture<>();
+
+  /** As stages of the future, they could run on a thread that waits for it, without the mutex. */
+  private final List<BiConsumer<T, MeridianException>> listeners = new ArrayList<>();
+
   private final Scheduler scheduler;
   private final Runnable withdrawal;
+  private T result;
+  private MeridianException failure;
 
   /** Creates the outcome of a call that continues if its caller stops waiting. */
   public Outcome(Scheduler scheduler) {
@@ -41,17 +49,22 @@ public final class Outcome<T> {
    * fails.
    */
   public static Outcome<Void> combine(Scheduler scheduler, List<Outcome<Void>> parts) {
-    Outcome<Void> result = new Outcome<>(scheduler);
-    CompletableFuture.allOf(
-            parts.stream().map(part -> part.future).toArray(CompletableFuture<?>[]::new))
-        .whenComplete(
-            (value, error) ->
-                result.settle(error == null ? null : (MeridianException) error.getCause()));
-    return result;
+    Outcome<Void> combined = new Outcome<>(scheduler);
+    List<MeridianException> errors = new ArrayList<>();
+    BiConsumer<Void, MeridianException> addPart =
+        (value, error) -> {
+          errors.add(error);
+          if (errors.size() > parts.size()) {
+            combined.settle(errors.stream().filter(Objects::nonNull).findFirst().orElse(null));
+          }
+        };
+    parts.forEach(part -> part.addListener(addPart));
+    addPart.accept(null, null); // This also completes an empty list.
+    return combined;
   }
 
   public void succeed(T value) {
-    future.complete(value);
+    complete(value, null);
   }
 
   /**
@@ -59,16 +72,16 @@ public final class Outcome<T> {
    * counts.
    */
   public void settle(MeridianException error) {
-    if (error == null) {
-      future.complete(null);
-    } else {
-      future.completeExceptionally(error);
-    }
+    complete(null, error);
   }
 
   /** Calls {@code listener} under the mutex. */
   public void addListener(BiConsumer<T, MeridianException> listener) {
-    future.whenComplete((value, error) -> listener.accept(value, (MeridianException) error));
+    if (future.isDone()) {
+      listener.accept(result, failure);
+    } else {
+      listeners.add(listener);
+    }
   }
 
   /** Withdraws the call, and fails, after {@code timeout} unless that is null. */
@@ -142,5 +155,13 @@ public final class Outcome<T> {
         },
         CALLBACK_EXECUTOR);
     return exposed;
+  }
+
+  private void complete(T value, MeridianException error) {
+    if (error == null ? future.complete(value) : future.completeExceptionally(error)) {
+      result = value;
+      failure = error;
+      listeners.forEach(listener -> listener.accept(value, error));
+    }
   }
 }

@@ -218,10 +218,7 @@ final class Connection {
         Framing.writeFrame(output, frame.build());
       }
     } catch (IOException error) {
-      // During the handshake the reader has the better cause, such as a rejected certificate.
-      if (firstPong != null) {
-        close(error);
-      }
+      close(error);
     } catch (InterruptedException error) {
       close();
     }

@@ -1,8 +1,10 @@
 package io.github.cinderholt.meridian.internal.link;
 
 import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketAddress;
@@ -45,6 +47,23 @@ final class TcpTransport extends Socket implements Transport {
         int count = super.read(buffer, offset, length);
         hasInput = true;
         return count;
+      }
+    };
+  }
+
+  /**
+   * A gateway that rejects a certificate closes the socket in the middle of the client's handshake.
+   */
+  @Override
+  public OutputStream getOutputStream() throws IOException {
+    return new FilterOutputStream(super.getOutputStream()) {
+      @Override
+      public void write(byte[] buffer, int offset, int length) {
+        try {
+          out.write(buffer, offset, length);
+        } catch (IOException error) {
+          // The next read fails too, and reports the gateway's alert instead of a broken pipe.
+        }
       }
     };
   }
