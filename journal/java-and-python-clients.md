@@ -38,6 +38,10 @@ transport now ignores write errors, and the reader reports the alert.
 Generating the Java code showed that the `.proto` files had never compiled in Java: a string field `x` gets `getXBytes()`, which collided
 with a field `x_bytes`.
 
+With 256 threads, the blocking Python client reaches about an eighth of the asyncio client's rate. Letting concurrent calls share one wakeup of
+the loop gave 2,345, 2,809 and 3,020 operations/s against 2,339, 1,955 and 2,183, timed alternately on the test server. It was dropped: a signal
+handler that called the client between the setting of the flag and the wakeup would hang, and closing the client is what such handlers do.
+
 ## Test vectors
 
 | Option | Finding |

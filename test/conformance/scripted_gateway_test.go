@@ -3,6 +3,7 @@ package conformance_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -23,8 +24,9 @@ const (
 type scriptedGateways struct {
 	// addresses is in the order of host affinity for vectorHostID.
 	addresses []string
-	degraded  atomic.Pointer[[]int]
-	requests  chan scriptedRequest
+	// faults maps the index of a gateway to "degraded", "frozen" or "remote".
+	faults   atomic.Pointer[map[int]string]
+	requests chan scriptedRequest
 }
 
 type scriptedRequest struct {
@@ -45,7 +47,7 @@ func startScriptedGateways(t *testing.T) *scriptedGateways {
 	slices.SortFunc(listeners, func(a, b net.Listener) int { return bytes.Compare(computeAffinity(a), computeAffinity(b)) })
 
 	g := &scriptedGateways{requests: make(chan scriptedRequest, 1<<12)}
-	g.degraded.Store(&[]int{})
+	g.faults.Store(&map[int]string{})
 	for index, listener := range listeners {
 		g.addresses = append(g.addresses, listener.Addr().String())
 		go func() {
@@ -62,10 +64,16 @@ func computeAffinity(listener net.Listener) []byte {
 	return digest[:]
 }
 
+func (g *scriptedGateways) getFault(index int) string { return (*g.faults.Load())[index] }
+
 func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 	closed := make(chan struct{})
 	defer close(closed)
 	defer socket.Close()
+	if g.getFault(index) == "frozen" {
+		_, _ = io.Copy(io.Discard, socket)
+		return
+	}
 	if protocol.ReadPreface(socket, protocol.ClientMagic) != nil || protocol.WritePreface(socket, protocol.ClientMagic) != nil {
 		return
 	}
@@ -76,7 +84,10 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 		}
 		for _, request := range frame.Requests {
 			if request.Operation == meridianv1.Operation_OPERATION_PING {
-				pong := &meridianv1.Response{Id: request.Id, Message: region, GatewayDegraded: slices.Contains(*g.degraded.Load(), index)}
+				pong := &meridianv1.Response{Id: request.Id, Message: region, GatewayDegraded: g.getFault(index) == "degraded"}
+				if g.getFault(index) == "remote" {
+					pong.Message = "other-region"
+				}
 				writeFrame(socket, protocol.AppendItem(nil, pong))
 			} else {
 				g.requests <- scriptedRequest{request, index, socket, closed}

@@ -38,7 +38,7 @@ type vectorStep struct {
 	Call, Request, Respond, Event, Result fields
 	As, To, Of, Disconnect, Closed        string
 	Gateway                               *int
-	Degrade                               *[]int
+	Faults                                *map[int]string
 	Sleep, Quiet                          time.Duration
 	After                                 time.Duration
 	Pending                               string
@@ -131,8 +131,8 @@ func (r *vectorRun) executeStep(step vectorStep) {
 		r.requests[step.Disconnect].socket.Close()
 	case step.Closed != "":
 		r.waitForClose(r.requests[step.Closed].closed)
-	case step.Degrade != nil:
-		r.gateways.degraded.Store(step.Degrade)
+	case step.Faults != nil:
+		r.gateways.faults.Store(step.Faults)
 	case step.Restart != nil:
 		r.restartDriver(*step.Restart...)
 	default:

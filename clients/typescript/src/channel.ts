@@ -14,6 +14,8 @@ const MIN_REDIAL_DELAY_MS = 20;
 const MAX_REDIAL_DELAY_MS = 500;
 /** Lets the waiters queue on the new connection before the old gateway reports them as disconnected. */
 const REDIRECT_CLOSE_DELAY_MS = 1000;
+/** Ends the attempt before the gateway's next redirect, which names no address. */
+const NAMED_REDIRECT_TIMEOUT_MS = 1500;
 /** Releases, cancellations and closes are exempt from this bound. */
 const MAX_UNFINISHED_CALLS = 1 << 17;
 
@@ -135,9 +137,11 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     if (this.#redirect || !previous) return;
     const { signal } = (this.#redirect = new AbortController());
     const endpoints = gatewayAddress ? [gatewayAddress] : undefined;
+    const timer = endpoints && setTimeout(() => this.#redirect?.abort(), NAMED_REDIRECT_TIMEOUT_MS);
     const next = await this.#dialer.dialAnyAddress(signal, previous.address, endpoints).catch(() => undefined);
+    clearTimeout(timer);
     this.#redirect = undefined;
-    if (!next || next.isDegraded || signal.aborted) {
+    if (!next || next.isDegraded || signal.aborted || (endpoints && next.region !== previous.region)) {
       next?.close();
       return;
     }

@@ -26,6 +26,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   readonly #writer = new FrameWriter((frame) => this.socket.write(frame));
   /** The answer to the first PING had gateway_degraded. */
   isDegraded = false;
+  region = "";
   /** Set once the first PING is answered. */
   #liveness: LivenessMonitor | undefined;
 
@@ -89,6 +90,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
 
   #finishHandshake(pong: Response): void {
     this.isDegraded = pong.gatewayDegraded;
+    this.region = pong.message;
     this.#liveness = new LivenessMonitor({
       sendPing: () => this.#sendPing(),
       handleSuspectChange: () => this.emit(this.isSuspect ? "suspect" : "recover"),

@@ -2,7 +2,7 @@
 prefixes:
   watching:
     - &restart {restart: []}
-    - {degrade: []}
+    - {faults: {}}
     - &watch {call: {operation: watch, paths: ["${ns}/a"]}, as: watch}
     - &succeeds {result: {}}
     - &read {call: {operation: readWatch, target: watch}}
@@ -35,18 +35,30 @@ vectors:
   - name: A redirect without an address selects a gateway that is not degraded
     prefix: watching
     steps:
-      - {degrade: [0, 1]}
+      - {faults: {0: degraded, 1: degraded}}
       - {event: {event: EVENT_REDIRECT}}
       - *described
       - {request: *watch_request, gateway: 2}
   - name: A redirect to a degraded gateway is not followed
     prefix: watching
     steps:
-      - {degrade: [2]}
+      - {faults: {2: degraded}}
       - *redirect
       - *stays
       - *deliver
       - *delivered
+  - name: A redirect to a gateway of another region is not followed
+    prefix: watching
+    steps: [{faults: {2: remote}}, *redirect, *stays, *deliver, *delivered]
+  - name: A redirect to a frozen gateway is given up in time for the next redirect
+    prefix: watching
+    steps:
+      - {faults: {2: frozen}}
+      - *redirect
+      - {quiet: 4s}
+      - {event: {event: EVENT_REDIRECT}}
+      - *described
+      - {request: *watch_request, gateway: 1}
   - name: A redirect to a malformed address is not followed
     prefix: watching
     steps:
@@ -55,9 +67,9 @@ vectors:
       - *deliver
       - *delivered
   - name: A new client skips a degraded gateway
-    steps: [*restart, {degrade: [0]}, *watch, *succeeds, *read, *described, {request: *watch_request, gateway: 1}]
+    steps: [*restart, {faults: {0: degraded}}, *watch, *succeeds, *read, *described, {request: *watch_request, gateway: 1}]
   - name: A new client uses its first choice if all are degraded
-    steps: [*restart, {degrade: [0, 1, 2]}, *watch, *succeeds, *read, *described, {request: *watch_request, gateway: 0}]
+    steps: [*restart, {faults: {0: degraded, 1: degraded, 2: degraded}}, *watch, *succeeds, *read, *described, {request: *watch_request, gateway: 0}]
   - name: A client that must use only its listed endpoints omits dialed_address
     steps:
       - {restart: [MERIDIAN_ONLY_LISTED_ENDPOINTS=true]}

@@ -13,6 +13,8 @@ from meridian.config import Config
 
 MIN_REDIAL_DELAY = 0.02
 MAX_REDIAL_DELAY = 0.5
+NAMED_REDIRECT_TIMEOUT = 1.5
+"""Ends the attempt before the gateway's next redirect, which names no address."""
 REDIRECT_CLOSE_DELAY = 1.0
 """Lets the waiters queue on the new connection before the old gateway reports them as disconnected."""
 
@@ -85,10 +87,11 @@ class Link:
     async def _follow_redirect(self, gateway_address: str) -> None:
         endpoints = [gateway_address] if gateway_address else self._config.endpoints
         try:
-            connection = await dial_any_address(self._resolver, endpoints, self._config.tls)
+            async with asyncio.timeout(NAMED_REDIRECT_TIMEOUT if gateway_address else None):
+                connection = await dial_any_address(self._resolver, endpoints, self._config.tls)
         except OSError:
             return  # The gateway repeats the event later.
-        if connection.first_pong.gateway_degraded:
+        if connection.first_pong.gateway_degraded or (gateway_address and connection.first_pong.message != self.region):
             connection.close()
         elif previous := self._adopt_connection(connection):
             self._redirected_connection = previous

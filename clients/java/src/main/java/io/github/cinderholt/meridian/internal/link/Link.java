@@ -27,6 +27,9 @@ public final class Link implements Connection.Listener {
    */
   private static final long REDIRECT_CLOSE_DELAY_MS = 1000;
 
+  /** Ends the attempt before the gateway's next redirect, which names no address. */
+  private static final long NAMED_REDIRECT_TIMEOUT_MS = 1500;
+
   private final Channel channel;
   private final Scheduler scheduler;
   private final ClientConfig config;
@@ -75,12 +78,7 @@ public final class Link implements Connection.Listener {
     if (response.getEvent() != Event.EVENT_REDIRECT) {
       channel.handleResponse(response);
     } else if (pass == null) {
-      String address = response.getGatewayAddress();
-      // After a failure, the gateway repeats the event later.
-      startPass(
-          address.isEmpty() ? config.endpoints() : List.of(address),
-          this::followRedirect,
-          error -> {});
+      startRedirect(response.getGatewayAddress());
     }
   }
 
@@ -124,8 +122,24 @@ public final class Link implements Connection.Listener {
     }
   }
 
-  private void followRedirect(Connection next) {
-    if (next.getFirstPong().getGatewayDegraded()) {
+  /**
+   * Makes one pass while the current connection keeps working. After a failure, the gateway repeats
+   * its event.
+   */
+  private void startRedirect(String address) {
+    boolean isNamed = !address.isEmpty();
+    startPass(
+        isNamed ? List.of(address) : config.endpoints(),
+        next -> followRedirect(next, isNamed),
+        error -> {});
+    if (isNamed) {
+      scheduler.schedule(NAMED_REDIRECT_TIMEOUT_MS, pass::interrupt);
+    }
+  }
+
+  private void followRedirect(Connection next, boolean isNamed) {
+    Response pong = next.getFirstPong();
+    if (pong.getGatewayDegraded() || isNamed && !pong.getMessage().equals(region)) {
       next.close();
     } else {
       adoptConnection(next, REDIRECT_CLOSE_DELAY_MS);
