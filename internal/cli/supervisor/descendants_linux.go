@@ -50,6 +50,14 @@ func (s *descendantScanner) listDescendants() map[int]process {
 	return s.selectDescendants(listProcessIDs(), readProcess)
 }
 
+// forgetUnrelated makes the next scan read every process. A descendant may have got the
+// ID of an unrelated process between two scans.
+func (s *descendantScanner) forgetUnrelated() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unrelated = nil
+}
+
 func (s *descendantScanner) selectDescendants(ids []int, read func(id int) (process, error)) map[int]process {
 	unrelated, pending, ownID := map[int]bool{0: true}, map[int]process{}, os.Getpid()
 	for _, id := range ids {
@@ -113,6 +121,7 @@ func readProcess(id int) (found process, err error) {
 // killDescendants reaches other process groups and sessions too, which timeout(1),
 // runuser(1) and shells with job control create.
 func killDescendants() {
+	scanner.forgetUnrelated()
 	descendants := scanner.listDescendants()
 	if len(descendants) == 0 && len(scanner.listDescendants()) == 0 && reapChildren() {
 		// A child exists that repeated scans omit. Probing every ID takes up to about a second.
