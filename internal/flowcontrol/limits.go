@@ -102,7 +102,7 @@ func GetRequestCost(request *meridianv1.Request, size int) int {
 		return size + pageCost
 	case meridianv1.Operation_OPERATION_GET_ELECTION_SET:
 		return size + pageCost
-	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_WATCH, meridianv1.Operation_OPERATION_FORCE_RELEASE,
+	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_FORCE_RELEASE,
 		meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		return size + StateCost
 	default:

@@ -123,6 +123,7 @@ func TestAgent(t *testing.T) {
 	c.runStep("FloodAndSlowReader", testAgentIsolatesClients)
 	for name, test := range map[string]func(*testing.T, *testCluster){
 		"ClientAPI":           testAgentClientAPI,
+		"StaleWatches":        testFrozenAgentMakesWatchesStale,
 		"PauseThenKill":       testAgentPauseThenKill,
 		"PausedHolderExpires": testAgentPausedHolderExpires,
 		"Restart":             testAgentRestart,
@@ -136,6 +137,22 @@ func TestAgent(t *testing.T) {
 	} {
 		c.runParallelTest(name, test)
 	}
+}
+
+func testFrozenAgentMakesWatchesStale(_ *testing.T, c *testCluster) {
+	a := c.startAgent()
+	watches := []*process{a.cli.startCommand("watch", a.lockPath), a.cli.startCommand("watch", "--prefix", a.lockPath)}
+	waitForLines := func(pattern string) {
+		for _, watch := range watches {
+			watch.waitForLine(pattern)
+		}
+	}
+	waitForLines("(complete|.* free) .*")
+	a.sendSignal(syscall.SIGSTOP)
+	grant := c.acquireLock(usEast, a.lockPath)
+	waitForLines(".*stale")
+	a.sendSignal(syscall.SIGCONT)
+	waitForLines(".* held token=" + strconv.FormatInt(grant.Token(), 10) + ` .*(region=us-east|label="")`)
 }
 
 // Both clients number their requests from the same ID.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -23,7 +24,9 @@ import (
 var prefixFollowerCount = flag.Int("prefix-followers", 2, "the number of followers in TestPrefixWatch")
 
 const (
-	watchedPrefix        = "sa-east/books/"
+	watchedPrefix = "sa-east/books/"
+	// followerRegion is 250 ms from the owner, and 215 ms after the move.
+	followerRegion       = "ap-southeast"
 	watchedElectionCount = 12_000
 	timestampSize        = 8
 )
@@ -108,12 +111,15 @@ func (c *testCluster) startProclaiming(grants []*client.Grant) (stop func()) {
 	start := time.Now()
 	for index, grant := range grants {
 		leaders.Go(func() {
-			for dueAt := start.Add(time.Second * time.Duration(index) / time.Duration(len(grants))); ; dueAt = dueAt.Add(time.Second) {
+			for dueAt := start.Add(time.Second * time.Duration(index) / time.Duration(len(grants))); ; {
 				if time.Sleep(time.Until(dueAt)); ctx.Err() != nil {
 					return
 				}
-				assert.NoError(c.t, (&client.Leadership{Grant: grant}).Proclaim(c.ctx, binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))))
-				count.Add(1)
+				dueAt = time.Now().Add(time.Second)
+				err := (&client.Leadership{Grant: grant}).Proclaim(c.ctx, binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())))
+				if !errors.Is(err, client.ErrUnavailable) && assert.NoError(c.t, err) {
+					count.Add(1)
+				}
 			}
 		})
 	}
@@ -126,7 +132,7 @@ func (c *testCluster) startProclaiming(grants []*client.Grant) (stop func()) {
 }
 
 func TestPrefixWatch(t *testing.T) {
-	c := startCluster(t, devcluster.Options{Regions: threeRegions})
+	c := startCluster(t, devcluster.Options{Regions: []string{usEast, followerRegion, saEast}})
 	session, grants := c.newSession(usEast), make([]*client.Grant, watchedElectionCount)
 	campaign := func(index int) (err error) {
 		grants[index], err = session.Acquire(c.ctx, fmt.Sprint(watchedPrefix, index), client.WithValue([]byte("10.0.0.1:9000")), client.WithWaitForAvailability())
@@ -144,7 +150,7 @@ func TestPrefixWatch(t *testing.T) {
 
 	connections := make([]*client.Client, *prefixFollowerCount)
 	for index := range connections {
-		connections[index] = c.newClient(euCentral)
+		connections[index] = c.newClient(fmt.Sprint(followerRegion, "-", 1+index%3)) // A change of gateway would restart the watch.
 	}
 	var followers []*prefixFollower
 	for _, connection := range connections {
@@ -165,7 +171,6 @@ func TestPrefixWatch(t *testing.T) {
 	stopProclaiming := c.startProclaiming(grants[10:])
 	replaceLeaders(8)
 	waitForPrefixTables(t, "change among busy elections", followers, grants)
-	stopProclaiming()
 	var maxLag time.Duration
 	for _, f := range followers {
 		f.mutex.Lock()
@@ -181,11 +186,12 @@ func TestPrefixWatch(t *testing.T) {
 	c.newCLI(usEast).runCommand("namespace", "move", saEast, "--to", usEast)
 	replaceLeaders(4)
 	waitForPrefixTables(t, "move", followers, grants)
+	stopProclaiming()
 	requireRestarts(require.Equal)
 
-	require.NoError(t, c.Kill("eu-central-1", "eu-central-2", "eu-central-3"))
+	require.NoError(t, c.Kill(followerRegion+"-1", followerRegion+"-2", followerRegion+"-3"))
 	replaceLeaders(6)
-	require.NoError(t, c.StartNodes(c.ctx, euCentral))
+	require.NoError(t, c.StartNodes(c.ctx, followerRegion))
 	waitForPrefixTables(t, "gateway loss", followers, grants)
 	requireRestarts(require.Greater)
 

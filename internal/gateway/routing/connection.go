@@ -71,6 +71,8 @@ type Connection struct {
 	// generations. When the first is full, it replaces the second.
 	waiting [2]map[attachment]struct{}
 	watches map[uint64]*watch
+	// queuedRunCount runs of local requests wait in localWork.
+	queuedRunCount int
 
 	meter flowcontrol.Meter
 	// steeringClient is unused in a stream.
@@ -114,9 +116,7 @@ func (r *Router) Disconnect(connection *Connection) {
 	connection.isClosed = true
 	connection.steeringClient.Close()
 	delete(r.connections, connection.id)
-	for _, watch := range listByKey(connection.watches) {
-		r.watches.removeWatch(watch)
-	}
+	r.removeWatches(listByKey(connection.watches))
 	attachments := slices.AppendSeq(slices.Collect(maps.Keys(connection.waiting[0])), maps.Keys(connection.waiting[1]))
 	clear(connection.waiting[:])
 	slices.SortFunc(attachments, func(a, b attachment) int {

@@ -30,6 +30,9 @@ type fixture struct {
 	// leaders maps the replicas that answer queries, as leaders, to their terms.
 	leaders        map[string]uint64
 	directoryIndex uint64
+	// callbacks are those of RunInBackground. They run after each frame, unless holdsCallbacks is set.
+	callbacks      []func(error)
+	holdsCallbacks bool
 }
 
 func newEmptyFixture(t testing.TB) *fixture {
@@ -57,6 +60,16 @@ func (f *fixture) Logger() *slog.Logger           { return slog.New(slog.Discard
 func (f *fixture) Random() *rand.Rand             { return rand.New(rand.NewPCG(1, 2)) }
 func (f *fixture) Now() clock.Instant             { return f.now }
 func (f *fixture) Send(envelope *peerpb.Envelope) { f.sent = append(f.sent, envelope) }
+
+func (f *fixture) RunInBackground(_ func() error, done func(error)) {
+	f.callbacks = append(f.callbacks, done)
+}
+
+func (f *fixture) runCallbacks() {
+	for ; len(f.callbacks) > 0 && !f.holdsCallbacks; f.callbacks = f.callbacks[1:] {
+		f.callbacks[0](nil)
+	}
+}
 
 func (f *fixture) receive(envelope *peerpb.Envelope) {
 	f.router.Receive(envelope)
@@ -191,6 +204,7 @@ func (c *testClient) send(requests ...*meridianv1.Request) {
 		frame = protocol.AppendItem(frame, request)
 	}
 	require.NoError(c.fixture.t, c.fixture.router.SubmitFrame(c.connection, frame))
+	c.fixture.runCallbacks()
 	c.fixture.router.Flush()
 }
 

@@ -55,6 +55,7 @@ type Router struct {
 	meter    flowcontrol.Meter
 	sharing  flowcontrol.SharingTracker
 	overload overloadScratch
+	work     localWork
 	// refusals is scratch space for response items.
 	refusals []byte
 }
@@ -114,7 +115,7 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
 		connection.addLocalCost(flowcontrol.GetLocalCost(len(items), run.requestCount))
-		forEachRequest(items, func(request *meridianv1.Request, item []byte) { r.handleLocalRequest(connection, request, item) })
+		r.submitLocalRun(connection, items)
 		return
 	}
 	// The directory's copy of the name saves an allocation.

@@ -138,6 +138,7 @@ func TestWatchesAreLimitedAndNotPolled(t *testing.T) {
 	}
 
 	f.router.Disconnect(first.connection)
+	f.runCallbacks()
 	f.connectWatcher()
 }
 

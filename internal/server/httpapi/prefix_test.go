@@ -43,3 +43,20 @@ func TestPrefixWatchResumesOnlyAtItsGateway(t *testing.T) {
 		require.Equal(t, expectedCode, connect.CodeOf(stream.Err()))
 	}
 }
+
+func TestIdleWatchesHaveHeartbeats(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	holder := c.connect("worker", 0)
+	token := holder.holdLock().Token
+	states, err := holder.Watch(t.Context(), &meridianv1.WatchRequest{Lock: lockPath, Heartbeats: true})
+	require.NoError(t, err)
+	updates, err := c.connect("worker", 1).WatchPrefix(t.Context(), &meridianv1.WatchPrefixRequest{Prefix: lockPath, Heartbeats: true})
+	require.NoError(t, err)
+	for _, expectedLockCount := range []int{1, 0} {
+		require.True(t, states.Receive(), states.Err())
+		require.Equal(t, token, states.Msg().Token)
+		require.True(t, updates.Receive(), updates.Err())
+		require.Len(t, updates.Msg().Locks, expectedLockCount)
+	}
+}
