@@ -66,6 +66,63 @@ found that an isolated gateway named no address, so a client that listed only th
 | A gateway is cut off, and a firewall hides the one that it names | The client dialed for 5 s or more and ignored the advice to search. Failed redirects for balance had also raised the interval to 8 s, near the default TTL | The attempt ends after 1.5 s, and an evacuation resets the interval |
 | A machine with 400 connections, among 150 small ones | Its parts joined again, since the limits were checked for two parts at a time: 1,025 moves in the model | The limits apply to the sum: 348 moves |
 
+**A few clients on a slow gateway are the whole tail.** With 13 gateways, one host withheld 1.6 cores. That gateway's round trip of 15 ms was just below the limit for
+ejection, and its capacity left it 7 of the 195 hosts. Their p99s were 132 to 148 ms, the median host's was 28, and the pooled p99 was 49. In a second run the
+figures were 8 hosts, 119 to 132, 59 and 73. Dividing load by capacity lowers the mean, but the p99 needs the share to be below a hundredth. Hence the second, lower limit.
+
+## Faults
+
+One run of 142 s with the first version of the leader's rule, and one of 44 s on five replicas with the second. No request failed, and no lock was lost.
+
+| Fault | p99 of each second, ms | Result |
+|---|---|---|
+| None | 49 to 65 | |
+| 40 ms of delay on a gateway | 123 to 139, then 51 to 63 | Emptied after 3.5 s |
+| 3% loss on a gateway | 39 to 78, and one of 164 | Not ejected |
+| 12 busy loops on a gateway | 57 to 78 | Load shifted |
+| 40 ms of delay on the leader | 147 to 205, then 57 to 74 | Handed over after 2.2 s |
+| 3% loss on the leader | 51 to 623; five of twelve seconds above 180 | Not detected |
+| The same with a retransmission timeout of 20 ms | 57 to 126, against 59 to 86 before | Not detected |
+| 12 busy loops on the leader | 86 to 164 | Handed over after 8 s |
+| The same with the second rule, on the best of five machines | 65 to 98, against 49 to 65 | Stayed |
+
+A lost packet on a busy connection costs a round trip, but a lost retransmission costs the kernel's minimum timeout of 200 ms. Probes are too sparse to see that. Adding the
+sockets' retransmission counters to the round trip was considered; lowering the timeout is one system call, but needs Linux 6.15.
+
+## The two bolder designs
+
+A second set of 208 machines, whose hosts were noisier.
+
+**Agents that send straight to the leader.** With one group, that design is every agent on the gateway inside the leader's process, so it needed no code.
+
+| Five replicas, agents that coalesce | p50, ms | p99, ms | Leader's packets/s, in and out |
+|---|---|---|---|
+| Through the other gateways | 14 | 49 | 12,000; 12,700 |
+| Straight to the leader | 52 | 108 | 39,300; 37,100 |
+
+The hop that it saves is cheaper than 195 machines' packets on the leader. An earlier measurement gained 7 ms with 13 groups, but there each machine used one
+group. In this load every machine uses every namespace, and half of all traffic is in one. Rejected.
+
+**Datagrams for clients**, in the null pipeline with each machine on one gateway (commit "Let the null pipeline's clients use datagrams"). Neither side was
+encrypted, and datagrams were not retransmitted, so this is the most that they can gain.
+
+| | p50, ms | p99, ms | Gateway packets/s, in and out | Gateway machine, cores |
+|---|---|---|---|---|
+| TCP | 38 | 84 | 26,800; 24,800 | 1.87 |
+| UDP | 33 | 68 | 19,100; 19,100 | 1.63 |
+
+Two further pairs are incomplete, because a lost datagram stops a worker: 148 against 162 ms, and 122 against 100. The pipeline's leader was on a host that withheld
+over a core, which is why it was slower than Meridian, whose leadership moved. At best a fifth is not worth a second transport, with its own retransmission, in four
+client libraries. An agent removes three quarters of the packets.
+
+**Coalescing at the agent** halves a gateway's packets (5,100 to 6,500 in, against 10,700 to 13,000), and lowers its machine's load from 1.6 to 1.8 cores to 1.2 to 1.4. The agent used 52 to 57 µs per operation
+instead of 65 to 72. Latency followed the leader's host: p99s of 45, 99 and 49 ms with it, and 93, 57 and 44 without, the last pair at three quarters of the load.
+
+## What remains
+
+The leader spends 0.39 of its 0.92 cores in applying commands, at 2.2 µs each, nearly all in cache misses. When its host withholds CPU, every batch waits for
+that one thread. If all replicas' hosts do, nothing here helps: one such run had a p99 of 151 ms.
+
 ## Variants that gained nothing
 
 All servers switched together every 2 s within the run of 68 s. Figures are medians over each variant's eight seconds; the reference's p99 ranged from 31 to 55 ms.

@@ -31,9 +31,9 @@ func TestAddedGatewayGetsWholeHostsAndMovesThenStop(t *testing.T) {
 
 func TestLoadFollowsCapacityAndLeadership(t *testing.T) {
 	r := newBalancedRegion(t, 10)
-	r.gateways[0].delay, r.gateways[1].routes.LeaderShare = 5*time.Millisecond, 1
+	r.gateways[0].delay, r.gateways[1].routes.LeaderShare = 3*time.Millisecond, 1
 	r.runFor(40 * time.Second)
-	require.InDelta(t, 12, r.countHosts()[0], 2)
+	require.InDelta(t, 15, r.countHosts()[0], 2)
 	require.Less(t, r.countHosts()[1], 7)
 }
 
@@ -50,6 +50,17 @@ func TestSlowGatewayLosesItsClientsAndReturnsAfterAGrowingHoldDown(t *testing.T)
 		r.runFor(time.Minute)
 		require.InDelta(t, 20, r.countHosts()[0], 4)
 	}
+}
+
+func TestLaggingGatewayIsEmptiedUntilAnotherIsSlow(t *testing.T) {
+	r := newBalancedRegion(t, 5)
+	r.gateways[0].delay = 8 * time.Millisecond
+	r.runFor(12 * time.Second)
+	require.Zero(t, r.countHosts()[0])
+	r.gateways[1].delay = 80 * time.Millisecond
+	r.runFor(5 * time.Second)
+	require.Zero(t, r.countHosts()[1])
+	require.False(t, r.gateways[0].balancer.IsDegraded())
 }
 
 func TestOneStallEjectsNoGateway(t *testing.T) {

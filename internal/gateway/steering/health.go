@@ -16,7 +16,12 @@ const (
 	// At most one in ejectionDivisor gateways sends its clients away for being slow, so that
 	// the others can carry them.
 	ejectionDivisor = 3
-	// A slow gateway takes no clients for a hold-down, which doubles if it is slow again
+	// A gateway lags if its smoothed round trip exceeds 1.5 times the median, plus lagMargin. Even
+	// the few clients that its capacity leaves it would be the region's slowest hundredth. Moving
+	// them gains less than for a slow one, so the others must have more room.
+	lagMargin          = 2 * time.Millisecond
+	lagEjectionDivisor = 5
+	// A slow or lagging gateway takes no clients for a hold-down, which doubles if it is slow again
 	// within maxHoldDown. Its load may have been the cause.
 	minHoldDown = 10 * time.Second
 	maxHoldDown = 5 * time.Minute
@@ -29,13 +34,11 @@ const (
 // health is a gateway's judgment of itself.
 type health struct {
 	smoothedRoundTrip time.Duration
-	slowWindowCount   int
-	holdDown          time.Duration
-	slowUntil         clock.Instant
+	slowness, lag     detector
 	// cutOffAt is when the gateway counts as cut off, or 0 while it reaches what the others do.
 	cutOffAt clock.Instant
 
-	isSlow, isCutOff, isStopping bool
+	isSlow, isLagging, isCutOff, isStopping bool
 }
 
 // describeDegradation returns "" if the gateway takes clients.
@@ -45,7 +48,7 @@ func (h *health) describeDegradation() string {
 		return "it is stopping"
 	case h.isCutOff:
 		return "it is cut off from a group's leader"
-	case h.isSlow:
+	case h.isSlow || h.isLagging:
 		return "its machine is slow"
 	default:
 		return ""
@@ -59,35 +62,53 @@ func (b *Balancer) checkSlowness() {
 		h.smoothedRoundTrip = cmp.Or(h.smoothedRoundTrip, own)
 		h.smoothedRoundTrip += min(own-h.smoothedRoundTrip, h.smoothedRoundTrip) / roundTripSmoothing // One stall changes little.
 	}
-	roundTrips := []time.Duration{own}
+	roundTrips, smoothedRoundTrips, highestLoad := []time.Duration{own}, []time.Duration{h.smoothedRoundTrip}, uint32(0)
 	for _, report := range b.meter.ListReports(b.now) {
 		if report.Probe.RoundTripUs > 0 {
 			roundTrips = append(roundTrips, peerdelay.FromMicroseconds(report.Probe.RoundTripUs))
+			smoothedRoundTrips = append(smoothedRoundTrips, peerdelay.FromMicroseconds(report.SmoothedRoundTripUs))
+			highestLoad = max(highestLoad, report.Load)
 		}
 	}
-	h.recordWindow(own > slowFactor*peerdelay.FindMedian(roundTrips)+slowMargin, b.now)
+	median := peerdelay.FindMedian(roundTrips)
+	isSlow := h.slowness.recordWindow(own > slowFactor*median+slowMargin, b.now)
+	isLagging := h.lag.recordWindow(h.smoothedRoundTrip > peerdelay.FindMedian(smoothedRoundTrips)*3/2+lagMargin && own > median*5/4 &&
+		highestLoad >= minBalancedLoad && median < overloadedRoundTrip, b.now)
 
-	// Gateways that are degraded already have precedence. If too many became so at once, their names decide.
-	precedingCount := b.countReports(func(name string, report *peerpb.GatewayReport) bool {
-		return report.IsDegraded && (!h.isSlow || cmp.Or(-b.compareReachability(report), cmp.Compare(name, b.environment.Node().Name)) > 0)
+	// Gateways that are degraded already have precedence, except over a slow one if they only lag.
+	// If too many became so at once, their names decide.
+	precedes := func(name string, report *peerpb.GatewayReport) bool {
+		return cmp.Or(-b.compareReachability(report), cmp.Compare(name, b.environment.Node().Name)) > 0
+	}
+	h.isSlow = isSlow && len(roundTrips)/ejectionDivisor > b.countReports(func(name string, report *peerpb.GatewayReport) bool {
+		return report.IsDegraded && !report.IsLagging && (!h.isSlow || precedes(name, report))
 	})
-	h.isSlow = b.now < h.slowUntil && precedingCount < len(roundTrips)/ejectionDivisor
+	h.isLagging = isLagging && !isSlow && len(roundTrips)/lagEjectionDivisor > b.countReports(func(name string, report *peerpb.GatewayReport) bool {
+		return report.IsDegraded && (!report.IsLagging || !h.isLagging || precedes(name, report))
+	})
 }
 
-func (h *health) recordWindow(isSlow bool, now clock.Instant) {
-	if h.slowWindowCount++; !isSlow {
-		h.slowWindowCount = 0
-	}
-	if h.slowWindowCount < peerdelay.SustainedWindowCount {
-		return
+// detector turns a condition of single windows into one that lasts for a hold-down.
+type detector struct {
+	windowCount int
+	holdDown    time.Duration
+	activeUntil clock.Instant
+}
+
+func (d *detector) recordWindow(isMet bool, now clock.Instant) (isActive bool) {
+	if d.windowCount++; !isMet {
+		d.windowCount = 0
 	}
 	switch {
-	case h.holdDown == 0 || now.Sub(h.slowUntil) > maxHoldDown:
-		h.holdDown = minHoldDown
-	case now > h.slowUntil:
-		h.holdDown = min(2*h.holdDown, maxHoldDown)
+	case d.windowCount < peerdelay.SustainedWindowCount:
+		return now < d.activeUntil
+	case d.holdDown == 0 || now.Sub(d.activeUntil) > maxHoldDown:
+		d.holdDown = minHoldDown
+	case now > d.activeUntil:
+		d.holdDown = min(2*d.holdDown, maxHoldDown)
 	}
-	h.slowUntil = now.Add(h.holdDown)
+	d.activeUntil = now.Add(d.holdDown)
+	return true
 }
 
 // compareReachability is positive if the sender of report hears more leaders than this gateway.

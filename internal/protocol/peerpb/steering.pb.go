@@ -116,6 +116,8 @@ type GatewayReport struct {
 	SmoothedRoundTripUs uint32 `protobuf:"varint,4,opt,name=smoothed_round_trip_us,json=smoothedRoundTripUs,proto3" json:"smoothed_round_trip_us,omitempty"`
 	// The gateway is slow, cut off or stopping, and sends its clients away.
 	IsDegraded bool `protobuf:"varint,5,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// It is only somewhat slower than the others, and takes clients again if another gateway is degraded.
+	IsLagging bool `protobuf:"varint,12,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	// The groups, of this region and of the others, whose leader has answered the gateway recently.
 	LocalLeaderCount  uint32 `protobuf:"varint,6,opt,name=local_leader_count,json=localLeaderCount,proto3" json:"local_leader_count,omitempty"`
 	RemoteLeaderCount uint32 `protobuf:"varint,8,opt,name=remote_leader_count,json=remoteLeaderCount,proto3" json:"remote_leader_count,omitempty"`
@@ -186,6 +188,13 @@ func (x *GatewayReport) GetSmoothedRoundTripUs() uint32 {
 func (x *GatewayReport) GetIsDegraded() bool {
 	if x != nil {
 		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *GatewayReport) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
 	}
 	return false
 }
@@ -338,14 +347,16 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x1b\n" +
 	"\tsample_us\x18\x03 \x01(\rR\bsampleUs\x12\"\n" +
 	"\rround_trip_us\x18\x04 \x01(\rR\vroundTripUs\x12)\n" +
-	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\"\xda\x02\n" +
+	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\"\xf9\x02\n" +
 	"\rGatewayReport\x12/\n" +
 	"\x05probe\x18\x01 \x01(\v2\x19.meridian.peer.DelayProbeR\x05probe\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\rR\x04load\x12!\n" +
 	"\fleader_share\x18\x03 \x01(\x02R\vleaderShare\x123\n" +
 	"\x16smoothed_round_trip_us\x18\x04 \x01(\rR\x13smoothedRoundTripUs\x12\x1f\n" +
 	"\vis_degraded\x18\x05 \x01(\bR\n" +
-	"isDegraded\x12,\n" +
+	"isDegraded\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\f \x01(\bR\tisLagging\x12,\n" +
 	"\x12local_leader_count\x18\x06 \x01(\rR\x10localLeaderCount\x12.\n" +
 	"\x13remote_leader_count\x18\b \x01(\rR\x11remoteLeaderCount\x12-\n" +
 	"\x05hosts\x18\a \x01(\v2\x17.meridian.peer.HostListR\x05hosts\"X\n" +

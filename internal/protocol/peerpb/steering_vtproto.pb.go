@@ -52,6 +52,7 @@ func (m *GatewayReport) CloneVT() *GatewayReport {
 	r.LeaderShare = m.LeaderShare
 	r.SmoothedRoundTripUs = m.SmoothedRoundTripUs
 	r.IsDegraded = m.IsDegraded
+	r.IsLagging = m.IsLagging
 	r.LocalLeaderCount = m.LocalLeaderCount
 	r.RemoteLeaderCount = m.RemoteLeaderCount
 	r.Hosts = m.Hosts.CloneVT()
@@ -170,6 +171,9 @@ func (this *GatewayReport) EqualVT(that *GatewayReport) bool {
 		return false
 	}
 	if this.RemoteLeaderCount != that.RemoteLeaderCount {
+		return false
+	}
+	if this.IsLagging != that.IsLagging {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -334,6 +338,16 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLagging {
+		i--
+		if m.IsLagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.RemoteLeaderCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteLeaderCount))
@@ -570,6 +584,9 @@ func (m *GatewayReport) SizeVT() (n int) {
 	}
 	if m.RemoteLeaderCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteLeaderCount))
+	}
+	if m.IsLagging {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -961,6 +978,26 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1634,6 +1671,26 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
