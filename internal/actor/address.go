@@ -8,7 +8,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// AllGroups, as Envelope.ToGroup, addresses every replica of a node with one message.
+// AllGroups is the Envelope.ToGroup that addresses every replica of a node with one message.
 const AllGroups = "*"
 
 // SetSender completes envelope for Environment.Send. A replica's message for a replica

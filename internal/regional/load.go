@@ -19,6 +19,8 @@ const (
 	// maxReportedNamespaces is more than a tenth of a cluster's namespaces, so
 	// the reported ones always carry enough of a group's load for a round of moves.
 	maxReportedNamespaces = 512
+	// maxMovableLockCount is the size of a table whose move pauses it for about half a second.
+	maxMovableLockCount = 100_000
 	// A namespace is dominant if it alone keeps the leader's thread busy for this share of the time.
 	dominantBusyShare = 0.7
 )
@@ -30,8 +32,9 @@ type loadMeter struct {
 	busyTime  time.Duration
 	busyShare movingAverage
 	tables    map[*lockstate.Table]tableLoad
-	// report has the latest averages.
-	report *peerpb.LoadReport
+	// report has the latest averages. busiest may be too large to be listed in it.
+	report  *peerpb.LoadReport
+	busiest *peerpb.NamespaceLoad
 }
 
 type tableLoad struct {
@@ -57,16 +60,20 @@ func (m *loadMeter) takeSample(state *lockstate.State, now clock.Instant) bool {
 		return false
 	}
 	report := &peerpb.LoadReport{}
-	m.tables = make(map[*lockstate.Table]tableLoad, len(previous))
+	m.tables, m.busiest = make(map[*lockstate.Table]tableLoad, len(previous)), nil
 	for _, table := range state.Tables() {
 		load, isKnown := previous[table]
 		if isKnown {
 			load.rate.addSample(float64(table.RequestCount()-load.requestCount) / elapsed.Seconds())
 		}
 		m.tables[table] = tableLoad{table.RequestCount(), load.rate}
-		if rate := m.getRequestRate(table); rate > 0 {
-			report.RequestsPerSecond += rate
-			report.Namespaces = append(report.Namespaces, &peerpb.NamespaceLoad{Name: table.Namespace().Name, RequestsPerSecond: rate})
+		namespace := &peerpb.NamespaceLoad{Name: table.Namespace().Name, RequestsPerSecond: m.getRequestRate(table)}
+		report.RequestsPerSecond += namespace.RequestsPerSecond
+		if namespace.RequestsPerSecond > 0 && table.LockCount() <= maxMovableLockCount {
+			report.Namespaces = append(report.Namespaces, namespace)
+		}
+		if namespace.RequestsPerSecond > m.busiest.GetRequestsPerSecond() {
+			m.busiest = namespace
 		}
 	}
 	if previous != nil {
@@ -89,9 +96,8 @@ func (m *loadMeter) addToStatus(status *meridianv1.NodeStatus, tables []*locksta
 		status.Namespaces[i].RequestsPerSecond = m.getRequestRate(table)
 	}
 	status.BusyPercent = uint32(math.Round(100 * m.busyShare.value))
-	if busiest := m.report.GetNamespaces(); len(busiest) > 0 &&
-		m.busyShare.value*float64(busiest[0].RequestsPerSecond) >= dominantBusyShare*float64(m.report.RequestsPerSecond) {
-		status.DominantNamespace = busiest[0].Name
+	if m.busiest != nil && m.busyShare.value*float64(m.busiest.RequestsPerSecond) >= dominantBusyShare*float64(m.report.RequestsPerSecond) {
+		status.DominantNamespace = m.busiest.Name
 	}
 }
 
