@@ -65,3 +65,15 @@ With a fixed allowance of 4 KiB/s per stream their locks survived, but the end-t
 gets an equal part of 1 MiB/s while the gateway keeps up.
 
 A goroutine per connection could not bound the read buffers without blocking inside a frame, so one goroutine now polls all sockets.
+
+## A reconnect loop during a change of gateway
+
+A change of gateway makes every client reconnect. With the agent, 90 holders' connections and a flooder in separate processes on three cores, a reconnect loop alone
+cost no lock. Together with a rolling restart of the gateways it cost 77 and 86 of the 90, one run each. Identifying a peer takes a pidfd and reads of `/proc`, so the flooder kept
+the listener's backlog full, and a full Unix socket fails at once with `EAGAIN`.
+
+| Change | Of 100 new clients, connected | Locks lost |
+|---|---|---|
+| None | 3 | 86 |
+| A rejected PID is rejected for 100 ms without being identified | 30 | 0 |
+| The Go client also retries `EAGAIN` every 5 ms | 100, within 0.9 s | 0 |

@@ -32,6 +32,8 @@ type Agent struct {
 	poller          *netio.Poller
 	connectionLimit int
 	goroutines      sync.WaitGroup
+	// rejections belongs to the goroutine of Serve.
+	rejections rejectionCache
 
 	// mutex guards the fields below, and all streams.
 	mutex       sync.Mutex

@@ -1,16 +1,13 @@
 package agent
 
 import (
-	"fmt"
 	"net"
 	"syscall"
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/agent/multiplexer"
 	"github.com/cinderholt/meridian/internal/platform/hostprocess"
 	"github.com/cinderholt/meridian/internal/platform/netio"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -65,6 +62,12 @@ func (p *process) getWindow() *multiplexer.Process {
 
 // acceptConnection keeps no descriptor for a connection that it rejects.
 func (a *Agent) acceptConnection(conn *net.UnixConn) {
+	pid := hostprocess.GetPeerPID(conn)
+	if reply := a.rejections.findReply(pid); reply != nil {
+		_, _ = conn.Write(reply) // It fits in a new socket's buffer.
+		conn.Close()
+		return
+	}
 	handle, peerErr := hostprocess.OpenPeer(conn)
 	socket := &netio.DetachedSocket{}
 	err := socket.Adopt(conn)
@@ -79,7 +82,8 @@ func (a *Agent) acceptConnection(conn *net.UnixConn) {
 		a.logWarning(acceptWarning, err.Error())
 		a.releaseProcess(owner)
 	case owner.connectionCount-owner.exemptCount > a.connectionLimit:
-		rejectSocket(socket, fmt.Sprintf("a process must not have more than %d connections to the host agent", a.connectionLimit))
+		_, _ = socket.TryWrite(a.rejections.addRejection(pid, a.connectionLimit)) // The client may have left.
+		socket.Close()
 		a.releaseProcess(owner)
 	case a.multiplexer.IsConnected():
 		a.openConnection(socket, owner)
@@ -87,12 +91,6 @@ func (a *Agent) acceptConnection(conn *net.UnixConn) {
 		connected := a.nextConnection
 		a.goroutines.Go(func() { a.openAfterFailover(socket, owner, connected) })
 	}
-}
-
-func rejectSocket(socket *netio.DetachedSocket, message string) {
-	rejection := protocol.AppendItem(nil, &meridianv1.Response{Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, Message: message})
-	_, _ = socket.TryWrite(protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), rejection)) // The client may have left.
-	socket.Close()
 }
 
 func (a *Agent) openAfterFailover(socket *netio.DetachedSocket, owner *process, connected <-chan struct{}) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -19,6 +20,8 @@ import (
 // initialSilenceTimeout is how long an address may take to accept a connection,
 // and then to send its first byte, before the next address is tried.
 const initialSilenceTimeout = 500 * time.Millisecond
+
+const fullBacklogRetryDelay = 5 * time.Millisecond
 
 var (
 	errSilentAddress = errors.New("no response")
@@ -136,6 +139,10 @@ func (d *dialer) openSocket(ctx context.Context, address gatewayAddress, timeout
 		network, target = "unix", path
 	}
 	socket, err := d.config.DialContext(ctx, network, target)
+	// A Unix socket with a full backlog fails at once, where TCP would retry.
+	for errors.Is(err, syscall.EAGAIN) && sleepUntil(ctx, time.Now().Add(fullBacklogRetryDelay)) {
+		socket, err = d.config.DialContext(ctx, network, target)
+	}
 	if err != nil && !time.Now().Before(deadline) {
 		err = fmt.Errorf("%w for %s", errSilentAddress, timeout)
 	}

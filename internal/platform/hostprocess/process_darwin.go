@@ -18,3 +18,6 @@ func (*Process) WaitForExit() (hasExited bool) { return false }
 
 // HasExited is never called, because OpenPeer fails.
 func (*Process) HasExited() bool { return false }
+
+// GetPeerPID returns 0, for an unknown process.
+func GetPeerPID(*net.UnixConn) int32 { return 0 }

@@ -129,3 +129,16 @@ func readNestedPIDs(path string) []string {
 	}
 	return nil
 }
+
+// GetPeerPID is far cheaper than OpenPeer, but a PID can be reused. It returns 0 if the
+// peer is outside this PID namespace.
+func GetPeerPID(socket *net.UnixConn) (pid int32) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if credentials, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				pid = credentials.Pid
+			}
+		})
+	}
+	return pid
+}
