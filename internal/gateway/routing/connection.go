@@ -157,7 +157,8 @@ func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *m
 	case unsupported != nil:
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: unsupported.Error()}
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
-		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: c.router.balancer.IsDegraded()}
+		// Without a version, the gateway has no directory, and may have started cut off.
+		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsDegraded()}
 		if request.ListCapabilities {
 			response.Capabilities = protocol.ListCapabilities(version)
 		}

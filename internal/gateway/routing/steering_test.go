@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/gateway/steering"
 )
@@ -23,4 +24,12 @@ func TestGatewayThatStartsIsolatedIsDegraded(t *testing.T) {
 	f.config.FindNode("east-2").ClientAddress = "127.0.0.1:3"
 	f.advanceClock(2 * time.Second)
 	require.True(t, f.router.balancer.IsDegraded())
+}
+
+func TestNewClientsAvoidAGatewayWithoutADirectory(t *testing.T) {
+	for isDegraded, f := range map[bool]*fixture{true: newEmptyFixture(t), false: newFixture(t)} {
+		client := f.connect()
+		client.send(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING})
+		require.Equal(t, isDegraded, client.requireResponse(meridianv1.Status_STATUS_OK, "").GatewayDegraded)
+	}
 }
