@@ -139,3 +139,9 @@ One untested option is that a leader plans no revocation after a pause until it 
 After the fixes above, at 52234ac: 20,000 `random`, 4,000 `random-rejoins`, 800 `random-outages` and 2,640 `random-mistakes` seeds had no safety violation.
 Seed 170054 of `random-mistakes` fails liveness: a group of one replica was rolled back to an image from just after `init`, so it started a log with a
 new ID. It owns a `pinned` namespace, so by the trace it waits for `attest destroyed`, which the simulated operator does not send after a rollback.
+
+## A notification that was counted but never delivered
+
+Random seed 1515 at f2cd2ef left a lock held by a live session that did not know of it. The leader had probed the waiter before the release committed, so the grant sent only its
+notification count. The probe was lost, and another command of the session made the grant final. With the count delivered, no renewal showed a gap.
+The count now follows the answer to that acquisition. It was the only violation in 1,400 seeds of four scenarios.

@@ -75,6 +75,7 @@ func (t *Table) applySessionCommand(c *call) {
 	if c.response.Status == meridianv1.Status_STATUS_QUEUED {
 		t.retestClient(index, c)
 	}
+	t.finishEarlyProbe(index, c)
 	if !isRenewed {
 		c.refuseExpired()
 	}

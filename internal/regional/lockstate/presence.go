@@ -40,7 +40,8 @@ type presence struct {
 	// probeDeadline is 0 unless the session has an unanswered probe.
 	probeDeadline clock.Instant
 	// earlyAcquireID is not 0 while that probe is one that preceded a release (probe_early.go).
-	earlyAcquireID uint64
+	// earlyNotificationCount is that of its tentative grant, or 0.
+	earlyAcquireID, earlyNotificationCount uint64
 	// withdrawalTime is 0 until a scan finds a tentative grant, and again after the session's next command.
 	withdrawalTime clock.Instant
 	// earliestStaleTime is clock.Never while the client may be too slow for probes.

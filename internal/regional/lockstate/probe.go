@@ -34,7 +34,8 @@ const (
 // is 0 unless the waiter has a tentative grant.
 func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Context) {
 	if known := &t.presences[key.session]; known.probeDeadline != 0 && known.earlyAcquireID == key.acquireID {
-		key.acquireID = noAcquireID // Another transmission would supersede the answer that is on its way.
+		known.earlyNotificationCount = notificationCount
+		return // Another transmission would supersede the answer that is on its way.
 	}
 	t.startProbeTimeout(key.session, context.Now)
 	context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: key.acquireID, NotificationCount: notificationCount}
@@ -43,7 +44,7 @@ func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Co
 
 func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 	if known := &t.presences[index]; known.probeDeadline == 0 {
-		known.probeDeadline, known.earlyAcquireID = now.Add(probeTimeout), 0
+		known.probeDeadline, known.earlyAcquireID, known.earlyNotificationCount = now.Add(probeTimeout), 0, 0
 		t.scheduleCheck(index, known.probeDeadline)
 	}
 }

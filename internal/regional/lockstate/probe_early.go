@@ -69,3 +69,13 @@ func (s *State) findStaleSuccessor(item []byte) (*Table, waiterSlot) {
 	}
 	return t, successor
 }
+
+// finishEarlyProbe delivers the grant's notification count once its ACQUIRE is answered with
+// the token. Until then the client must see a gap, because the early probe may be lost.
+func (t *Table) finishEarlyProbe(index sessionSlot, c *call) {
+	if known := &t.presences[index]; known.earlyNotificationCount != 0 && c.response.Token != 0 && c.getAcquireID() == known.earlyAcquireID {
+		c.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: noAcquireID, NotificationCount: known.earlyNotificationCount}
+		known.earlyNotificationCount = 0
+		t.sendEvent(index, c.Context)
+	}
+}

@@ -28,8 +28,18 @@ func receiveRelease(t *testing.T) (*fixture, *meridianv1.Request) {
 func TestEarlyProbeIsNotRepeatedByItsGrant(t *testing.T) {
 	f, release := receiveRelease(t)
 	f.write(release)
-	require.Equal(t, [2]uint64{noAcquireID, 1}, [2]uint64{f.context.event.AcquireId, f.context.event.NotificationCount})
 	require.Equal(t, statusOK, f.repeatAcquire(2).Status)
+	require.Equal(t, 3, f.resyncCount)
+	require.Equal(t, [2]uint64{noAcquireID, 1}, [2]uint64{f.context.event.AcquireId, f.context.event.NotificationCount})
+}
+
+// Only a gap in the count tells the client of a grant that another command has made final.
+func TestLostEarlyProbeLeavesItsNotificationUndelivered(t *testing.T) {
+	f, release := receiveRelease(t)
+	f.write(release)
+	require.Equal(t, statusOK, f.acquire(2, "other").Status)
+	require.EqualValues(t, 2, f.getLock("a").SessionId)
+	require.Equal(t, 2, f.resyncCount)
 }
 
 func TestSilentWaitersTimeOutFromTheEarlyProbe(t *testing.T) {
