@@ -42,3 +42,7 @@ Each part by itself, for a session with a TTL of 10 s: one report instead of ten
 4,096 sessions of a table. For 400,000 sessions that computes to 4 MB of reports, besides the expiries. A late round of renewals still logs each renewal once.
 
 The old code hid an off-by-one: a replica whose snapshot ended at the leader's last entry ignored the next report, and relied on the one after it.
+
+The repetition was wrongly blamed for the writes of late renewals too. In the synchronized phase of `renewals --scale 0.1`, on three cores and with one run each,
+the release logged 4.5 MB, reporting once 3.5 MB, and sharing one segment header among a connection's logged renewals 3.2 MB. The rest is one report and one logged
+renewal for each late attachment. Only the second option above would remove that.

@@ -24,12 +24,19 @@ type call struct {
 	// isDeferred is set if the request is one of them.
 	deferredSegments []byte
 	isDeferred       bool
+	// The last of deferredSegments starts at lastSegmentOffset, and belongs to lastConnection.
+	lastSegmentOffset int
+	lastConnection    protocol.ConnectionID
 }
 
 // deferToLog leaves a read unanswered until it is applied from the log.
 func (c *call) deferToLog() {
-	segment := protocol.Segment{Connection: c.route.Connection, Identity: c.identity, Items: protocol.AppendItem(nil, c.request)}
-	c.deferredSegments, c.isDeferred = protocol.AppendSegment(c.deferredSegments, segment), true
+	if len(c.deferredSegments) == 0 || c.lastConnection != c.route.Connection {
+		c.lastSegmentOffset, c.lastConnection = len(c.deferredSegments), c.route.Connection
+		c.deferredSegments = protocol.AppendSegment(c.deferredSegments, protocol.Segment{Connection: c.route.Connection, Identity: c.identity})
+	}
+	c.deferredSegments, c.isDeferred = protocol.AppendItem(c.deferredSegments, c.request), true
+	protocol.ExtendSegment(c.deferredSegments[c.lastSegmentOffset:])
 }
 
 // applyRequest executes a logged request. Its effect on the replicated state
