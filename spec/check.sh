@@ -9,6 +9,7 @@ export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
 export revocation_parameters='TTL'
+export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 quick_cases='
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3
@@ -16,6 +17,20 @@ revocation REVOCATION_WAITS             3
 revocation REVOCATION_ENDS_VALIDITY     3
 revocation REVOCATION_OUTLASTS_VALIDITY 3
 revocation REVOCATION_INHERITS_VALIDITY 3
+history 0                     7 3 2 0
+history 0                     1 2 2 2
+history MARKER_TERM           7 4 2 0
+history MAJORITY_UNPROVEN     7 3 2 0
+history UNIQUE_TIMELINE       7 3 2 0
+history OWN_TIMELINE          7 3 2 0
+history JOIN_TIMELINE         7 3 2 0
+history LATER_TIMELINE_VOTE   7 3 2 0
+history LEAVE_DURABLY         7 1 1 0
+history RECORDED_MAJORITY     1 1 1 2
+history RECORD_CONFIRMED      1 1 1 2
+history RECORD_REGISTERED     1 1 1 2
+history RECORD_CURRENT        1 2 2 2
+history RECORD_BEFORE_SERVING 1 2 2 2
 restore 0                4
 restore ALL_REPORTED     4
 restore REPORT_ROUND     4
@@ -92,6 +107,10 @@ recovery UNPROVEN_VOTE       2 2 2 0
 recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
+history 0 7 4 2 0
+history 0 7 3 3 0
+history 0 7 3 2 2
+history 0 3 2 2 3
 restore 0 5
 delegation 0 1 2 6 0 0 0
 delegation 0 2 2 6 0 0 0
@@ -138,7 +157,7 @@ check_case() {
 case "${1:-quick}" in
   quick) cases=$quick_cases memory_limit_mib=1024 ;;
   large) cases=$large_cases memory_limit_mib=8192 ;;
-  *) echo "usage: [JOBS=count] $0 [quick|large]" >&2; exit 2 ;;
+  *) echo "usage: [JOBS=count] [MODEL=name] $0 [quick|large]" >&2; exit 2 ;;
 esac
 for program in spin cc; do
   command -v "$program" >/dev/null || { echo "$program is not installed" >&2; exit 2; }
@@ -149,5 +168,5 @@ build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 export model_directory build_directory memory_limit_mib
 export -f check_case
-xargs -L 1 -P "${JOBS:-2}" bash -euc 'check_case "$@"' check_case <<<"$cases"
+grep "^${MODEL:-.}" <<<"$cases" | xargs -L 1 -P "${JOBS:-2}" bash -euc 'check_case "$@"' check_case
 echo "Every case had the expected outcome."

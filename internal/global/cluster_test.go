@@ -128,7 +128,7 @@ func (n *testNode) runTick() {
 	}
 	n.follower.Tick()
 	if n.acceptor.IsReportDue(n.globalLeader, n.Now()) {
-		n.acceptor.SendReport(n.globalLeader, nil, nil, n.Now())
+		n.acceptor.SendReport(n.globalLeader, nil, n.Now())
 	}
 	if n.Now() >= n.nextRenewAt {
 		n.nextRenewAt = n.Now().Add(time.Second)

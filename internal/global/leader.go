@@ -114,6 +114,9 @@ func (l *leader) proposeCommand(command *delegation.Command) (isProposed bool) {
 	}
 	if l.promises.State().Version >= directory.RecoveryVersion {
 		command.WallClock = l.getWallClock()
+		if command.GetFinishRestore() != nil {
+			command.WallClock = l.getWallClockForFloor()
+		}
 	}
 	if command.WallClock == 0 && command.GetFinishRestore().GetRecoveryId() != 0 {
 		l.environment.Logger().Warn("the global log cannot recover until a majority of the voters has a wall clock from the years 2026 to 2188")

@@ -154,7 +154,7 @@ func (v *Voter) Flush() {
 	v.member.Flush()
 	v.publishDirectory()
 	if leader, now := v.member.Leader(), v.environment.Now(); v.acceptor.IsReportDue(leader, now) {
-		v.acceptor.SendReport(leader, nil, nil, now)
+		v.acceptor.SendReport(leader, nil, now)
 	}
 	// The second flush sends the proposals that follow from what the first applied.
 	if v.leader != nil {

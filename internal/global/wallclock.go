@@ -51,6 +51,24 @@ func (l *leader) recordWallClock(from string, reply *peerpb.WallClockReply) {
 // getWallClock returns the median of the recent, plausible readings, or 0 unless a
 // majority of the voters has one.
 func (l *leader) getWallClock() int64 {
+	readings := l.listWallClocks()
+	if readings == nil {
+		return 0
+	}
+	return readings[(len(readings)-1)/2]
+}
+
+// getWallClockForFloor is getWallClock, except that a missing reading counts as a late one.
+// A minority of slow clocks thus cannot lower it, even while other voters are down.
+func (l *leader) getWallClockForFloor() int64 {
+	readings := l.listWallClocks()
+	if readings == nil {
+		return 0
+	}
+	return readings[len(l.member.ListOtherNodes())/2]
+}
+
+func (l *leader) listWallClocks() []int64 {
 	now, others := l.environment.Now(), l.member.ListOtherNodes()
 	readings := []int64{l.readWallClock()}
 	for _, node := range others {
@@ -60,8 +78,8 @@ func (l *leader) getWallClock() int64 {
 	}
 	readings = slices.DeleteFunc(readings, func(reading int64) bool { return !delegation.IsPlausibleWallClock(reading) })
 	if 2*len(readings) <= len(others)+1 {
-		return 0
+		return nil
 	}
 	slices.Sort(readings)
-	return readings[(len(readings)-1)/2]
+	return readings
 }

@@ -29,3 +29,17 @@ func TestLeaderLengthensTheInitialTokenRanges(t *testing.T) {
 	namespace := startCluster(t).findNamespace("a", "a")
 	require.EqualValues(t, 1<<44, namespace.TokenLimit-namespace.TokenFloor)
 }
+
+func TestMinorityOfSlowWallClocksDoesNotLowerTheFloorWhileOthersAreMissing(t *testing.T) {
+	c := startCluster(t)
+	voters := c.findLeader().voter.member.ListVoters()
+	correct := c.nodes[voters[len(voters)-1]]
+	for _, name := range voters[:len(voters)/2] {
+		c.nodes[name].wallClockYear = 2026
+	}
+	c.nodes[voters[len(voters)/2]].wallClockYear = 1970
+	c.runFor(2 * wallClockQueryInterval)
+	command := &delegation.Command{Action: &delegation.Command_FinishRestore{FinishRestore: &delegation.FinishRestoreCommand{}}}
+	c.findLeader().voter.leader.proposeCommand(command)
+	require.WithinDuration(t, correct.WallTime(), time.Unix(0, command.WallClock), maxWallClockAge)
+}

@@ -34,9 +34,11 @@ const (
 	MinSessionTTL = time.Second
 	// RenewalsPerTTL is how often a client renews a session. Less frequent renewals cause log writes.
 	RenewalsPerTTL = 5
-	// MaxValidity bounds the delegation duration and the validity in any response. A new
-	// global log waits for this long, so it can be raised only with a new format version.
-	MaxValidity = time.Minute
+	// MaxValidity bounds the validity in any response. A global log that may have lost entries
+	// waits for this long, so it can be raised only with a new format version.
+	MaxValidity = 20 * time.Second
+	// MaxDelegationDuration was also the bound on validity before global format version 3.
+	MaxDelegationDuration = time.Minute
 )
 
 // WatchSubscriptionTTL is how long a leader keeps a gateway's feed of changes after

@@ -47,9 +47,11 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 	case r.state.Group().GetLogId() != r.state.LogID():
 		// The terms name the replicas of another log, which may still run and renew leases.
 	case r.leadership != nil && r.isRegistered(): // Guard RECORD_REGISTERED
-		host.SendReport(host.globalLeader, r.describeMembers(), r.leases.roundTrips.listRoundTrips(), now)
+		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{
+			Members: r.describeMembers(), RoundTrips: r.leases.roundTrips.listRoundTrips(), RecoveryFence: r.describeRecoveryFence(now),
+		}, now)
 	case host.IsNamed():
-		host.SendReport(host.globalLeader, nil, nil, now)
+		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{RecoveryFence: r.describeRecoveryFence(now)}, now)
 	}
 }
 

@@ -4,6 +4,8 @@ package regional
 // the recovery of the global log (delegation/recovery.go).
 
 import (
+	"cmp"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -57,8 +59,35 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 		return directory.Lacks(current, queued)
 	}
 	// A group registers in a log only after it has adopted that log.
-	hasServedAnotherLog := r.isRegistered() || group.GetLogId() == r.state.LogID()
+	hasLeftCurrent := group.GetLogId() == r.state.LogID()
+	// Rolled-back voters await each group. Otherwise it is the group that has returned to an
+	// earlier log, and it may follow current unless that would register it without its tables.
+	awaited := directory.FindRecoveryGroup(current.Recovery, r.group)
+	isRolledBack := (awaited == nil || awaited.Reported) && (!r.member.IsHistoryProven() || group.GetHistoryId() != r.state.HistoryID())
+	hasServedAnotherLog := r.isRegistered() || hasLeftCurrent && !isRolledBack
 	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed
+}
+
+// recoveryFence has the instant since which the group has served no table that a fencing round drops.
+type recoveryFence struct {
+	recoveryID uint64
+	since      clock.Instant
+}
+
+func (r *Replica) refreshRecoveryFence(now clock.Instant) {
+	switch recovery := r.state.View().Recovery; {
+	case recovery == nil || recovery.Verifying:
+		r.recoveryFence = recoveryFence{}
+	case recovery.Id != r.recoveryFence.recoveryID:
+		r.recoveryFence = recoveryFence{recovery.Id, cmp.Or(r.fence.since, now)}
+	}
+}
+
+func (r *Replica) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence {
+	if r.recoveryFence.recoveryID == 0 {
+		return nil
+	}
+	return &peerpb.RecoveryFence{RecoveryId: r.recoveryFence.recoveryID, AgeMs: r.toClientMilliseconds(now.Sub(r.recoveryFence.since))}
 }
 
 // reportRecovery tells the global leader that the group has adopted a round of recovery.

@@ -13,6 +13,8 @@ package regional
 // (members.go) has left the registered history. journal/unproven-history.md has the alternatives.
 
 import (
+	"time"
+
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
@@ -53,7 +55,7 @@ func (r *Replica) refreshHistoryFence(now clock.Instant) {
 	switch isReplacing := group != nil && group.LogId == r.state.LogID() && key.historyID != key.replacedHistoryID; {
 	case !isReplacing || !r.hasRecordedMajority(): // Guard RECORDED_MAJORITY
 		r.fence = historyFence{}
-	case key != r.fence.key: // Guard WAIT_PER_HISTORY
+	case key != r.fence.key:
 		r.fence = historyFence{key, now}
 	}
 }
@@ -72,5 +74,10 @@ func (r *Replica) getHistoryAge(now clock.Instant) uint32 {
 	if directory.GetPosition(r.directory.Current()) != directory.GetPosition(r.state.View()) {
 		return 0
 	}
-	return clock.ToMilliseconds(r.environment.Config().Timing.MaxClockDrift.Shrink(now.Sub(r.fence.since)))
+	return r.toClientMilliseconds(now.Sub(r.fence.since))
+}
+
+// toClientMilliseconds returns the least time that passes on any client's clock during elapsed.
+func (r *Replica) toClientMilliseconds(elapsed time.Duration) uint32 {
+	return clock.ToMilliseconds(r.environment.Config().Timing.MaxClockDrift.Shrink(elapsed))
 }

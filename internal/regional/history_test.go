@@ -49,3 +49,15 @@ func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
 		require.EqualValues(t, 1001, n.replica.describeMembers().Index)
 	}
 }
+
+func TestFencingRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregistered(t *testing.T) {
+	for registeredHistoryID, isUnregistered := range []bool{false, true} {
+		n, current := startAdoptingNode(t)
+		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.HistoryId = uint64(registeredHistoryID) })
+		n.now = n.now.Add(time.Hour)
+		current = current.CloneVT()
+		current.Recovery = &meridianv1.Recovery{Id: 7}
+		n.pushGroupChange(current, func(*meridianv1.Group) {})
+		require.Equal(t, isUnregistered, n.replica.describeRecoveryFence(n.now).AgeMs > clock.ToMilliseconds(time.Minute))
+	}
+}

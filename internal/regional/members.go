@@ -33,14 +33,13 @@ func (r *Replica) countUnrecordedChanges() int {
 
 // mayChangeVoters is true for an unregistered log, which may need its recorded members back.
 func (r *Replica) mayChangeVoters() bool {
-	return !r.isRegistered() || r.countUnrecordedChanges() == 0 // Guard RECORD_CHANGE
+	return !r.isRegistered() || r.countUnrecordedChanges() == 0
 }
 
 // describeMembers returns the record that a registered leader asks for. Its index follows
-// the recorded one even if the log has been rolled back.
+// the adopted one, so the request is void once the record or the registration has changed.
 func (r *Replica) describeMembers() *meridianv1.GroupMembers {
-	index := max(r.member.Membership().Index, r.state.Group().GetMembers().GetIndex()+1)
-	return &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: index}
+	return &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: r.state.Group().GetMembers().GetIndex() + 1}
 }
 
 // hasRecordedMajority reports whether a majority of the recorded voters has durably joined

@@ -28,7 +28,7 @@ import (
 
 const (
 	// A lock with agentTTL that is free within releaseTimeout was released, and has not expired.
-	agentTTL       = protocol.MaxValidity
+	agentTTL       = protocol.MaxDelegationDuration
 	releaseTimeout = agentTTL / 2
 	// earlyReleaseWindow is how long a test waits for a release that must not happen.
 	earlyReleaseWindow = time.Second

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -137,51 +139,50 @@ func (c *testCluster) writeUntilSnapshot(node string) {
 	}
 }
 
-// A restored member and one that missed a grant are a majority without it.
+// A restored member and one that missed a grant are a majority without it. They must
+// outlast that grant, and exceed its token.
 func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 	const path = "us-east/acknowledged"
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	cli, oldDiskDirectory := c.newCLI(usEast), t.TempDir()
+	oldDiskDirectory := t.TempDir()
 	require.NoError(t, c.Terminate("us-east-1"))
 	require.NoError(t, c.SaveDisk("us-east-1", oldDiskDirectory))
 	c.recoverNodes("us-east-1")
 	require.NoError(t, c.Pause("us-east-3"))
-	token := c.acquireLock(usEast, path).Token()
+	forgotten := c.acquireLock("us-east-2", path, client.WithTTL(15*time.Second))
 
 	require.NoError(t, c.Kill("us-east-1", "us-east-2", "us-east-3"))
 	require.NoError(t, c.RestoreDisk("us-east-1", oldDiskDirectory))
 	require.NoError(t, c.StartNodes(c.ctx, "us-east-1", "us-east-3"))
-	cli.runFailingCommand(exitUnavailable, "lock", "--try", path, "--", "true")
-	cli.runFailingCommand(exitUnavailable, "get", path)
+	reader := c.newClient("us-east-1")
+	waitUntil(t, func(t *assert.CollectT) {
+		_, err := reader.Get(c.ctx, path)
+		require.NoError(t, err)
+	})
+	require.False(t, forgotten.Valid(), "a majority without the grant answered a read")
+	successor := c.requireSuccessor("us-east-1", path, forgotten)
 
 	c.recoverNodes("us-east-2")
-	require.Greater(t, cli.acquireAndRelease("us-east/next"), token)
+	require.NoError(t, successor.Release(c.ctx))
 }
 
+// The file still lists two removed replicas, which could be running as the group.
 func TestAttestDiskCurrentUnblocksRecovery(t *testing.T) {
-	const path = "us-east/attested"
-	c := startCluster(t, devcluster.Options{Regions: threeRegions})
-	cli := c.newCLI(usEast)
-	load := c.startLoad(usEast, usEast)
-	token := cli.acquireAndRelease(path)
-	for _, tier := range []struct {
-		role, missingNode string
-		restartedNodes    []string
-	}{
-		{"replica", "us-east-3", []string{"us-east-1", "us-east-2"}},
-		{"voter", "witness-2", []string{"us-east-voter", "eu-central-voter", "sa-east-voter", "witness-1"}},
-	} {
-		require.NoError(t, c.Kill(append(tier.restartedNodes, tier.missingNode)...))
-		require.NoError(t, c.EmulateReboot(tier.restartedNodes...))
-		require.NoError(t, c.StartNodes(c.ctx, tier.restartedNodes...))
-		cli.waitForWarning("recovery_blocked")
-		for _, node := range tier.restartedNodes[:len(tier.restartedNodes)/2+1] {
-			cli.runCommand("attest", "disk-current", node, "--role", tier.role, "--confirm", node)
+	const path, survivor = "us-east/attested", "us-east-1"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
+	cli := c.newCLI(survivor)
+	cli.runCommand("member", "remove", "us-east-2", "--group", usEast)
+	cli.runCommand("member", "remove", "us-east-3", "--group", usEast)
+	c.waitForDirectory(func(t *assert.CollectT, current *meridianv1.Directory) {
+		require.Equal(t, []string{survivor}, current.Groups[0].Members.Nodes)
+		for _, lease := range current.Groups[0].Leases {
+			require.Nil(t, lease.PreviousTerms)
 		}
-		c.recoverNodes(tier.restartedNodes...)
-		c.requireWritableTiers(tier.role)
-		load.waitForProgress()
-		c.recoverNodes(tier.missingNode)
-	}
-	require.Greater(t, cli.acquireAndRelease(path), token)
+	})
+	require.NoError(t, c.Kill("us-east-2", "us-east-3"))
+	previous := c.acquireLock(survivor, path)
+	c.rebootNodes(survivor)
+	cli.waitForWarning("recovery_blocked")
+	cli.runCommand("attest", "disk-current", survivor, "--role", "replica", "--confirm", survivor)
+	c.requireSuccessor(survivor, path, previous)
 }

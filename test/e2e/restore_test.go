@@ -1,6 +1,6 @@
 package e2e
 
-// Each of these tests waits for protocol.MaxValidity, so they use the smallest clusters.
+// Each of these tests waits for protocol.MaxDelegationDuration, so they use the smallest clusters.
 
 import (
 	"context"

@@ -5,8 +5,8 @@ package main
 var restoreMutations = []mutation{
 	{"ALL_REPORTED", "global/delegation/coordinator.go", "if state.IsFrozen() {", "if false {"},
 	{"REPORT_ROUND", "global/delegation/recovery.go", " || report.Recovery.GetId() != recovery.Id", ""},
-	{"COMPILED_WAIT", "global/delegation/recovery.go", "ToMilliseconds(protocol.MaxValidity)", "ToMilliseconds(protocol.MinSessionTTL)"},
-	{"CLOCK_FLOOR", "global/delegation/recovery.go", ", int64(t.clockToken))", ")"},
+	{"COMPILED_WAIT", "global/delegation/recovery.go", "getMaxValidity(t.Version)", "1000"},
+	{"CLOCK_FLOOR", "global/delegation/recovery.go", ", int64(t.clockToken+t.getTokenMargin()))", ")"},
 	{"VERIFY_HISTORY", "global/delegation/recovery.go", "case command.Unproven, ", "case "},
 	{"KEEP_INTACT", "global/delegation/recovery.go", "return !group.Intact", "return false"},
 	{"KEEP_RUNNING", "global/delegation/recovery.go", "GetRunningPolicies(), namespace.Policy)", "GetRunningPolicies(), policyPinned)"},

@@ -27,7 +27,7 @@ func (s *simulation) waitUntil(check func() error) {
 		}
 		if round := s.directory.GetRecovery(); round != nil && !round.Verifying {
 			drift := s.timing.MaxClockDrift
-			recoveryWait = drift.Stretch(drift.Stretch(protocol.MaxValidity))
+			recoveryWait = drift.Stretch(drift.Stretch(protocol.MaxDelegationDuration))
 		}
 		if s.now-startedAt > s.livenessTimeout+recoveryWait {
 			s.failCheck(checkLiveness, "after %s, %v", s.livenessTimeout+recoveryWait, err)

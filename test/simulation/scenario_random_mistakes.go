@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	longestDuration = protocol.MaxValidity
+	longestDuration = protocol.MaxDelegationDuration
 	longHeldLock    = "long-held"
 )
 

@@ -13,6 +13,11 @@ var directedRollbacks = []Scenario{
 	{"second-cluster-rollback", (*simulation).runSecondClusterRollback},
 	{"restored-founder", (*simulation).runRestoredFounder},
 	{"restored-founder-and-config", (*simulation).runRestoredFounderAndConfig},
+	{"group-from-earlier-global-log", (*simulation).runGroupFromEarlierGlobalLog},
+	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
+	{"single-attestation", (*simulation).runSingleAttestation},
+	{"reboot-during-maintenance", (*simulation).runRebootDuringMaintenance},
+	{"power-failure-with-machines-down", (*simulation).runPowerFailureWithMachinesDown},
 }
 
 // rebootNodes cuts the power of nodes briefly. Their disks stay intact.
@@ -133,4 +138,102 @@ func (s *simulation) runRestoredFounderAndConfig() {
 	if s.getScriptNamespace().TableId != tableID {
 		s.failCheck(checkHandover, "the table of %s was dropped during %s", scriptNamespace, held)
 	}
+}
+
+func (s *simulation) startThreeGroupScript() {
+	s.configureScript(3, 3, 3)
+	s.needsWallClocks = true
+	s.startScript()
+}
+
+// runGroupFromEarlierGlobalLog restores group c to before the voters were initialized
+// again. Region a must keep its lock.
+func (s *simulation) runGroupFromEarlierGlobalLog() {
+	s.startThreeGroupScript()
+	image := s.saveClusterImage()
+	s.reinitializeNodes(s.global.nodes, s.directory)
+	s.runFor(s.getRecoveryTime())
+	held := s.holdLock("a", scriptDuration)
+	s.rollBackDisks(s.groups[2].nodes, image, true)
+	s.runFor(4 * scriptDuration)
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "c"})
+	s.waitForOwner("c")
+	s.runFor(scriptDuration)
+	s.requireHeld(held)
+}
+
+// runMajorityFromAbandonedTimeline restores two replicas to a timeline that an earlier
+// restore has abandoned, while the third keeps running.
+func (s *simulation) runMajorityFromAbandonedTimeline() {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	g, olderImage := s.groups[0], s.saveClusterImage()
+	s.rebootNodes(g.nodes...)
+	s.holdLock("a", scriptDuration)
+	newerImage := s.saveClusterImage()
+	s.rollBackDisks(g.nodes, olderImage, true)
+	s.holdLock("a", scriptDuration)
+	s.rollBackDisks(g.nodes[1:], newerImage, true)
+	s.waitUntil(s.checkMembersVote)
+	s.holdLock("a", scriptDuration)
+}
+
+// runSingleAttestation reboots the voters while group c is destroyed. One attestation
+// must end the wait for it.
+func (s *simulation) runSingleAttestation() {
+	s.startThreeGroupScript()
+	for _, n := range s.groups[2].nodes {
+		n.destroy()
+	}
+	s.rebootNodes(s.global.nodes...)
+	s.runFor(3 * scriptDuration)
+	s.attestDestroyed(&meridianv1.AttestDestroyed{Group: "c"})
+	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
+}
+
+// runRebootDuringMaintenance leaves one of three replicas with a marker, and one without.
+func (s *simulation) runRebootDuringMaintenance() {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	s.holdLock("a", scriptDuration)
+	order := s.random.Perm(3)
+	s.groups[0].nodes[order[0]].kill(time.Hour)
+	s.runFor(time.Second)
+	s.rebootNodes(s.groups[0].nodes[order[1]])
+	held := s.holdLock("a", scriptDuration)
+	s.requireReturnKeepsLock(held)
+}
+
+func (s *simulation) requireReturnKeepsLock(held *grant) {
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.waitUntil(s.checkMembersVote)
+	s.runFor(held.ttl)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runPowerFailureWithMachinesDown uses the default timing. One machine of each region stays
+// down, and the global leader changes during the wait.
+func (s *simulation) runPowerFailureWithMachinesDown() {
+	const maxTimeOnServerClocks = 30 * time.Second
+	s.configureScript(3, 3, 3)
+	s.timing, s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = config.DefaultTiming(), true, false, 3
+	s.startScript()
+	s.holdLock("a", s.timing.DelegationDuration)
+	for _, g := range s.groups[:3] {
+		drawItem(s.random, g.nodes...).cutPower(time.Hour)
+	}
+	s.rebootNodes(s.nodes...)
+	startedAt := s.now
+	s.runFor(15 * time.Second)
+	s.global.findLeader().node.kill(s.now)
+	held := s.holdLock("a", scriptDuration)
+	if elapsed := s.now - startedAt; float64(elapsed)*float64(1-s.timing.MaxClockDrift) > float64(maxTimeOnServerClocks) {
+		s.failCheck(checkLiveness, "the first grant came %s after the power failure", elapsed)
+	}
+	s.requireReturnKeepsLock(held)
 }

@@ -66,6 +66,11 @@ func TestRandomMistakes(t *testing.T) {
 	requireEvents(t, runSeeds(t, RandomMistakes, 10), "restores", "rollbacks of a majority", "grants after a mistake")
 }
 
+func TestRandomRollbacks(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomRollbacks, 8), "rollbacks of a majority", "grants after a mistake")
+}
+
 func TestRandomOutages(t *testing.T) {
 	t.Parallel()
 	requireEvents(t, runSeeds(t, RandomOutages, 12), obligationMachineDown, obligationSplit, obligationNoGlobalQuorum)

@@ -76,7 +76,7 @@ func (s *Stream) BindingLifetime() time.Duration {
 	if len(s.bindings) == 0 {
 		return 0
 	}
-	return min(s.longestTTL, protocol.MaxValidity)
+	return min(s.longestTTL, protocol.MaxDelegationDuration)
 }
 
 // HandleExit closes the stream and its bound attachments. The caller must have proof

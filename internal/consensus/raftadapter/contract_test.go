@@ -123,7 +123,7 @@ func TestSoleVoterConfirmsNoReadBeforeACommitInItsTerm(t *testing.T) {
 func TestLeaderOfALaterTimelineReplacesCommittedEntries(t *testing.T) {
 	n := startNode(3, "x", "y")
 	n.receive(MessageHeartbeat, 2, &peerpb.RaftMessage{Term: 1, Commit: 3})
-	term := uint64(raftlog.Term(1).GetNextTimelineStart())
+	term := uint64(raftlog.Term(1).AddTimelines(1))
 	// The library would acknowledge index 3 for each of these messages.
 	n.receive(MessageAppend, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1, Entries: []*peerpb.RaftEntry{{Term: 1, Index: 2, Data: []byte("x")}}})
 	n.receive(MessageSnapshot, 2, &peerpb.RaftMessage{Term: term, Snapshot: &peerpb.RaftSnapshot{Term: 1, Index: 1}})
@@ -141,7 +141,7 @@ func TestLeaderOfALaterTimelineReplacesCommittedEntries(t *testing.T) {
 
 // Before its first commit, a leader has only a snapshot of an earlier timeline.
 func TestFollowerAcknowledgesASnapshotOfAnEarlierTimeline(t *testing.T) {
-	term := uint64(raftlog.Term(1).GetNextTimelineStart())
+	term := uint64(raftlog.Term(1).AddTimelines(1))
 	for name, test := range map[string]struct {
 		rejectedEntries []*peerpb.RaftEntry
 		snapshot        *peerpb.RaftSnapshot
@@ -187,5 +187,18 @@ func TestBurstOfHeartbeatResponsesCausesOneAppend(t *testing.T) {
 			n.receive(raftpb.MsgHeartbeatResp, 2, &peerpb.RaftMessage{})
 		}
 		require.Len(t, n.takeSent(MessageAppend), 1)
+	}
+}
+
+// A member with a restored disk may already have voted in the term that it adopts.
+func TestMemberCastsNoVoteInAnAdoptedTerm(t *testing.T) {
+	for _, adoptedTerm := range []uint64{1, testTerm} {
+		n := startNode(3)
+		n.Abstain(1, raftlog.Term(adoptedTerm), 1)
+		for _, term := range []uint64{adoptedTerm, adoptedTerm + 1} {
+			n.receive(MessageVote, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1})
+			n.syncOnce()
+			require.Equal(t, term == adoptedTerm, n.takeSent(MessageVoteResponse)[0].Reject)
+		}
 	}
 }

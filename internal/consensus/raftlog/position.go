@@ -24,13 +24,14 @@ func (p Position) IsBehind(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
-// termsPerTimeline exceeds the elections that a group ever has.
-const termsPerTimeline = 1_000_000_000
+// termsPerTimeline exceeds the elections that a group ever has. One that used them all
+// would start a timeline needlessly, which is safe.
+const termsPerTimeline = 1 << 24
 
 // Timeline numbers a range of terms. A leader has every entry that was committed
 // in its own timeline, but may lack one of an earlier timeline: a group starts a new
 // one when it cannot prove that it has lost nothing.
 func (t Term) Timeline() uint64 { return uint64(t / termsPerTimeline) }
 
-// GetNextTimelineStart returns the first term of the timeline after that of t.
-func (t Term) GetNextTimelineStart() Term { return Term(t.Timeline()+1) * termsPerTimeline }
+// AddTimelines returns the first term of the timeline that is count after that of t.
+func (t Term) AddTimelines(count uint64) Term { return Term(t.Timeline()+count) * termsPerTimeline }

@@ -10,7 +10,8 @@ package recovery
 // that committed the rejoin entry received it with that entry. Those members keep
 // it in their markers, and one that loses its marker learns it again as it recovers.
 // So each majority of members with markers knows the latest active incarnation of
-// every node, even if it counts an earlier incarnation of that node.
+// every node, even if it counts an earlier incarnation of that node. A recovery by a
+// majority is the exception: the majority that learns the number includes its node.
 //
 // A Raft message names the incarnations of both ends, and is dropped unless both are
 // the latest. That refuses a replaced process that still runs.
@@ -33,9 +34,6 @@ const (
 	// maxIncarnationStep bounds the random step between two numbers, which keeps two
 	// processes that start at the same time from choosing the same one.
 	maxIncarnationStep = 1 << 24
-	// incarnationsPerTimeline puts a number above those of earlier timelines, which a
-	// majority may have forgotten.
-	incarnationsPerTimeline = 1 << 44
 	// duplicateReportInterval is the least time between two ReportDuplicate actions,
 	// and also how long after a start the replies to the previous process are expected.
 	duplicateReportInterval = 5 * time.Second
@@ -91,7 +89,7 @@ func (m *Machine) mergeIncarnations(known Incarnations) (hasChanged bool) {
 	switch own := m.marker.Incarnation; {
 	case !hasChanged:
 	case own != 0 && own < m.marker.Incarnations[m.options.Node]:
-		m.endIncarnation()
+		m.endIncarnation(Deactivate{IsSuperseded: true})
 	default:
 		m.saveMarker()
 		m.addAction(AbandonCampaign{})
@@ -99,21 +97,24 @@ func (m *Machine) mergeIncarnations(known Incarnations) (hasChanged bool) {
 	return hasChanged
 }
 
-// endIncarnation makes a superseded member start over, as if it had lost its marker.
+// endIncarnation makes a member start over, as if it had lost its marker.
 // Of two processes with one name, only the one that receives the replies can recover.
-func (m *Machine) endIncarnation() {
+func (m *Machine) endIncarnation(cause Deactivate) {
 	if m.hasMarker {
 		m.addAction(SaveMarker{})
-		m.addAction(Deactivate{})
+		m.addAction(cause)
 	}
 	m.isActive, m.hasMarker, m.marker = false, false, Marker{Incarnations: m.marker.Incarnations}
+	m.startedTimeline = 0
 	m.CancelRejoin()
 	m.round.replies = nil
 	m.startRound()
 }
 
+// beginIncarnation chooses a number above term, and so above those of earlier timelines,
+// which a majority may have forgotten.
 func (m *Machine) beginIncarnation(term raftlog.Term) {
-	previous := max(m.marker.Incarnations[m.options.Node], Incarnation(term.Timeline()*incarnationsPerTimeline))
+	previous := max(m.marker.Incarnations[m.options.Node], Incarnation(term))
 	m.marker.Incarnation = previous + 1 + Incarnation(m.options.Random.Uint64N(maxIncarnationStep))
 	m.marker.Incarnations[m.options.Node] = m.marker.Incarnation
 }

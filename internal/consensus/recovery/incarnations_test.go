@@ -81,7 +81,7 @@ func TestMemberBelowItsFloorIsNotCurrent(t *testing.T) {
 
 func TestRejoinEntryOfAnEarlierTimelineProvesNothing(t *testing.T) {
 	m := newTestMember("a", "b", "c")
-	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, raftlog.Term(testTerm).GetNextTimelineStart())
+	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, raftlog.Term(testTerm).AddTimelines(1))
 	require.True(t, m.IsActive())
 	require.False(t, m.IsHistoryProven())
 }

@@ -39,14 +39,17 @@ type Machine struct {
 	marker    Marker
 	// provenTerm is the last term whose leader was seen with a proven history.
 	provenTerm raftlog.Term
-	// hasStartedTimeline is set from activateUnproven until the history is proven.
-	hasStartedTimeline bool
+	// startedTimeline is the one that this process has started, until the history is proven. Otherwise it is 0.
+	startedTimeline uint64
+	stall           stall
 	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
 	round              round
 	// leaderExpiresAt is when the last reply of a leader no longer shows that there is one.
 	leaderExpiresAt clock.Instant
+	// leaderTerm is that of the last reply of a leader.
+	leaderTerm raftlog.Term
 	// joinRequestID identifies the outstanding JoinRequest, or is 0.
 	joinRequestID uint64
 	// campaigns has each node's latest request for a vote.
@@ -99,23 +102,22 @@ func (m *Machine) Tick(local Local, now clock.Instant) []Action {
 		m.completeRound(local, now)
 		m.sendQuery(now)
 	}
+	m.recoverByMajority(local, now)
 	return m.takeActions()
 }
 
 // ReceiveQuery answers the node called from, even while this member is inactive.
 func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, query Query) []Action {
 	m.learnIncarnations(query.Incarnations, now) // Guard INCARNATION_ROUNDS
-	membership := m.getNewestMembership(local)
-	if !local.hasEmptyLog() {
-		membership.Lineage = local.Membership.Lineage
-	}
+	membership, committed := m.buildReport(local)
 	m.addAction(SendReply{from, Reply{
 		Nonce:        query.Nonce,
 		Term:         local.Term,
 		Last:         getReportedPosition(local),
 		Membership:   membership,
-		Committed:    m.getNewestCommitted(local),
+		Committed:    committed,
 		IsLeader:     local.IsLeader && m.isActive,
+		IsLeaderless: m.isLeaderless(local, now),
 		StartID:      m.startID,
 		Proof:        m.getProof(local),
 		Incarnations: maps.Clone(m.marker.Incarnations),
@@ -133,14 +135,13 @@ func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, repl
 	if reply.Nonce != m.round.nonce {
 		return m.takeActions()
 	}
-	m.round.replies[from] = reply
+	m.round.replies[from], m.round.repliedAt[from] = reply, now
 	if reply.IsLeader {
 		m.leaderExpiresAt = now.Add(m.options.ElectionTimeout)
 	}
-	// A node without a log passes on what it has heard, possibly from an earlier initialization.
-	correctsLineage := reply.Membership.Lineage != m.reportedMembership.Lineage && (reply.IsLeader || local.Membership.Lineage != 0 && reply.Membership.Lineage != 0)
-	if correctsLineage || m.reportedCommitted.Position.IsBehind(reply.Committed.Position) {
-		m.reportedCommitted, m.reportedMembership = reply.Committed, reply.Membership
+	m.recordReport(local, now, reply)
+	if m.isActive && reply.IsLeader && reply.Proof == ProofCurrent {
+		m.leaveOtherTimeline(local, reply.Term) // That leader sends nothing to a member ID that it does not know.
 	}
 	m.adoptCommitIndex(local)
 	if !m.resumeFromMarker(local) && !m.completeRejoin(local) {
@@ -160,18 +161,16 @@ func (m *Machine) learnIncarnations(known Incarnations, now clock.Instant) {
 }
 
 // Attest ends a recovery on an operator's word, without the missing members. The
-// word may be false, so the history is then unproven. The member has no vote floor:
-// the log that reaches it may be gone.
+// word may be false, so the history is then unproven.
 func (m *Machine) Attest(local Local, now clock.Instant) ([]Action, error) {
 	if m.IsJoining(local) {
 		return nil, ErrJoining
 	}
 	if m.IsRecovering(local) {
-		if local.HasLeader || now < m.leaderExpiresAt {
+		if m.knowsLeader(local, now) {
 			return nil, ErrHasLeader
 		}
-		m.beginIncarnation(m.drawNextTimelineTerm(local))
-		m.activateUnproven(RuleAttestation, local, raftlog.Position{})
+		m.activateWithoutMissingMembers(RuleAttestation, local, now)
 	}
 	return m.takeActions(), nil
 }
@@ -189,33 +188,4 @@ func (m *Machine) addAction(action Action) { m.actions = append(m.actions, actio
 func (m *Machine) takeActions() (actions []Action) {
 	actions, m.actions = m.actions, nil
 	return actions
-}
-
-// isReportNewer reports whether reportedCommitted continues the member's own log.
-func (m *Machine) isReportNewer(local Local) bool {
-	lineage := local.Membership.Lineage
-	return local.Applied.IsBehind(m.reportedCommitted.Position) && (lineage == 0 || lineage == m.reportedMembership.Lineage)
-}
-
-func (m *Machine) getNewestMembership(local Local) Membership {
-	if m.reportedMembership.Index > local.Membership.Index && m.isReportNewer(local) {
-		return m.reportedMembership
-	}
-	return local.Membership
-}
-
-func (m *Machine) getNewestCommitted(local Local) CommittedEntry {
-	if m.isReportNewer(local) {
-		return m.reportedCommitted
-	}
-	return CommittedEntry{local.Applied, local.Term}
-}
-
-// adoptCommitIndex lets a leaderless member apply a membership change that another
-// node has applied. It could otherwise wait forever for the vote of a member that
-// knows of its own removal.
-func (m *Machine) adoptCommitIndex(local Local) {
-	if !local.HasLeader && m.getNewestMembership(local).Index > local.Membership.Index && m.reportedCommitted.Position.Index > local.Commit {
-		m.addAction(AdoptCommit{m.reportedCommitted})
-	}
 }

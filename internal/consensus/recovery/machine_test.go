@@ -112,12 +112,14 @@ func TestRejoinAdoptsTheTermThatCommittedItsEntry(t *testing.T) {
 	require.Equal(t, []Activate{{RuleRejoin, 1, testTerm + 2}}, listActions[Activate](m))
 }
 
-func TestRejoinWithADiskFromALaterTimelineIsUnproven(t *testing.T) {
+func TestRejoinDiscardsAStoreFromAHigherTimeline(t *testing.T) {
 	m := newTestMember("a", "b", "c")
-	m.local.Term = m.local.Term.GetNextTimelineStart()
+	m.local.Term = m.local.Term.AddTimelines(1)
+	m.tick()
+	m.now = m.now.Add(testTimeout + 2*rejoinDelay)
 	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm)
-	require.EqualValues(t, 2, listActions[Activate](m)[0].Term.Timeline())
-	require.False(t, m.IsHistoryProven())
+	require.Len(t, listActions[DiscardStore](m), 1)
+	require.False(t, m.IsActive())
 }
 
 func TestMemberWithEmptyLogNeitherVotesNorIsAttested(t *testing.T) {
@@ -150,7 +152,7 @@ func TestMembershipOfAnotherLineageIsForgotten(t *testing.T) {
 	require.True(t, m.IsActive())
 }
 
-func TestAttestationDoesNotDeposeALeader(t *testing.T) {
+func TestAttestationDeposesNoLeaderAndProvesNothing(t *testing.T) {
 	m := newTestMember("a", "b", "c")
 	m.receiveReply("b", markLeader)
 	_, err := m.Attest(m.local, m.now)
@@ -159,11 +161,12 @@ func TestAttestationDoesNotDeposeALeader(t *testing.T) {
 	_, err = m.Attest(m.local, m.now.Add(testTimeout))
 	require.NoError(t, err)
 	require.True(t, m.IsActive())
+	require.False(t, m.IsHistoryProven())
 }
 
 func TestAllRepliesWithADiskFromALaterTimelineAreUnproven(t *testing.T) {
 	m := newTestMember("a", "b", "c")
-	m.local.Term = m.local.Term.GetNextTimelineStart()
+	m.local.Term = m.local.Term.AddTimelines(1)
 	for range 4 {
 		m.receiveReply("b", m.setProof(ProofCurrent))
 		m.receiveReply("c", m.setProof(ProofCurrent))

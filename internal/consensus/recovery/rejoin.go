@@ -41,7 +41,7 @@ func (m *Machine) needsRejoin(local Local, now clock.Instant) bool {
 		return m.FindSelf(local) == nil
 	}
 	hasTimedOut := now.Sub(m.round.firstQueryAt) > m.options.ElectionTimeout+rejoinDelay
-	return m.IsJoining(local) || hasTimedOut && len(m.listSilentMembers(local)) != 0
+	return m.IsJoining(local) || hasTimedOut
 }
 
 // requestRejoin first makes sure that the leader knows this incarnation, which it
@@ -72,11 +72,12 @@ func (m *Machine) completeRejoin(local Local) bool {
 	}
 	// A reply's committed entry is no older than its membership.
 	commitTerm := max(self.RejoinTerm, m.reportedCommitted.CommitTerm)
+	if local.isAheadOfTimeline(commitTerm) {
+		m.addAction(DiscardStore{})
+		return true
+	}
 	// The leader that created the entry may have missed what the group lost afterwards.
 	m.marker.IsHistoryUnproven = self.RejoinTerm != 0 && commitTerm.Timeline() != self.RejoinTerm.Timeline()
-	if local.isAheadOfTimeline(commitTerm) {
-		m.marker.IsHistoryUnproven, commitTerm = true, m.drawNextTimelineTerm(local)
-	}
 	// A committed entry reaches this floor, so it cannot block an election.
 	m.activate(RuleRejoin, self.ID, commitTerm, raftlog.Position{Term: self.RejoinTerm, Index: membership.Index})
 	return true

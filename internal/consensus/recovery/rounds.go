@@ -25,13 +25,15 @@ type round struct {
 	previousLacksProof bool
 	// previousReplies are those of the last complete round.
 	replies, previousReplies map[string]Reply
+	repliedAt                map[string]clock.Instant
 	// firstQueryAt follows the load of the snapshot, which can take seconds.
 	firstQueryAt, lastQueryAt clock.Instant
 }
 
 func (m *Machine) startRound() {
 	m.round = round{
-		nonce: m.round.nonce + 1, replies: map[string]Reply{}, previousReplies: m.round.replies, lastQueryAt: m.round.lastQueryAt,
+		nonce: m.round.nonce + 1, replies: map[string]Reply{}, repliedAt: map[string]clock.Instant{},
+		previousReplies: m.round.replies, lastQueryAt: m.round.lastQueryAt,
 	}
 }
 
@@ -113,6 +115,8 @@ func (m *Machine) completeRound(local Local, now clock.Instant) {
 	case m.isActive && (m.MayCampaign(local) || !floor.IsBehind(m.marker.VoteFloor)):
 	case lacksProof && !m.hasConfiguredMajority():
 		return
+	case lacksProof && m.knowsLeader(local, now):
+		return // That leader either commits a rejoin entry, or loses its quorum.
 	case lacksProof:
 		// An unproven history is costly, and one round may combine the replies of members
 		// that lacked a proof at different times.

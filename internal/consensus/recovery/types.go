@@ -106,8 +106,10 @@ type Reply struct {
 	Membership Membership
 	Committed  CommittedEntry
 	IsLeader   bool
-	StartID    uint64
-	Proof      Proof
+	// IsLeaderless is set if the sender has a store of this group, and knows no leader.
+	IsLeaderless bool
+	StartID      uint64
+	Proof        Proof
 	// Incarnations include those of the Query.
 	Incarnations Incarnations
 }
@@ -152,11 +154,12 @@ type Rule string
 
 // The rules of the package comment.
 const (
-	RuleMarker          Rule = "the disk has reached its marker"
-	RuleAllReplies      Rule = "every member replied"
-	RuleRejoin          Rule = "the group committed a rejoin entry"
-	RuleAttestation     Rule = "an operator attested the disk"
-	RuleUnknownTimeline Rule = "the term is from a timeline that this log lacks"
+	RuleMarker      Rule = "the disk has reached its marker"
+	RuleAllReplies  Rule = "every member replied"
+	RuleRejoin      Rule = "the group committed a rejoin entry"
+	RuleAttestation Rule = "an operator attested the disk"
+	RuleMajority    Rule = "a majority has no leader"
+	RuleNewTimeline Rule = "this candidate starts a timeline"
 )
 
 // Activate makes the member a follower with MemberID that casts no new vote in any
@@ -174,9 +177,12 @@ type AdoptCommit struct{ Entry CommittedEntry }
 // SaveMarker replaces what the next start receives in Options.Marker.
 type SaveMarker struct{ Marker Marker }
 
-// Deactivate reports that the member is superseded by a later incarnation. It ends
-// its leadership or campaign, and drops its unsent votes and acknowledgements.
-type Deactivate struct{}
+// Deactivate ends the member's leadership or campaign, and drops its unsent votes and
+// acknowledgements. The cause is a later incarnation, or else a leader of another timeline.
+type Deactivate struct{ IsSuperseded bool }
+
+// DiscardStore replaces the member's store with an empty one, and its Machine with a new one.
+type DiscardStore struct{}
 
 // AbandonCampaign ends a campaign, which may have counted a superseded member's vote.
 type AbandonCampaign struct{}
@@ -184,6 +190,7 @@ type AbandonCampaign struct{}
 // ReportDuplicate reports that Witness has had a query from another process with this node's name.
 type ReportDuplicate struct{ Witness string }
 
+func (DiscardStore) isAction()    {}
 func (SaveMarker) isAction()      {}
 func (Deactivate) isAction()      {}
 func (AbandonCampaign) isAction() {}

@@ -36,6 +36,9 @@ func (m *Machine) GetCandidateStartID(node string) uint64 { return m.campaigns[n
 // log, or with an equal one and a lower ID. Members that start together campaign in
 // that order, which avoids a split vote without a random delay.
 func (m *Machine) CountBetterCandidates(local Local) (count int) {
+	if m.hasStartedTimeline(local) {
+		return 0 // It was winning an election.
+	}
 	for _, member := range local.Membership.Members {
 		reply, hasReply := m.round.replies[member.Node]
 		if !hasReply {

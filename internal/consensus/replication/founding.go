@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
 	"hash/fnv"
 
@@ -38,40 +37,29 @@ func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) b
 	return false
 }
 
-// isOtherLineage reports whether a node's lineage and timeline show that its log is
-// from another initialization, or another restore. Such logs differ at equal positions.
-func (m *Member) isOtherLineage(lineage uint64, timeline *peerpb.Timeline) bool {
-	own := m.Membership()
-	return own.Lineage != lineage && own.Lineage != 0 && lineage != 0 ||
-		own.Timeline.GetNumber() == timeline.GetNumber() && own.Timeline.GetId() != timeline.GetId()
+// isOtherLineage reports whether a node's log is from another initialization. Such logs
+// differ at equal positions.
+func (m *Member) isOtherLineage(lineage uint64) bool {
+	own := m.Membership().Lineage
+	return own != lineage && own != 0 && lineage != 0
 }
 
 // checkLineage reports whether reply is from this member's own group. A member
-// stops if the other group has a leader, unless it is inactive and only its timeline
-// differs. It can then join that group (conflict.go).
+// stops if the other group has a leader.
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
-	if !m.isOtherLineage(reply.Membership.GetLineage(), reply.Timeline) {
-		return true
-	}
-	if !m.recovery.IsActive() && reply.Membership.GetLineage() == m.Membership().Lineage {
-		m.resolveTimelineConflict(from, reply)
-	} else if reply.IsLeader {
-		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations or restores of the group; remove %s and start without init",
+	isOther := m.isOtherLineage(reply.Membership.GetLineage())
+	if isOther && reply.IsLeader {
+		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
 			from, m.options.Directory))
 	}
-	return false
+	return !isOther
 }
 
-// proposeLineage lets a leader name a log, and each timeline of it, that has no name yet.
+// proposeLineage lets a leader name a log that has no name yet.
 func (m *Member) proposeLineage() {
-	timeline := m.node.HardState().Term.Timeline()
-	if m.Membership().Lineage != 0 && m.Membership().Timeline.GetNumber() == timeline {
-		return
+	if m.Membership().Lineage == 0 {
+		membership := m.Membership().CloneVT()
+		membership.Lineage = m.environment.Random().Uint64() | 1
+		m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
 	}
-	membership, id := m.Membership().CloneVT(), m.environment.Random().Uint64()|1
-	membership.Lineage = cmp.Or(membership.Lineage, id)
-	if timeline != 0 {
-		membership.Timeline = &peerpb.Timeline{Number: timeline, Id: id}
-	}
-	m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
 }

@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -112,6 +113,7 @@ func TestRebootedMajorityDeposesARunningLeader(t *testing.T) {
 		node.rebootMember(node.fs)
 	}
 	require.True(t, leader.member.Propose([]byte("x"))) // Only the leader's log reaches the vote floor.
+	g.runFor(5 * time.Second)
 	require.Same(t, leader, g.waitForLeader())
 	require.False(t, leader.member.IsHistoryProven())
 }
@@ -222,7 +224,7 @@ func TestSupersededProcessIsRefusedUntilItHasRecovered(t *testing.T) {
 
 	node.member, node.state = firstProcess, ""
 	leader.isIsolated, followers[1].isIsolated = true, false
-	g.runFor(10 * time.Second)
+	g.runFor(recovery.MissingMemberTimeout)
 	require.False(t, node.member.IsLeader() || followers[1].member.IsLeader())
 	require.Equal(t, "recovering", node.member.GetStatus().State)
 	require.Positive(t, node.member.counters.nameConflicts)

@@ -89,13 +89,11 @@ type Member struct {
 	node        *raftadapter.Node
 	recovery    *recovery.Machine
 	// recoveryMembership is the applied membership, in the types of package recovery.
-	recoveryMembership recovery.Membership
-	peers              map[uint64]*peer
-	isLeader           bool
-	hasFailed          bool
-	// conflictingTimelineIDs has the nodes that replied from another use of this member's timeline.
-	conflictingTimelineIDs map[string]uint64
-	pendingDiskWorkCount   int
+	recoveryMembership   recovery.Membership
+	peers                map[uint64]*peer
+	isLeader             bool
+	hasFailed            bool
+	pendingDiskWorkCount int
 
 	marker    markerFile
 	writer    writerState
@@ -131,6 +129,9 @@ func (m *Member) Tick() {
 	now := m.environment.Now()
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
 	if m.recovery.IsActive() {
+		if m.recoveryMembership.HasMajority(func(node string) bool { return node == m.environment.Node().Name }) {
+			m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal())) // A sole voter receives no vote.
+		}
 		isWriting := m.writer.startedAt != 0
 		wasPaused := m.node.TickElection(now, isWriting, m.recovery.MayCampaign(m.describeLocal()))
 		if isWriting && now.Sub(m.writer.startedAt) > diskStallTimeout && !wasPaused {

@@ -61,7 +61,7 @@ func Open(options Options) (*Member, error) {
 		return nil, err
 	}
 
-	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}, conflictingTimelineIDs: map[string]uint64{}}
+	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}}
 	m.node = raftadapter.New(raftadapter.Options{
 		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
 	}, recovered.HardState)
@@ -96,4 +96,40 @@ func (m *Member) startRecovery(marker recovery.Marker) {
 		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker, ListConfiguredNodes: m.listConfiguredNodes,
 		ElectionTimeout: m.options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
 	})
+}
+
+// discardStore moves the store aside, so that the member rejoins as if its disk were empty.
+// Recovery repeats the action until no disk work is pending.
+func (m *Member) discardStore() {
+	if m.pendingDiskWorkCount > 0 || m.hasFailed {
+		return
+	}
+	m.counters.diskRollbacks++
+	m.environment.Logger().Error("moving a store from an abandoned timeline aside to recover from the other members", "term", m.Term())
+	if err := m.replaceStore(); err != nil {
+		m.fail(fmt.Errorf("replace the store %s: %w", m.options.Directory, err))
+	}
+}
+
+// replaceStore leaves the state machine as it is until the leader's snapshot arrives.
+func (m *Member) replaceStore() error {
+	m.marker.recordRecovery(recovery.Marker{})
+	m.node.Clear()
+	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), 0)
+	m.setMembership(m.Membership())
+	m.writer, m.snapshots, m.sender, m.receiver = writerState{}, snapshotState{}, snapshotSender{}, snapshotReceiver{}
+	clear(m.peers)
+	m.startRecovery(recovery.Marker{})
+
+	if err := m.store.Close(); err != nil {
+		return err
+	}
+	if err := storage.Quarantine(m.options.buildStoreOptions()); err != nil {
+		return err
+	}
+	store, _, err := storage.Open(m.options.buildStoreOptions())
+	if err == nil {
+		m.store = store
+	}
+	return err
 }

@@ -21,7 +21,7 @@ func (m *Member) describeLocal() recovery.Local {
 
 func (m *Member) receiveRecoveryQuery(from string, encoded *peerpb.RecoveryQuery) {
 	query := decodeQuery(encoded)
-	if m.isOtherLineage(encoded.Lineage, encoded.Timeline) {
+	if m.isOtherLineage(encoded.Lineage) {
 		query.Incarnations = nil // The reply tells the sender of the conflict.
 	}
 	m.performActions(m.recovery.ReceiveQuery(m.describeLocal(), m.environment.Now(), from, query))
@@ -44,7 +44,7 @@ func (m *Member) performActions(actions []recovery.Action) {
 				}
 			}
 		case recovery.SendReply:
-			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply, m.Membership()))
+			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply))
 		case recovery.SendJoinRequest:
 			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeJoinRequest(action.Request))
 		case recovery.Activate:
@@ -54,9 +54,9 @@ func (m *Member) performActions(actions []recovery.Action) {
 		case recovery.AbandonCampaign:
 			m.node.AbandonCampaign()
 		case recovery.Deactivate:
-			m.counters.nameConflicts++
-			m.environment.Logger().Error("a later process has used this node's name, so the group refuses this one until it has recovered; only one may run")
-			m.node.Deactivate()
+			m.deactivate(action)
+		case recovery.DiscardStore:
+			m.discardStore()
 		case recovery.ReportDuplicate:
 			m.counters.nameConflicts++
 			m.environment.Logger().Error("another process is running with this node's name, and must be stopped", "witness", action.Witness)
@@ -87,6 +87,16 @@ func (m *Member) activate(action recovery.Activate) {
 		"is_history_proven", m.IsHistoryProven())
 }
 
+func (m *Member) deactivate(action recovery.Deactivate) {
+	if action.IsSuperseded {
+		m.counters.nameConflicts++
+		m.environment.Logger().Error("a later process has used this node's name, so the group refuses this one until it has recovered; only one may run")
+	} else {
+		m.environment.Logger().Info("the leader is in another timeline, so this member recovers again")
+	}
+	m.node.Deactivate()
+}
+
 // admitRaftMessage applies the rules that protect the group from what this member,
 // or the node called from, may have forgotten.
 func (m *Member) admitRaftMessage(from string, message *peerpb.RaftMessage) bool {
@@ -104,6 +114,12 @@ func (m *Member) admitRaftMessage(from string, message *peerpb.RaftMessage) bool
 		return message.CandidateStartId == m.recovery.StartID() || message.CandidateStartId == 0
 	case raftadapter.MessageHandover:
 		return m.recovery.MayCampaign(m.describeLocal())
+	case raftadapter.MessageAppend, raftadapter.MessageHeartbeat, raftadapter.MessageSnapshot:
+		term := raftlog.Term(message.Term)
+		if !message.IsHistoryUnproven || raftlog.Term(message.Snapshot.GetTerm()).Timeline() == term.Timeline() {
+			m.performActions(m.recovery.CheckLeaderTimeline(m.describeLocal(), term))
+		}
+		return m.recovery.IsActive()
 	default:
 		return true
 	}

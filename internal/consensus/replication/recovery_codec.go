@@ -14,7 +14,7 @@ import (
 
 func encodeQuery(query recovery.Query, applied *peerpb.Membership) *peerpb.ReplicationMessage {
 	encoded := &peerpb.RecoveryQuery{
-		Nonce: query.Nonce, Incarnations: encodeIncarnations(query.Incarnations), Lineage: applied.Lineage, Timeline: applied.Timeline,
+		Nonce: query.Nonce, Incarnations: encodeIncarnations(query.Incarnations), Lineage: applied.Lineage,
 	}
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_RecoveryQuery{RecoveryQuery: encoded}}
 }
@@ -28,7 +28,7 @@ func encodeJoinRequest(request recovery.JoinRequest) *peerpb.ReplicationMessage 
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_JoinRequest{JoinRequest: encoded}}
 }
 
-func encodeReply(reply recovery.Reply, applied *peerpb.Membership) *peerpb.ReplicationMessage {
+func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 	committed := reply.Committed
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_RecoveryReply{RecoveryReply: &peerpb.RecoveryReply{
 		Nonce:        reply.Nonce,
@@ -40,7 +40,7 @@ func encodeReply(reply recovery.Reply, applied *peerpb.Membership) *peerpb.Repli
 		StartId:      reply.StartID,
 		Proof:        peerpb.Proof(reply.Proof),
 		Incarnations: encodeIncarnations(reply.Incarnations),
-		Timeline:     applied.Timeline,
+		IsLeaderless: reply.IsLeaderless,
 		Committed: &peerpb.CommittedEntry{
 			Term: uint64(committed.Position.Term), Index: uint64(committed.Position.Index), CommitTerm: uint64(committed.CommitTerm),
 		},
@@ -55,6 +55,7 @@ func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 		Last:         raftlog.NewPosition(reply.LastTerm, reply.LastIndex),
 		Membership:   decodeMembership(reply.Membership),
 		IsLeader:     reply.IsLeader,
+		IsLeaderless: reply.IsLeaderless,
 		StartID:      reply.StartId,
 		Proof:        recovery.Proof(reply.Proof),
 		Incarnations: decodeIncarnations(reply.Incarnations),

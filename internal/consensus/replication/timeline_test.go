@@ -9,9 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
-	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 func (g *testGroup) copyDisks() map[string]*vfs.Memory {
@@ -33,8 +31,8 @@ func (g *testGroup) startTimeline(images map[string]*vfs.Memory, data string) {
 	g.runFor(time.Second)
 }
 
-// startRestoredGroup returns a group that has committed "new" in timeline 1, and the
-// disk that its member c had before that restore, in timeline timelineCount.
+// startRestoredGroup returns a group that has committed "new" after a restore, and the
+// disk that its member c had before, after timelineCount timelines.
 func startRestoredGroup(t *testing.T, timelineCount int) (g *testGroup, replacedDisk *vfs.Memory) {
 	g, _, _ = startGroup(t)
 	images := g.copyDisks()
@@ -46,39 +44,22 @@ func startRestoredGroup(t *testing.T, timelineCount int) (g *testGroup, replaced
 	return g, replacedDisk
 }
 
-func TestDiskFromAnotherUseOfATimelineIsReplacedOnceAMajorityReplies(t *testing.T) {
-	g, replacedDisk := startRestoredGroup(t, 1)
-	node := g.nodes["c"]
-	g.interceptMessage = func(envelope *peerpb.Envelope) bool {
-		return envelope.To != node.name || g.nodes[envelope.From].member.IsLeader()
-	}
-	node.rebootMember(replacedDisk)
-	g.runFor(10 * time.Second)
-	require.Len(t, node.member.conflictingTimelineIDs, 1)
-	_, err := node.fs.ListDirectory("/store.corrupt")
-	require.Error(t, err, "only the leader has replied")
+// The abandoned timeline has a lower number for some counts, and a higher one for others.
+func TestDiskFromAnAbandonedTimelineIsReplacedAndLeavesTheHistoryProven(t *testing.T) {
+	for timelineCount := 1; timelineCount <= 4; timelineCount++ {
+		g, replacedDisk := startRestoredGroup(t, timelineCount)
+		node := g.nodes["c"]
+		node.isIsolated = true
+		g.waitForLeader()
+		node.isIsolated = false
+		node.rebootMember(replacedDisk)
+		require.True(t, g.waitForLeader().member.IsHistoryProven())
+		require.Equal(t, "new", node.state)
 
-	g.interceptMessage = nil
-	leader := g.waitForLeader()
-	require.True(t, leader.member.IsHistoryProven())
-	require.Equal(t, "new", leader.state)
-	require.Equal(t, "new", node.state)
-	_, err = node.fs.ListDirectory("/store.corrupt")
-	require.NoError(t, err)
-
-	node.restartMember()
-	g.waitForLeader().commit("er")
-	g.runFor(time.Second)
-	require.Equal(t, "newer", node.state)
-}
-
-func TestDiskFromALaterTimelineLosesNoEntryOfAProvenHistory(t *testing.T) {
-	g, replacedDisk := startRestoredGroup(t, 2)
-	g.nodes["c"].rebootMember(replacedDisk)
-	leader := g.waitForLeader()
-	require.True(t, leader.state == "new" || !leader.member.IsHistoryProven(), "proven with the state %q", leader.state)
-	for _, node := range g.nodes {
-		require.Equal(t, leader.state, node.state)
+		node.restartMember()
+		g.waitForLeader().commit("er")
+		g.runFor(time.Second)
+		require.Equal(t, "newer", node.state)
 	}
 }
 
@@ -97,12 +78,6 @@ func restoreWithoutLeader(t *testing.T, seed uint64, isPaused bool) (g *testGrou
 	for _, name := range restoredNames {
 		g.nodes[name].rebootMember(images[name])
 	}
-	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
-	g.nodes[restoredNames[0]].isIsolated = true // Both attestations then start timeline 1.
-	for _, name := range restoredNames {
-		g.nodes[name].executeRequest(&meridianv1.AdminRequest{Node: name, Action: action})
-	}
-	g.nodes[restoredNames[0]].isIsolated = false
 	leader := g.waitForLeader()
 	leader.commit("new")
 	leader.member.MarkHistoryHandled()
@@ -115,7 +90,6 @@ func TestMemberThatMissedARestoreLosesNoEntryOfAProvenHistory(t *testing.T) {
 		for _, fault := range []string{"isolated", "restarted", "paused", "returns during a reboot"} {
 			t.Run(fmt.Sprintf("%s with seed %d", fault, seed), func(t *testing.T) {
 				g, absent := restoreWithoutLeader(t, seed, fault == "paused")
-				restored := g.waitForLeader().member.Membership()
 				switch fault {
 				case "restarted":
 					absent.restartMember()
@@ -124,22 +98,11 @@ func TestMemberThatMissedARestoreLosesNoEntryOfAProvenHistory(t *testing.T) {
 					leader.rebootMember(leader.fs)
 				}
 				absent.isIsolated, absent.isPaused = false, false
-				absent.handleFailure = func(err error) {
-					require.ErrorContains(t, err, "different initializations or restores")
-					absent.isIsolated = true
-				}
-				if absent.member.isOtherLineage(restored.Lineage, restored.Timeline) && fault == "returns during a reboot" {
-					// The rebooted member counts the conflicting one as missing, and waits for it.
-					g.runFor(5 * time.Second)
-					for _, node := range g.nodes {
-						require.False(t, node.member.IsLeader(), node.name)
-					}
-					return
-				}
+				g.runFor(5 * time.Second)
 				leader := g.waitForLeader()
 				require.True(t, leader.state == "new" || !leader.member.IsHistoryProven(), "proven with the state %q", leader.state)
 				for _, node := range g.nodes {
-					require.True(t, node.isIsolated || node.state == leader.state, "%s has the state %q, and its leader has %q", node.name, node.state, leader.state)
+					require.True(t, node.state == leader.state, "%s has the state %q, and its leader has %q", node.name, node.state, leader.state)
 				}
 			})
 		}

@@ -70,8 +70,8 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 }
 
 func validateDuration(milliseconds uint32) error {
-	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > protocol.MaxValidity {
-		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, protocol.MaxValidity)
+	if duration := clock.FromMilliseconds(milliseconds); duration < protocol.MinSessionTTL || duration > protocol.MaxDelegationDuration {
+		return fmt.Errorf("the delegation duration (%s) must be from %s to %s", duration, protocol.MinSessionTTL, protocol.MaxDelegationDuration)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 	if generation >= protocol.MaxGeneration {
 		return nil, fmt.Errorf("generation (%d) must be below %d, or no tokens are left", generation, protocol.MaxGeneration)
 	}
-	duration := cmp.Or(min(previous.GetDurationMs(), clock.ToMilliseconds(protocol.MaxValidity)), clock.ToMilliseconds(cfg.Timing.DelegationDuration))
+	duration := cmp.Or(min(previous.GetDurationMs(), clock.ToMilliseconds(protocol.MaxDelegationDuration)), clock.ToMilliseconds(cfg.Timing.DelegationDuration))
 	if err := validateDuration(duration); err != nil {
 		return nil, err
 	}
@@ -47,6 +47,9 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 	// The first leader completes this with startLog, because founders cannot draw one random ID.
 	t.Directory.Recovery = &meridianv1.Recovery{TokenFloor: int64(getGenerationLimit(generation))}
 	directory.OutlastDirectory(t.Directory.Recovery, previous)
+	if previous != nil {
+		t.Directory.Recovery.WaitMs = max(t.Directory.Recovery.WaitMs, getMaxValidity(firstVersion)) // The replaced cluster may run any release.
+	}
 	return t.State, nil
 }
 

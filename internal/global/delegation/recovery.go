@@ -19,8 +19,8 @@ package delegation
 //
 // A fencing round follows whenever namespaces have lost their owners. It also awaits the
 // groups that only the configuration file lists. After the last report no unknown grant
-// can be extended, so the leader waits for protocol.MaxValidity. It then assigns empty
-// tables, with tokens from the wall clock.
+// can be extended, so the leader waits for the longest validity (recovery_wait.go). It then
+// assigns empty tables, with tokens from the wall clock.
 
 import (
 	"cmp"
@@ -28,10 +28,11 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/platform/clock"
-	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
+
+// lastingAttestationVersion is the first format version in which an attestation also covers the next fencing round.
+const lastingAttestationVersion = 3
 
 // hasLogID is false from init until the first leader has drawn the log's ID.
 func (s *State) hasLogID() bool { return s.Directory.Recovery == nil || s.Directory.Recovery.Id != 0 }
@@ -80,13 +81,24 @@ func (t *transition) startTerm(command *StartTermCommand) {
 // startRound also awaits the groups that an unfinished round still awaits.
 func (t *transition) startRound(isVerifying bool) {
 	// The branch ID is random and the index rises, so the sum is unique.
-	recovery := &meridianv1.Recovery{Id: cmp.Or(t.BranchId+uint64(t.index), 1), Verifying: isVerifying, WaitMs: clock.ToMilliseconds(protocol.MaxValidity)} // Guard COMPILED_WAIT.
+	recovery := &meridianv1.Recovery{Id: cmp.Or(t.BranchId+uint64(t.index), 1), Verifying: isVerifying, WaitMs: getMaxValidity(t.Version)} // Guard COMPILED_WAIT.
+	if !isVerifying && t.Version >= lastingAttestationVersion {
+		recovery.Groups = t.listAttestedGroups()
+	}
 	directory.OutlastDirectory(recovery, t.Directory)
 	if !isVerifying {
 		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
 	}
 	t.HasNoPredecessor = t.HasNoPredecessor && !t.hasLogID() // Lost entries may have finished the first round.
 	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
+}
+
+// listAttestedGroups returns the groups that were attested during the current round, and so
+// after the last loss of entries. The other groups' reports may still name them.
+func (s *State) listAttestedGroups() []*meridianv1.RecoveryGroup {
+	return slices.DeleteFunc(slices.Clone(s.Directory.Recovery.GetGroups()), func(group *meridianv1.RecoveryGroup) bool {
+		return !group.Reported || !directory.FindGroup(s.Directory, group.Name).GetDestroyed()
+	})
 }
 
 // startLog gives the log a new ID, so that every group discards its tables.
@@ -167,17 +179,6 @@ func (t *transition) concludeVerification() {
 	t.startRound(false)
 }
 
-// planRestore runs while State.Restoring is set and the log is not frozen. A log
-// that was restored under format version 1 has no Recovery.
-func (p *planner) planRestore() {
-	recovery := p.state.Directory.Recovery
-	p.completedRounds.observeKey(recovery.GetId(), p.now)
-	p.completedRounds.finishRound()
-	if p.state.HasNoPredecessor || p.completedRounds.hasHeld(recovery.GetId(), p.state.getRecoveryWait(p.timing.MaxClockDrift), p.now) {
-		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: recovery.GetId()}})
-	}
-}
-
 func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	recovery := t.Directory.Recovery
 	switch {
@@ -186,7 +187,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	case recovery != nil && t.clockToken == 0:
 		return rejectPrecondition("no majority of the voters has a plausible wall clock")
 	}
-	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken)) // Guard CLOCK_FLOOR.
+	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken+t.getTokenMargin())) // Guard CLOCK_FLOOR.
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
 	t.HasNoPredecessor = false
 	for _, namespace := range t.Directory.Namespaces {
@@ -196,6 +197,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 		if rejection := t.assignEmptyTable(namespace, namespace.HomeGroup); rejection != nil {
 			return rejection
 		}
+		t.setFirstTokenRange(namespace)
 	}
 	return nil
 }

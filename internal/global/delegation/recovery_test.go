@@ -15,7 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-var recoveryWait = testDrift.Stretch(protocol.MaxValidity)
+var recoveryWait = testDrift.Stretch(protocol.MaxDelegationDuration)
 
 func (f *fixture) startTerm(isUnproven bool) {
 	f.changeLeader()
@@ -167,7 +167,7 @@ func TestUnprovenLogKeepsOnlyRunningLeasesIfAGroupIsUnprovenToo(t *testing.T) {
 		require.Empty(t, f.findNamespace(name).Group, name)
 	}
 	f.reportRecovery(nil, "a", "b", "d", "e")
-	f.requireOwnerAfter(recoveryWait, "a")
+	f.requireOwnerAfter(shortRecoveryWait, "a")
 	require.Equal(t, previous.LogId, f.state.Directory.LogId)
 	require.True(t, directory.FindNamespace(previous, "e").EqualVT(f.findNamespace("e")))
 }

@@ -9,6 +9,10 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
+// memberRecordVersion is the first format version in which a registration voids the
+// reports of members that the replaced history has sent.
+const memberRecordVersion = 3
+
 // CheckLogRegistration rejects a registration that is stale or cannot take
 // effect yet. A new log knows nothing of its predecessor's grants and tokens, and
 // the predecessor may still run, so the group's namespaces must first be taken
@@ -69,6 +73,9 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	group.LogId, group.Founders = registration.LogId, nil
 	if t.hasHistoryIDs() {
 		group.HistoryId = registration.HistoryId
+	}
+	if members := group.Members; members != nil && t.Version >= memberRecordVersion {
+		members.LogId, members.Index = group.LogId, members.Index+1 // Guard RECORD_CURRENT.
 	}
 	if isReplacement(registration) {
 		t.startAcceptors(group)

@@ -100,10 +100,11 @@ func (a *Acceptor) IsReportDue(globalLeader string, now clock.Instant) bool {
 		(globalLeader != a.reportedTo || now >= min(a.reportChangesAt, a.reportedAt.Add(ReportInterval)))
 }
 
-// SendReport reports to globalLeader. members is nil unless the host leads a regional group.
-func (a *Acceptor) SendReport(globalLeader string, members *meridianv1.GroupMembers, roundTrips []*peerpb.RoundTrip, now clock.Instant) {
+// SendReport reports to globalLeader. ofGroup has the fields that a replica adds, or is nil.
+func (a *Acceptor) SendReport(globalLeader string, ofGroup *peerpb.AcceptorReport, now clock.Instant) {
 	report := a.BuildReport(now)
-	report.Members, report.RoundTrips, a.reportedTo, a.reportedAt = members, roundTrips, globalLeader, now
+	report.Members, report.RoundTrips, report.RecoveryFence = ofGroup.GetMembers(), ofGroup.GetRoundTrips(), ofGroup.GetRecoveryFence()
+	a.reportedTo, a.reportedAt = globalLeader, now
 	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
 }
 

@@ -98,7 +98,7 @@ func (f *fixture) renewLease(edits ...func(*peerpb.Envelope)) (isAcknowledged bo
 }
 
 func (f *fixture) sendReport() *peerpb.PromiseReport {
-	f.acceptor.SendReport("owner", nil, nil, f.now)
+	f.acceptor.SendReport("owner", nil, f.now)
 	return f.sent.GetAcceptorReport().Promises[0]
 }
 

@@ -264,6 +264,60 @@ func (x *RecoveryReport) GetContradicted() *DirectoryPosition {
 	return nil
 }
 
+// RecoveryFence is a group's measurement of the wait of a fencing round.
+type RecoveryFence struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryId uint64                 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// For this long on every client's clock, the group has extended no grant of a table that the round drops.
+	AgeMs         uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryFence) Reset() {
+	*x = RecoveryFence{}
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryFence) ProtoMessage() {}
+
+func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
+func (*RecoveryFence) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RecoveryFence) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
+}
+
+func (x *RecoveryFence) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // WallClockQuery goes from the global leader to the other voters.
 type WallClockQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +328,7 @@ type WallClockQuery struct {
 
 func (x *WallClockQuery) Reset() {
 	*x = WallClockQuery{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +340,7 @@ func (x *WallClockQuery) String() string {
 func (*WallClockQuery) ProtoMessage() {}
 
 func (x *WallClockQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +353,7 @@ func (x *WallClockQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClockQuery.ProtoReflect.Descriptor instead.
 func (*WallClockQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WallClockQuery) GetChallenge() *Challenge {
@@ -319,7 +373,7 @@ type WallClockReply struct {
 
 func (x *WallClockReply) Reset() {
 	*x = WallClockReply{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +385,7 @@ func (x *WallClockReply) String() string {
 func (*WallClockReply) ProtoMessage() {}
 
 func (x *WallClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +398,7 @@ func (x *WallClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClockReply.ProtoReflect.Descriptor instead.
 func (*WallClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WallClockReply) GetChallenge() *Challenge {
@@ -380,7 +434,11 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryReport\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
-	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\"H\n" +
+	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\"G\n" +
+	"\rRecoveryFence\x12\x1f\n" +
+	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
+	"recoveryId\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"H\n" +
 	"\x0eWallClockQuery\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"s\n" +
 	"\x0eWallClockReply\x126\n" +
@@ -399,24 +457,25 @@ func file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_global_recovery_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*DirectoryPosition)(nil),     // 0: meridian.peer.DirectoryPosition
 	(*Challenge)(nil),             // 1: meridian.peer.Challenge
 	(*DirectoryConfirmation)(nil), // 2: meridian.peer.DirectoryConfirmation
 	(*RecoveryReport)(nil),        // 3: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 4: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 5: meridian.peer.WallClockReply
-	(*v1.Directory)(nil),          // 6: meridian.v1.Directory
-	(*v1.RecoveryGroup)(nil),      // 7: meridian.v1.RecoveryGroup
-	(*v1.Recovery)(nil),           // 8: meridian.v1.Recovery
+	(*RecoveryFence)(nil),         // 4: meridian.peer.RecoveryFence
+	(*WallClockQuery)(nil),        // 5: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 6: meridian.peer.WallClockReply
+	(*v1.Directory)(nil),          // 7: meridian.v1.Directory
+	(*v1.RecoveryGroup)(nil),      // 8: meridian.v1.RecoveryGroup
+	(*v1.Recovery)(nil),           // 9: meridian.v1.Recovery
 }
 var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
 	1, // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
 	0, // 1: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
-	6, // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
-	7, // 3: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
-	8, // 4: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
+	7, // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
+	8, // 3: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
+	9, // 4: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
 	0, // 5: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
 	1, // 6: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
 	1, // 7: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
@@ -438,7 +497,7 @@ func file_internal_protocol_peerpb_global_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_global_recovery_proto_rawDesc), len(file_internal_protocol_peerpb_global_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

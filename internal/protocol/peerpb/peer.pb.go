@@ -1716,8 +1716,10 @@ type AcceptorReport struct {
 	GlobalLogId    uint64 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	DirectoryIndex uint64 `protobuf:"varint,21,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	// Set by the leader of a regional group.
-	Members       *v1.GroupMembers `protobuf:"bytes,22,opt,name=members,proto3" json:"members,omitempty"`
-	RoundTrips    []*RoundTrip     `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	Members    *v1.GroupMembers `protobuf:"bytes,22,opt,name=members,proto3" json:"members,omitempty"`
+	RoundTrips []*RoundTrip     `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	// Set by a replica that has adopted a fencing round.
+	RecoveryFence *RecoveryFence `protobuf:"bytes,120,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1783,6 +1785,13 @@ func (x *AcceptorReport) GetMembers() *v1.GroupMembers {
 func (x *AcceptorReport) GetRoundTrips() []*RoundTrip {
 	if x != nil {
 		return x.RoundTrips
+	}
+	return nil
+}
+
+func (x *AcceptorReport) GetRecoveryFence() *RecoveryFence {
+	if x != nil {
+		return x.RecoveryFence
 	}
 	return nil
 }
@@ -2673,14 +2682,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\x87\x02\n" +
+	"durationMs\"\xcc\x02\n" +
 	"\x0eAcceptorReport\x128\n" +
 	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12'\n" +
 	"\x0fdirectory_index\x18\x15 \x01(\x04R\x0edirectoryIndex\x123\n" +
 	"\amembers\x18\x16 \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x129\n" +
 	"\vround_trips\x18< \x03(\v2\x18.meridian.peer.RoundTripR\n" +
-	"roundTrips\"D\n" +
+	"roundTrips\x12C\n" +
+	"\x0erecovery_fence\x18x \x01(\v2\x1c.meridian.peer.RecoveryFenceR\rrecoveryFence\"D\n" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
@@ -2822,9 +2832,10 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*Challenge)(nil),             // 39: meridian.peer.Challenge
 	(v1.Policy)(0),                // 40: meridian.v1.Policy
 	(*v1.GroupMembers)(nil),       // 41: meridian.v1.GroupMembers
-	(v1.AbortCause)(0),            // 42: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 43: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 44: meridian.v1.Response
+	(*RecoveryFence)(nil),         // 42: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 43: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 44: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 45: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	28, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -2870,17 +2881,18 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	19, // 40: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
 	41, // 41: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
 	18, // 42: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	40, // 43: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	21, // 44: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 45: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	42, // 46: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	43, // 47: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	44, // 48: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	42, // 43: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	40, // 44: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	21, // 45: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 46: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	43, // 47: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	44, // 48: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	45, // 49: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

@@ -606,6 +606,7 @@ func (m *AcceptorReport) CloneVT() *AcceptorReport {
 	r := new(AcceptorReport)
 	r.GlobalLogId = m.GlobalLogId
 	r.DirectoryIndex = m.DirectoryIndex
+	r.RecoveryFence = m.RecoveryFence.CloneVT()
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*PromiseReport, len(rhs))
 		for k, v := range rhs {
@@ -2074,6 +2075,9 @@ func (this *AcceptorReport) EqualVT(that *AcceptorReport) bool {
 				return false
 			}
 		}
+	}
+	if !this.RecoveryFence.EqualVT(that.RecoveryFence) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4080,6 +4084,18 @@ func (m *AcceptorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryFence != nil {
+		size, err := m.RecoveryFence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.RoundTrips) > 0 {
 		for iNdEx := len(m.RoundTrips) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RoundTrips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5609,6 +5625,10 @@ func (m *AcceptorReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecoveryFence != nil {
+		l = m.RecoveryFence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9279,6 +9299,42 @@ func (m *AcceptorReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RoundTrips = append(m.RoundTrips, &RoundTrip{})
 			if err := m.RoundTrips[len(m.RoundTrips)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecoveryFence == nil {
+				m.RecoveryFence = &RecoveryFence{}
+			}
+			if err := m.RecoveryFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14313,6 +14369,42 @@ func (m *AcceptorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RoundTrips = append(m.RoundTrips, &RoundTrip{})
 			if err := m.RoundTrips[len(m.RoundTrips)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecoveryFence == nil {
+				m.RecoveryFence = &RecoveryFence{}
+			}
+			if err := m.RecoveryFence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -681,9 +681,8 @@ type RecoveryQuery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Nonce        uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Incarnations []*Incarnation         `protobuf:"bytes,2,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
-	// The sender's Membership.lineage and Membership.timeline.
-	Lineage       uint64    `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Timeline      *Timeline `protobuf:"bytes,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The sender's Membership.lineage.
+	Lineage       uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,13 +738,6 @@ func (x *RecoveryQuery) GetLineage() uint64 {
 	return 0
 }
 
-func (x *RecoveryQuery) GetTimeline() *Timeline {
-	if x != nil {
-		return x.Timeline
-	}
-	return nil
-}
-
 type RecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -761,8 +753,8 @@ type RecoveryReply struct {
 	Committed    *CommittedEntry `protobuf:"bytes,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	Incarnations []*Incarnation  `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	Proof        Proof           `protobuf:"varint,10,opt,name=proof,proto3,enum=meridian.peer.Proof" json:"proof,omitempty"`
-	// That of the sender's applied membership.
-	Timeline      *Timeline `protobuf:"bytes,11,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The sender has a store of this group and knows no leader, so it counts in a recovery by a majority.
+	IsLeaderless  bool `protobuf:"varint,120,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,11 +859,11 @@ func (x *RecoveryReply) GetProof() Proof {
 	return Proof_PROOF_UNSPECIFIED
 }
 
-func (x *RecoveryReply) GetTimeline() *Timeline {
+func (x *RecoveryReply) GetIsLeaderless() bool {
 	if x != nil {
-		return x.Timeline
+		return x.IsLeaderless
 	}
-	return nil
+	return false
 }
 
 // Marker is kept in memory that outlives the process, and is in no disk image.
@@ -1151,9 +1143,7 @@ type Membership struct {
 	NodesVersion uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
 	// A random value that the first leader commits, or 0. It distinguishes two groups
 	// that were initialized from the same files.
-	Lineage uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// Unset in timeline 0.
-	Timeline      *Timeline `protobuf:"bytes,7,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,67 +1220,6 @@ func (x *Membership) GetLineage() uint64 {
 	return 0
 }
 
-func (x *Membership) GetTimeline() *Timeline {
-	if x != nil {
-		return x.Timeline
-	}
-	return nil
-}
-
-// Timeline is committed by the first leader of each timeline. A group that is restored
-// from earlier images uses a number again, with the same terms but another ID.
-type Timeline struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Timeline) Reset() {
-	*x = Timeline{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Timeline) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Timeline) ProtoMessage() {}
-
-func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
-func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Timeline) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Timeline) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1305,7 +1234,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1246,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1259,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1421,12 +1350,11 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"total_size\x18\x01 \x01(\x03R\ttotalSize\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb4\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x85\x01\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineage\x123\n" +
-	"\btimeline\x18\x04 \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"\xc6\x03\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xbc\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1441,8 +1369,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\tcommitted\x18\b \x01(\v2\x1d.meridian.peer.CommittedEntryR\tcommitted\x12>\n" +
 	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
 	"\x05proof\x18\n" +
-	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x123\n" +
-	"\btimeline\x18\v \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"\x9e\x03\n" +
+	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x12#\n" +
+	"\ris_leaderless\x18x \x01(\bR\fisLeaderlessJ\x04\b\v\x10\f\"\x9e\x03\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1468,7 +1396,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x82\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xd3\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12/\n" +
@@ -1476,11 +1404,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
 	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\x12#\n" +
 	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12\x18\n" +
-	"\alineage\x18\x06 \x01(\x06R\alineage\x123\n" +
-	"\btimeline\x18\a \x01(\v2\x17.meridian.peer.TimelineR\btimeline\"2\n" +
-	"\bTimeline\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\x93\x01\n" +
+	"\alineage\x18\x06 \x01(\x06R\alineageJ\x04\b\a\x10\b\"\x93\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
@@ -1508,7 +1432,7 @@ func file_internal_protocol_peerpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(Proof)(0),                 // 0: meridian.peer.Proof
 	(*ReplicationMessage)(nil), // 1: meridian.peer.ReplicationMessage
@@ -1523,8 +1447,7 @@ var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(*CommittedEntry)(nil),     // 10: meridian.peer.CommittedEntry
 	(*JoinRequest)(nil),        // 11: meridian.peer.JoinRequest
 	(*Membership)(nil),         // 12: meridian.peer.Membership
-	(*Timeline)(nil),           // 13: meridian.peer.Timeline
-	(*Member)(nil),             // 14: meridian.peer.Member
+	(*Member)(nil),             // 13: meridian.peer.Member
 }
 var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
@@ -1538,20 +1461,17 @@ var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	3,  // 8: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
 	6,  // 9: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
 	3,  // 10: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
-	13, // 11: meridian.peer.RecoveryQuery.timeline:type_name -> meridian.peer.Timeline
-	12, // 12: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	10, // 13: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
-	3,  // 14: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
-	0,  // 15: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
-	13, // 16: meridian.peer.RecoveryReply.timeline:type_name -> meridian.peer.Timeline
-	3,  // 17: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
-	14, // 18: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	13, // 19: meridian.peer.Membership.timeline:type_name -> meridian.peer.Timeline
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 11: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	10, // 12: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	3,  // 13: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
+	0,  // 14: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
+	3,  // 15: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
+	13, // 16: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_replication_proto_init() }
@@ -1573,7 +1493,7 @@ func file_internal_protocol_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_replication_proto_rawDesc), len(file_internal_protocol_peerpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,97 @@
+package recovery
+
+// The other rules need every member, or a majority with markers. If a majority has had no
+// leader for a while and neither applies, its members resume with an unproven history.
+// Such a history assumes nothing about the missing members, so it need not hear from them.
+// history.go makes that safe. The conditions here only avoid its cost where waiting would do.
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	// MissingMemberTimeout is how long a majority waits for members whose return would prove the history.
+	MissingMemberTimeout = 5 * time.Second
+	// forgottenIncarnationMargin exceeds the numbers that only a missing member may remember.
+	forgottenIncarnationMargin = 1 << 52
+)
+
+// stall is an interval in which isStalled was true at every tick.
+type stall struct{ since, until clock.Instant }
+
+func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
+	return local.HasLeader || now < m.leaderExpiresAt
+}
+
+// isLeaderless is false for a store that init has just created. Its machine may be a
+// replacement for one that still runs.
+func (m *Machine) isLeaderless(local Local, now clock.Instant) bool {
+	return m.knowsMembership(local) && local.Last.Index > FoundingIndex && !m.knowsLeader(local, now)
+}
+
+// hasRecentMajority reports whether the voters with a recent reply that matches are a
+// majority, together with this member if includesSelf is set.
+func (m *Machine) hasRecentMajority(local Local, now clock.Instant, includesSelf bool, matches func(Reply) bool) bool {
+	return m.getNewestMembership(local).HasMajority(func(node string) bool {
+		if node == m.options.Node {
+			return includesSelf
+		}
+		return m.hasRecentReply(node, now) && matches(m.round.replies[node])
+	})
+}
+
+func (m *Machine) hasRecentReply(node string, now clock.Instant) bool {
+	repliedAt, hasReply := m.round.repliedAt[node]
+	return hasReply && now.Sub(repliedAt) <= m.options.ElectionTimeout
+}
+
+// canOthersElect reports whether a majority can take part in Raft without this member.
+func (m *Machine) canOthersElect(local Local, now clock.Instant) bool {
+	return m.hasRecentMajority(local, now, false, func(reply Reply) bool { return reply.Proof != ProofNone })
+}
+
+// isStalled reports whether a leaderless majority needs this member, which cannot help it.
+func (m *Machine) isStalled(local Local, now clock.Instant) bool {
+	if !m.IsRecovering(local) || !m.isLeaderless(local, now) || !m.hasConfiguredMajority() ||
+		!m.hasRecentMajority(local, now, true, func(reply Reply) bool { return reply.IsLeaderless }) {
+		return false
+	}
+	if !m.isActive {
+		return !m.canOthersElect(local, now)
+	}
+	for _, member := range m.getNewestMembership(local).Members {
+		if reply := m.round.replies[member.Node]; !member.IsLearner && m.hasRecentReply(member.Node, now) && reply.Proof != ProofNone && m.MaySupport(local, reply.Last) {
+			return false
+		}
+	}
+	return !m.hasRecentMajority(local, now, false, func(reply Reply) bool { return reply.Proof == ProofCurrent })
+}
+
+func (m *Machine) recoverByMajority(local Local, now clock.Instant) {
+	if !m.isStalled(local, now) {
+		m.stall = stall{}
+		return
+	}
+	// After a pause of the process, its replies are older than they seem.
+	if m.stall.since == 0 || now.Sub(m.stall.until) > m.options.ElectionTimeout {
+		m.stall.since = now
+	}
+	m.stall.until = now
+	timeout := max(MissingMemberTimeout, 2*m.options.ElectionTimeout)
+	if m.hasRecentMajority(local, now, m.getProof(local) != ProofCurrent, func(reply Reply) bool { return reply.Proof != ProofCurrent }) {
+		timeout = m.options.ElectionTimeout // The missing members could prove nothing.
+	}
+	if now.Sub(m.stall.since) >= timeout {
+		m.activateWithoutMissingMembers(RuleMajority, local, now)
+	}
+}
+
+// activateWithoutMissingMembers sets no vote floor: the log that reaches it may be gone.
+func (m *Machine) activateWithoutMissingMembers(rule Rule, local Local, now clock.Instant) {
+	m.beginIncarnation(m.getHighestTerm(local) + forgottenIncarnationMargin)
+	m.activateUnproven(rule, local, raftlog.Position{}) // Guard MAJORITY_UNPROVEN
+	m.sendQuery(now)
+}

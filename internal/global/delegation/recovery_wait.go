@@ -1,0 +1,91 @@
+package delegation
+
+// A fencing round must outlast the grants and the tokens that the log does not know of.
+//
+// Each group measures for how long it has been unable to extend such a grant. So the wait
+// overlaps that of a group whose own history is unproven, and outlasts a global election.
+
+import (
+	"cmp"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// shortValidityVersion is the first format version at which every replica observes protocol.MaxValidity.
+	shortValidityVersion = 3
+	// maxWallClockSetback is how far the voters' wall clocks may be behind their highest earlier value.
+	maxWallClockSetback = 35 * time.Second
+	// firstRangeSize lasts for 6 hours at 180,000 operations per second.
+	firstRangeSize = 1 << 32
+)
+
+// getMaxValidity returns the milliseconds that bound every response at a format version.
+func getMaxValidity(version uint32) uint32 {
+	if version < shortValidityVersion {
+		return clock.ToMilliseconds(protocol.MaxDelegationDuration)
+	}
+	return clock.ToMilliseconds(protocol.MaxValidity)
+}
+
+// planRestore runs while State.Restoring is set and the log is not frozen. A log
+// that was restored under format version 1 has no Recovery.
+func (p *planner) planRestore() {
+	id := p.state.Directory.Recovery.GetId()
+	p.completedRounds.observeKey(id, p.now)
+	p.completedRounds.finishRound()
+	if p.GetRecoveryRemainder(p.state, p.timing.MaxClockDrift, p.now) == 0 {
+		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: id}})
+	}
+}
+
+// GetRecoveryRemainder returns the rest of the wait for earlier grants, or 0 if it is not running.
+func (c *Coordinator) GetRecoveryRemainder(state *State, drift clock.Drift, now clock.Instant) time.Duration {
+	recovery := state.GetDirectory().GetRecovery()
+	round, isWaiting := c.completedRounds[recovery.GetId()]
+	if !isWaiting || !state.Restoring || state.IsFrozen() || state.HasNoPredecessor {
+		return 0
+	}
+	validity := clock.FromMilliseconds(max(recovery.GetWaitMs(), state.Directory.LongestDurationMs))
+	var measuredEnd clock.Instant
+	for _, group := range recovery.GetGroups() {
+		measuredEnd = max(measuredEnd, c.reports.getFenceEnd(group.Name, recovery.Id, validity, drift))
+	}
+	// A round omits a group that was attested before it. No other group's measurement covers that one.
+	for _, group := range state.Directory.Groups {
+		measuredEnd = max(measuredEnd, c.reports.getFenceEnd(group.Name, recovery.GetId(), validity, drift))
+	}
+	return max(min(round.since.Add(drift.Stretch(validity)), cmp.Or(measuredEnd, clock.Never)).Sub(now), 0)
+}
+
+// getFenceEnd returns when the grants that group gave before the round recoveryID have
+// expired, or clock.Never if it has not measured that.
+func (r *ReportTable) getFenceEnd(group string, recoveryID uint64, validity time.Duration, drift clock.Drift) clock.Instant {
+	end := clock.Never
+	for sender, entry := range r.reports {
+		if fence := entry.report.GetRecoveryFence(); sender.Group == group && fence != nil && fence.RecoveryId == recoveryID {
+			end = min(end, entry.receivedAt.Add(drift.Stretch(max(validity-clock.FromMilliseconds(fence.AgeMs), 0))))
+		}
+	}
+	return end
+}
+
+// getTokenMargin returns by how much the first token after a recovery must exceed the wall
+// clock. It is the part of the lead and the setback that the wait has not covered.
+func (s *State) getTokenMargin() protocol.Token {
+	if s.Version < shortValidityVersion || s.HasNoPredecessor || s.Directory.Recovery == nil {
+		return 0
+	}
+	return protocol.Token(max(tokenLead+maxWallClockSetback-clock.FromMilliseconds(s.Directory.Recovery.WaitMs), 0))
+}
+
+// setFirstTokenRange lengthens a range that starts ahead of the wall clock, and would otherwise be minimal.
+func (t *transition) setFirstTokenRange(namespace *meridianv1.Namespace) {
+	if floor, limit := directory.GetTokenRange(namespace); t.Version >= shortValidityVersion {
+		t.setTokenRange(namespace, floor, max(limit, floor+firstRangeSize))
+	}
+}

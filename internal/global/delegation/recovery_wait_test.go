@@ -1,0 +1,91 @@
+package delegation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+var shortRecoveryWait = testDrift.Stretch(protocol.MaxValidity)
+
+// cutClusterPower completes the verifying and the fencing round, with no group intact.
+func (f *fixture) cutClusterPower() {
+	for f.startTerm(true); f.state.IsFrozen(); {
+		f.reportRecovery(nil, directory.ListAwaitedGroups(f.state.Directory.Recovery)[0].Name)
+	}
+}
+
+// reportFences returns the remainder of the wait after each of groups has reported age.
+func (f *fixture) reportFences(recoveryID uint64, age time.Duration, groups ...string) time.Duration {
+	for _, group := range groups {
+		fence := &peerpb.RecoveryFence{RecoveryId: recoveryID, AgeMs: clock.ToMilliseconds(age)}
+		f.coordinator.reports.Record(getReplicaID(group), &peerpb.AcceptorReport{RecoveryFence: fence}, f.now)
+	}
+	return f.coordinator.GetRecoveryRemainder(f.state, testDrift, f.now)
+}
+
+func TestWaitCountsFromTheLatestFenceOfAnyGroup(t *testing.T) {
+	f := newFixture(t)
+	f.cutClusterPower()
+	f.runFor(time.Second)
+	id := f.state.Directory.Recovery.Id
+	full := f.reportFences(id, 0)
+	require.Equal(t, full, f.reportFences(id, time.Hour, "a", "b", "c", "d"))
+	require.Equal(t, full, f.reportFences(id+1, time.Hour, "e"))
+	require.Equal(t, testDrift.Stretch(time.Second), f.reportFences(id, protocol.MaxValidity-time.Second, "e"))
+}
+
+func TestFencesDoNotShortenTheWaitForAnAttestedGroup(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`attest_destroyed {group: "e"}`)
+	f.cutClusterPower()
+	f.runFor(time.Second)
+	require.Greater(t, f.reportFences(f.state.Directory.Recovery.Id, time.Hour, "a", "b", "c", "d"), protocol.MaxValidity)
+}
+
+func TestLogOfAnEarlierFormatWaitsForItsLongerValidity(t *testing.T) {
+	f := newFixture(t)
+	f.state.Version, f.state.Directory.Version = shortValidityVersion-1, shortValidityVersion-1
+	f.cutClusterPower()
+	f.requireOwnerAfter(recoveryWait, "a")
+}
+
+func TestShortWaitExceedsUnknownTokensDespiteAWallClockSetback(t *testing.T) {
+	f := newFixture(t)
+	f.runFor(time.Minute)
+	highestUnknownToken := minWallClock + int64(f.now.Add(time.Hour)) + tokenLead
+	f.wallClockError = time.Hour - maxWallClockSetback
+	f.cutClusterPower()
+	f.requireOwnerAfter(shortRecoveryWait, "a")
+	namespace := f.findNamespace("a")
+	require.GreaterOrEqual(t, namespace.TokenFloor, highestUnknownToken)
+	require.GreaterOrEqual(t, namespace.TokenLimit-namespace.TokenFloor, int64(firstRangeSize))
+}
+
+func TestWallClockAfterThePlausibleYearsFinishesNoRecovery(t *testing.T) {
+	f := newFixture(t)
+	f.wallClockError = maxWallClock - minWallClock
+	f.cutClusterPower()
+	f.runFor(2 * shortRecoveryWait)
+	require.Empty(t, f.findNamespace("a").Group)
+}
+
+func TestRegistrationVoidsTheReplacedHistorysReportOfMembers(t *testing.T) {
+	f := newFixture(t)
+	register := func(registration *peerpb.LogRegistration) *meridianv1.GroupMembers {
+		require.Nil(t, f.commitAction(&Command_RegisterLog{registration}))
+		return directory.FindGroup(f.state.Directory, "a").Members
+	}
+	recorded := register(&peerpb.LogRegistration{Group: "a", LogId: 1})
+	delayed := &meridianv1.GroupMembers{Nodes: []string{"x"}, LogId: 1, Index: recorded.Index + 1}
+	require.True(t, areMembersNewer(delayed, directory.FindGroup(f.state.Directory, "a")))
+	register(&peerpb.LogRegistration{Group: "a", LogId: 1, ReplacedLogId: 1, HistoryId: 2, HistoryAgeMs: clock.ToMilliseconds(time.Hour)})
+	require.False(t, areMembersNewer(delayed, directory.FindGroup(f.state.Directory, "a")))
+}

@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// rebootNodes kills nodes, and starts them without their markers.
+func (c *testCluster) rebootNodes(nodes ...string) {
+	c.t.Helper()
+	require.NoError(c.t, c.Kill(nodes...))
+	require.NoError(c.t, c.EmulateReboot(nodes...))
+	require.NoError(c.t, c.StartNodes(c.ctx, nodes...))
+}
+
+// The timing is the default. The test logs each region's time, and bounds it loosely for busy machines.
+func TestEveryRegionGrantsAfterAPowerFailureWithOneMachineDownInEach(t *testing.T) {
+	c := startCluster(t, devcluster.Options{VotersPerRegion: 3})
+	c.newCLI(usEast).runCommand("namespace", "set-policy", usEast, "pinned")
+	grants, missingNodes := map[string]*client.Grant{}, []string{"witness-1"}
+	for _, region := range c.ListRegions() {
+		missingNodes = append(missingNodes, c.findLeader(region))
+		// This holder's only gateway stays down, so it learns nothing before its deadline.
+		grants[region] = c.acquireLock(missingNodes[len(missingNodes)-1], region+"/lock", client.WithTTL(15*time.Second))
+	}
+	require.NoError(t, c.Kill(c.Config().SelectNodes(func(*config.Node) bool { return true })...))
+	require.NoError(t, c.EmulateReboot(missingNodes...))
+
+	restartedAt := time.Now()
+	c.rebootNodes(c.Config().SelectNodes(func(node *config.Node) bool { return !slices.Contains(missingNodes, node.Name) })...)
+	var loads []*checkedLoad
+	for _, region := range c.ListRegions() {
+		c.requireSuccessor(region, region+"/lock", grants[region])
+		t.Log(region, "grants after", time.Since(restartedAt))
+	}
+	require.Less(t, time.Since(restartedAt), protocol.MaxDelegationDuration)
+
+	for _, region := range c.ListRegions() {
+		loads = append(loads, c.startLoad(region, region))
+	}
+	c.recoverNodes(missingNodes...)
+	for _, load := range loads {
+		load.requireNoLockLost()
+	}
+}
+
+func TestPinnedNamespaceRecoversFromARebootDuringMaintenance(t *testing.T) {
+	const path = "vault/lock"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
+	c.newCLI(usEast).runCommand("namespace", "create", "vault", "--policy", "pinned")
+	require.NoError(t, c.Terminate("us-east-3"))
+	previous := c.acquireLock("us-east-1", path)
+	c.rebootNodes("us-east-2")
+	c.requireSuccessor("us-east-1", path, previous)
+
+	load := c.startLoad("vault", usEast)
+	c.recoverNodes("us-east-3")
+	load.requireNoLockLost()
+}

@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+// RandomRollbacks reboots members and restores any of their earlier images, repeatedly,
+// across changes of membership.
+var RandomRollbacks = Scenario{"random-rollbacks", (*simulation).runRandomRollbacks}
+
+// dataLossFaultNames are left out, because they presume that the other disks are current.
+var dataLossFaultNames = []string{"node destruction", "region destruction", "old disk", "empty disk", "corrupt disk"}
+
+// maxAbsence bounds the time for which a member misses a rollback.
+const maxAbsence = 20 * time.Second
+
+// rollbackOperator keeps an image from after each step.
+type rollbackOperator struct {
+	*simulation
+	images []clusterImage
+}
+
+func (s *simulation) runRandomRollbacks() {
+	s.hasSpares, s.needsWallClocks = s.random.drawBool(0.7), true
+	if s.hasSpares {
+		s.groupSizes[0], s.witnessCount = max(s.groupSizes[0], 3), max(s.witnessCount, 1)
+	} else {
+		s.spareGroupSize = 0
+	}
+	s.startRandomRun()
+	s.faultsEndAt = time.Hour
+	s.startLongHolders()
+	s.waitUntil(s.checkMembersVote)
+	s.waitForCondition("each group has registered its log", s.areLogsRegistered)
+	s.runFor(time.Second)
+
+	o := &rollbackOperator{s, []clusterImage{s.saveClusterImage()}}
+	includesVoters := s.random.drawBool(0.3)
+	for range 3 + s.random.IntN(6) {
+		g := drawItem(s.random, s.groups[0], s.groups[0], s.groups[1])
+		if includesVoters && s.random.drawBool(0.4) {
+			g = s.global
+		}
+		o.changeCluster()
+		o.rollBackMembers(g)
+		s.runFor(s.random.drawLogDuration(100*time.Millisecond, 12*time.Second))
+	}
+	s.removeRules(s.network.rules...)
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.runFor(maxAbsence)
+	if slices.ContainsFunc(s.groups, s.hasLostMajority) {
+		s.countEvent("rollbacks that erased a majority")
+		s.needsRestore = true
+	}
+	s.finishMistakes()
+}
+
+// hasLostMajority reports whether g is leaderless, and half of the voters of its newest log
+// have images from before they joined, or only removed nodes have that log's membership.
+// Either equals the loss of those voters' disks.
+func (s *simulation) hasLostMajority(g *group) bool {
+	var newest *role
+	for r := range g.iterateRoles {
+		if newest == nil || newest.member.Applied().IsBehind(r.member.Applied()) {
+			newest = r
+		}
+	}
+	if newest == nil || g.findLeader() != nil {
+		return false
+	}
+	lostCount, isKnownToAVoter := 0, false
+	for _, member := range newest.member.Membership().Members {
+		stored := s.readDurableState(s.nodesByName[member.Node], g)
+		if !member.Learner && (stored.HardState.MemberID != member.Id || stored.Snapshot.Index == 0) {
+			lostCount++
+		}
+		r := s.nodesByName[member.Node].roles[g.slot]
+		isKnownToAVoter = isKnownToAVoter || r != nil && r.member.Membership().EqualVT(newest.member.Membership())
+	}
+	return !isKnownToAVoter || 2*lostCount >= len(newest.member.ListVoters())
+}
+
+func (s *simulation) areLogsRegistered() bool {
+	for index := range s.groupSizes {
+		if directory.FindGroup(s.directory, formatRegion(index)).GetLogId() == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *rollbackOperator) changeCluster() {
+	enabled := slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool { return slices.Contains(dataLossFaultNames, kind.name) })
+	for range o.random.IntN(4) {
+		o.injectFault(drawItem(o.random, enabled...), o.drawTarget())
+		if o.hasSpares && o.random.drawBool(0.5) {
+			o.advanceReplacement(nil)
+		}
+		o.runFor(o.random.drawLogDuration(10*time.Millisecond, 2*time.Second))
+		o.images = append(o.images, o.saveClusterImage())
+	}
+	if o.random.drawBool(0.3) {
+		o.resizeGroup(o.groups[0])
+		o.images = append(o.images, o.saveClusterImage())
+	}
+}
+
+// resizeGroup tries to make a random set of its nodes the members of g.
+func (o *rollbackOperator) resizeGroup(g *group) {
+	members := append(drawSubset(o.random, g.nodes, drawItem(o.random, 0, 0.5, 1)), drawItem(o.random, g.nodes...))
+	for _, n := range members {
+		o.addMember(g, n)
+		o.runFor(time.Second)
+	}
+	for _, n := range g.nodes {
+		if !slices.Contains(members, n) {
+			o.removeMember(g, n)
+			o.runFor(o.random.drawDuration(time.Second, 5*time.Second))
+		}
+	}
+}
+
+func (o *rollbackOperator) rollBackMembers(g *group) {
+	nodes := drawItem(o.random, o.drawMajority(g), g.nodes, drawSubset(o.random, g.nodes, 0.5))
+	o.hideOtherMembers(g, nodes)
+	image, isRebooted := drawItem(o.random, o.images...), o.random.drawBool(0.5)
+	switch {
+	case o.random.drawBool(0.3):
+		o.cutPower(nodes)
+	case o.random.drawBool(0.6):
+		o.rollBackDisks(nodes, image, isRebooted)
+	default:
+		for _, n := range nodes {
+			o.rollBackDisks([]*node{n}, drawItem(o.random, o.images...), isRebooted)
+		}
+	}
+}
+
+// hideOtherMembers may make some members of g miss the rollback of restored.
+func (o *rollbackOperator) hideOtherMembers(g *group, restored []*node) {
+	absent := drawItem(o.random, newNodeSet(drawItem(o.random, g.nodes...)), newNodeSet(g.nodes...)&^newNodeSet(restored...))
+	duration := o.random.drawDuration(0, maxAbsence)
+	switch o.random.IntN(4) {
+	case 0:
+		for _, n := range o.selectNodes(absent.contains) {
+			n.pauseUntil(o.now + duration)
+		}
+	case 1:
+		cuts := o.separateNodes(absent, drawItem(o.random, allNodes, newNodeSet(g.nodes...))&^absent, allKinds)
+		cuts = append(cuts, o.dropMessages(allNodes, absent, kindDirectory))
+		o.scheduleAfter(duration, func() { o.removeRules(cuts...) })
+	}
+}
