@@ -32,6 +32,7 @@ majorities at once are now two lost regions, although their voters run. Each ado
 - **The acceptors can simply follow the membership.** A replacement is an addition and a removal, and terms change once per
   duration. Replacing three replicas in a row would leave terms that name only removed nodes, for ever. Now a fourth member does
   not change the terms, and a removal waits if the old set could no longer confirm. Replacing three replicas takes about 40 s.
+  A fourth member was [later recorded after all](restored-markers-and-memberships.md).
 - **Groups of one region should supply equally many acceptors.** The simulator added a group of one beside a group of three.
   The set became one replica of each and a voter, two of them on one dead machine. Each group now supplies at least three if it has them.
 - **A group that was initialized again can confirm for its predecessor.** That let a cluster of one region recover with no attestation.

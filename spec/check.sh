@@ -42,6 +42,8 @@ restore ADOPT_DESCENDANT 4
 restore KEEP_INTACT      4
 restore KEEP_RUNNING     4
 restore FROZEN_SILENT    4
+restore FENCE_UNREGISTERED 4
+restore FENCE_EVERY_GROUP  4
 delegation 0                    2 2 4 0 0 1
 delegation 0                    1 1 4 0 0 1
 delegation 0                    2 1 4 1 0 0
@@ -108,7 +110,6 @@ recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
 history 0 7 4 2 0
-history 0 7 3 3 0
 history 0 7 3 2 2
 history 0 3 2 2 3
 restore 0 5

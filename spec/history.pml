@@ -149,8 +149,8 @@ end:
       :: else -> replicate(peer)
       fi
     }
-  :: d_step { /* Any message carries a term. */
-      CHANGES == 0 && HAS(active_nodes, self) && HAS(active_nodes, peer) && disks[peer].term < SELF.term ->
+  :: d_step { /* An unproven leader passes on its term, but no entry. */
+      CHANGES == 0 && HAS(leaders, self) && HAS(active_nodes, peer) && disks[peer].term < SELF.term ->
       disks[peer].term = SELF.term; leaders = leaders & ~BIT(peer)
     }
   :: d_step { /* The group commits a rejoin entry without peer. */

@@ -17,6 +17,8 @@
 #define KEEP_INTACT      8
 #define KEEP_RUNNING     9
 #define FROZEN_SILENT    10
+#define FENCE_UNREGISTERED 11
+#define FENCE_EVERY_GROUP  12
 
 #ifndef OMIT
 #define OMIT 0
@@ -60,6 +62,11 @@ bool destroyed[2];
 /* The current round of the global log. */
 bool reported[2], reported_intact[2], reported_running[2];
 byte waited;
+/* Each group's own measurement of the wait. */
+byte fenced[2];
+#define IS_FENCED(g) (!destroyed[g] && (!registered[g] || view[g] == head && HEAD.phase == fencing || OMIT == FENCE_UNREGISTERED))
+#define HAS_FENCED(g) (fenced[g] == MAX_VALIDITY)
+#define HAS_WAITED (waited >= (OMIT == COMPILED_WAIT -> BACKUP_DURATION : MAX_VALIDITY) || HAS_ALL_REPORTS && HAS_FENCED(1) && GUARD(FENCE_EVERY_GROUP, HAS_FENCED(0)))
 
 /* The holder of the one lock, and the wall clock in units of token ranges. */
 byte validity, holder_table, holder_range = 1;
@@ -77,7 +84,8 @@ inline add_directory(parent, next_phase) {
   reported[0] = false; reported[1] = false;
   reported_intact[0] = false; reported_intact[1] = false;
   reported_running[0] = false; reported_running[1] = false;
-  waited = 0
+  waited = 0;
+  fenced[0] = fenced[0] * IS_FENCED(0); fenced[1] = fenced[1] * IS_FENCED(1)
 }
 
 /* The backup is the first directory. */
@@ -142,7 +150,7 @@ end:
   :: atomic { /* Resume a lapsed lease, with acceptors that know only the present log. */
        !running[g] && view[g] == head && GUARD(FROZEN_SILENT, !IS_FROZEN) -> running[g] = true
      }
-  :: atomic { !registered[g] && view[g] == head && !IS_FROZEN && HEAD.owner != g -> registered[g] = true }
+  :: atomic { !registered[g] && view[g] == head && !IS_FROZEN && HEAD.owner != g -> registered[g] = true; fenced[g] = fenced[g] * IS_FENCED(g) }
   :: atomic { /* Restore the group's disks. Its own recovery detects that. */
        registered[g] -> select_directory(d); view[g] = d; registered[g] = false; d = 0
      }
@@ -157,8 +165,10 @@ end:
   do
   :: atomic { /* Time passes. Ranges do not outrun the wall clock by a whole wait. */
        validity = (validity > 0 -> validity - 1 : 0);
+       fenced[0] = (IS_FENCED(0) -> fenced[0] + !HAS_FENCED(0) : 0);
+       fenced[1] = (IS_FENCED(1) -> fenced[1] + !HAS_FENCED(1) : 0);
        if
-       :: HEAD.phase == fencing && GUARD(ALL_REPORTED, HAS_ALL_REPORTS) && waited < MAX_VALIDITY -> waited++; wall_clock = highest_range
+       :: HEAD.phase == fencing && GUARD(ALL_REPORTED, HAS_ALL_REPORTS) && waited < MAX_VALIDITY -> waited++
        :: else
        fi
      }
@@ -184,7 +194,8 @@ end:
        fi
      }
   :: atomic {
-       count < DIRECTORIES && HEAD.phase == fencing && waited >= (OMIT == COMPILED_WAIT -> BACKUP_DURATION : MAX_VALIDITY) ->
+       count < DIRECTORIES && HEAD.phase == fencing && HAS_WAITED ->
+       wall_clock = highest_range;
        if
        :: HEAD.owner != NONE -> add_directory(head, serving)
        :: HEAD.owner == NONE -> assign(0)

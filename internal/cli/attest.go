@@ -15,10 +15,10 @@ confirmation of the attested nodes, and the locks of their namespaces are lost.
 It is rejected while one of them answers. If one is only partitioned, or ever
 runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
 
-	diskCurrentRisk = `The node will vote without hearing from every member. The group cannot verify
-the disk, so it continues as after a power failure, which is safe in any case:
+	diskCurrentRisk = `The node will vote although most of its group's configured nodes are silent.
 A REGIONAL GROUP LOSES ALL OF ITS LOCKS, and waits until they have expired.
-Start the missing members instead if that is possible.`
+If a voter's disk is from before the global group grew, A LOCK CAN HAVE TWO HOLDERS.
+Start the missing nodes instead, or delete them from the configuration file.`
 )
 
 func newAttestCommand() *cobra.Command {

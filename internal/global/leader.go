@@ -100,6 +100,9 @@ func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
 
 func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 	state := l.promises.State()
+	if l.coordinator.IsReplacedHistoryRunning(state, registration, l.environment.Config().Timing.MaxClockDrift, l.environment.Now()) {
+		return
+	}
 	// A frozen log would reject the command, and its repetition would then wait for proposalRetryInterval.
 	if !state.IsFrozen() && l.hasProposalCapacity() && state.CheckLogRegistration(registration) == nil && l.coordinator.IsGroupRecorded(state, registration.Group) {
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RegisterLog{RegisterLog: registration}})

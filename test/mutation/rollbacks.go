@@ -25,6 +25,7 @@ func init() {
 		{"validity-of-earlier-format", "global/delegation/recovery_wait.go", "if version < shortValidityVersion {", "if version < 2 {"},
 		{"validity-before-init", "global/delegation/bootstrap.go", "getMaxValidity(firstVersion)", "0"},
 		{"floor-with-missing-clocks", "global/leader.go", "l.getWallClockForFloor()", "l.getWallClock()"},
+		{"running-predecessor", "global/delegation/registration.go", "|| isReported &&", "|| false && isReported &&"},
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
 		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recoveryID", ""},
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},

@@ -10,6 +10,11 @@
 //	probes.go    A burst of heartbeat responses causes only one append.
 //	reads.go     A group of one voter confirms no read before a commit in its term.
 //	timelines.go A leader of a later timeline may lack a follower's committed entries.
+//
+// None of these weakens Raft's safety argument. Timers and probes only delay or drop
+// messages. A lower match index only delays a commit. An entry still counts toward a
+// majority only once it is durable. A committed entry is discarded only for a leader of
+// another timeline, whose state machine has handled that loss.
 package raftadapter
 
 import (

@@ -1,5 +1,8 @@
 // Package raftlog defines the coordinates of a replicated log. The types are
 // distinct, so that the compiler rejects a term where an index is expected.
+//
+// Raft's safety rests on one leader per term. Restored disks could use a term twice, so
+// terms are divided into timelines, and a group that may have been restored moves to a random one.
 package raftlog
 
 // Term is a Raft term. It has at most one leader.

@@ -5,6 +5,14 @@
 // Member connects three parts to the actor's environment: package raftadapter
 // wraps the library, package recovery decides when a starting member may take part,
 // and package storage keeps the log.
+//
+// Each Flush takes the library's output, sends its messages, starts at most one write,
+// and applies committed entries. Whatever arrives during a write forms the next one.
+//
+// Safety rests on three orders. A vote or acknowledgement leaves only after its write is
+// synced and the marker records it (writer.go). A message reaches the library only after
+// recovery has admitted it (recovery.go). A leader changes one voter at a time, and
+// proposes nothing else until that change is applied (membership.go).
 package replication
 
 import (

@@ -1,6 +1,11 @@
 // Package storage keeps the log, hard state and snapshot of one Raft member on
 // disk. docs/storage.md specifies the formats and the recovery rules.
 //
+// The log is a sequence of checksummed records in segment files, and a snapshot replaces
+// its prefix atomically. A write returns only after its sync. So a crash can damage only
+// the last write, which was never acknowledged and which Open truncates. Any other damage
+// is reported as ErrCorrupt.
+//
 // The package starts no goroutines and reaches the system only through vfs.FS,
 // so it is deterministic on vfs.Memory.
 package storage

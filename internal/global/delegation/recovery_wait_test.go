@@ -89,3 +89,16 @@ func TestRegistrationVoidsTheReplacedHistorysReportOfMembers(t *testing.T) {
 	register(&peerpb.LogRegistration{Group: "a", LogId: 1, ReplacedLogId: 1, HistoryId: 2, HistoryAgeMs: clock.ToMilliseconds(time.Hour)})
 	require.False(t, areMembersNewer(delayed, directory.FindGroup(f.state.Directory, "a")))
 }
+
+func TestNewHistoryWaitsForTheLastRenewalOfTheOneThatItReplaces(t *testing.T) {
+	f := newFixture(t)
+	registration := &peerpb.LogRegistration{Group: "a", HistoryId: 1}
+	isRunning := func() bool { return f.coordinator.IsReplacedHistoryRunning(f.state, registration, testDrift, f.now) }
+	f.runFor(time.Minute)
+	require.True(t, isRunning())
+	f.stoppedGroups = []string{"a"}
+	f.runFor(clock.FromMilliseconds(f.state.Directory.DurationMs))
+	require.True(t, isRunning())
+	f.runFor(f.state.getLongestWait(testDrift) - clock.FromMilliseconds(f.state.Directory.DurationMs))
+	require.False(t, isRunning())
+}

@@ -5,6 +5,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lease/acceptor"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -56,6 +58,17 @@ func (c *Coordinator) IsGroupRecorded(state *State, name string) bool {
 		}
 	}
 	return false
+}
+
+// IsReplacedHistoryRunning reports whether the history that registration replaces has renewed a
+// lease during the wait. That happens if a copy of a running replica's disk has joined the new one.
+func (c *Coordinator) IsReplacedHistoryRunning(state *State, registration *peerpb.LogRegistration, drift clock.Drift, now clock.Instant) bool {
+	if !state.isNewHistory(registration) {
+		return false
+	}
+	reportedAt, isReported := c.reports.renewingAt[registration.Group]
+	reportDuration := acceptor.RenewingIntervalCount * protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(state.Directory.DurationMs))
+	return !c.HasCollectedReports(now) || isReported && now.Sub(reportedAt)+reportDuration < state.getLongestWait(drift)
 }
 
 // hasHistoryIDs is false for format version 1, whose rules ignore them.

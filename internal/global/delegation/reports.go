@@ -30,6 +30,8 @@ type ReportTable struct {
 	members    map[string]*meridianv1.GroupMembers
 	// adoptedIndexes has, by group, the newest directory that it is known to have adopted.
 	adoptedIndexes map[string]protocol.DirectoryIndex
+	// renewingAt has, by group, when any acceptor last reported one of its leases as renewing.
+	renewingAt map[string]clock.Instant
 }
 
 type receivedReport struct {
@@ -43,6 +45,7 @@ func NewReportTable() *ReportTable {
 	return &ReportTable{
 		reports: map[quorum.AcceptorID]receivedReport{}, roundTrips: map[string][]*peerpb.RoundTrip{},
 		members: map[string]*meridianv1.GroupMembers{}, adoptedIndexes: map[string]protocol.DirectoryIndex{},
+		renewingAt: map[string]clock.Instant{},
 	}
 }
 
@@ -57,6 +60,11 @@ func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorRe
 		entry.promises = map[LeaseID]*peerpb.PromiseReport{}
 		for _, reported := range report.GetPromises() {
 			entry.promises[LeaseID{reported.GetGroup(), reported.GetPolicy()}] = reported
+		}
+	}
+	for _, reported := range report.GetPromises() {
+		if reported.GetRenewing() {
+			r.renewingAt[reported.Group] = now
 		}
 	}
 	entry.report, entry.receivedAt = report, now

@@ -55,7 +55,7 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 		case len(member.AwaitedNodes) > 0 && consensus.Leader == "":
 			b.addWarning(SeverityCritical, "recovery_blocked", member.Node,
 				fmt.Sprintf("%s %s cannot vote until it hears from %s", role, member.Node, strings.Join(member.AwaitedNodes, ", ")),
-				fmt.Sprintf("start those nodes; if they are lost, see `meridian attest disk-current %s --role %s --help`", member.Node, role))
+				fmt.Sprintf("start enough of those nodes for a majority; if they are no longer members, see `meridian attest disk-current %s --role %s --help`", member.Node, role))
 		case consensus.Leader != "":
 			b.addWarning(SeverityWarning, "node_not_voting", member.Node,
 				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),

@@ -1,0 +1,62 @@
+# Recovery by a majority
+
+## The problem
+
+A member without a marker needed a reply from every other member, or a leader. After a power failure there is no leader, so one voter or replica
+that stayed down stopped all five regions until an operator attested each disk. With every machine back, the first grant took 80 s.
+
+An unproven history discards its tables and waits out a lease, so it needs nothing from the missing members. The rule itself is small: after a
+timeout, do what `attest disk-current` did. The work was in what that makes routine. "False twice in a row" had been outside the fault model.
+
+## Two majorities in a row
+
+Members a and b recover while c is down. Then b is restored, and b and c recover while a is down. Both logs used the next timeline number.
+
+| Option | Result |
+|---|---|
+| A random ID per timeline, in the membership (the earlier design) | It is committed some entries after the timeline starts, and is compared only in recovery messages. A conflicting member also counted as missing, so 12 of 20 seeds with two such disks had no leader. |
+| One log ID in place of timelines and histories | A review found that it needs about 15 guards, which bring most of them back. |
+| A random timeline number | Chosen. Every message already carries it in its term. The ID, its log entry and its comparison are deleted. |
+
+A timeline is now 2^24 terms, and a jump is drawn from 2^24 timelines. That gives a collision once in 17 million double restores, and about
+100,000 recoveries. With the old size of 10^9 terms, a similar probability would have left about 2,000.
+
+At first each member drew its own jump as it resumed, as before. The highest draw then deposes whoever was elected meanwhile. Now a member
+takes a small fixed step, and only a candidate draws. That also removed the rule that a member starts at most one timeline per recovery. It had prevented
+endless jumps, but let a candidate lead a timeline whose entries it lacked. A candidate now campaigns at once after its jump, while the others have
+just reset their timers.
+
+**A higher timeline need not be newer.** A paused leader of an abandoned timeline could resume, and gain as its follower a member that had since served
+another history. I considered two guards at the leader: stepping down on learning an incarnation, and the existing check after a pause. The first misses
+a helper that never restarted, and the second depends on timing. The guard is at the follower: it recovers again, and a rejoin entry cannot commit
+without a live majority. For the same reason, a committed rejoin entry lets a disk from a higher timeline be discarded. It used to cost the group its locks.
+
+That exposed two liveness faults. A member ignored the membership of a leader in a lower timeline, so its rejoin never completed. And members passed on
+memberships of abandoned timelines to each other for ever.
+
+**A copy of one disk now suffices for a second majority,** where it took copies of all. The global leader therefore also waits for the last renewal that any acceptor
+reports. A `pinned` namespace whose original side is cut off from everything remains outside the fault model. Binding a store to its machine does not
+help, since an image copies the machine's ID too.
+
+## The wait
+
+| Change | Wait after the restart, calculated |
+|---|---|
+| Before: elections, two rounds of reports, then 60 s plus drift | 79 s (measured) |
+| Validity capped at 20 s | about 31 s |
+| Each group measures the wait from the start of its own new history | about 26 s |
+
+The cap alone misses the target of 30 s. A cap of 16 s would have met it with no margin, and a global election would still have restarted the wait.
+The groups' measurement solves both, and needs no log entry. @RUNS@
+
+The 60 s had also covered the 17 s by which token ranges lead the clock, and 35 s of clock error. An earlier entry says that a margin above the clock does not help,
+because a second restore adds the same margin. That is true only for the first 20 s after a recovery: ranges do not follow the margin, so the clock catches up.
+Tokens now start 32 s ahead. A range that starts ahead of the clock would have the minimum size, 90 s at the peak rate, so the first one gets 2^32 tokens.
+
+`random-mistakes` then repeated a token in 1 of 100 seeds. Of three voters, one was down and one had a wrong clock, and the median of two readings is the lower.
+A missing voter is now the normal case, so the floor counts each missing reading as late.
+
+## Not solved
+
+If every current member is restored to before a change of membership, and a removed node still runs with the newer log, the members wait for a membership that none
+of them has. That was 3 of 300 `random-rollbacks` seeds. Ignoring the newer membership after a timeout would also ignore it when it is right.
