@@ -27,3 +27,9 @@ load took 39 s with that, against about 40 s before.
 I first let the record's index be the higher of the log's own and the recorded one plus 1. `spec/history.pml` found a counterexample in 44,000 states: a history
 that had just been replaced still changed the record, and then counted its own majority. A request now names only the next index, and a registration uses that index up.
 The model also showed that delaying the second change is not what gives safety. Not serving beyond one change is; the delay only keeps the group serving.
+
+## A third, found by the random seeds
+
+Seed 345 of the first 400 of `random-rollbacks` gave a stale read. A group of two removed one member, which never learned that its removal had committed. The remaining
+one committed alone, and was restored. The removed member had its marker, and one of two intersects every majority of two, so the history counted as proven.
+Half of the voters now suffices only if none of them has an unapplied change of membership. Always requiring more than half would cost a group of two its locks at every reboot.

@@ -53,6 +53,7 @@ type leadership struct {
 	encodedEntry        []byte
 	adoption            adoptionState
 	registrationSentAt  clock.Instant
+	membersWarnedAt     clock.Instant
 	globalVersionSentAt clock.Instant
 	watchersExpiredAt   clock.Instant
 	moves               moveState

@@ -9,9 +9,13 @@ package regional
 
 import (
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
+
+const membersWarningInterval = 10 * time.Second
 
 // countUnrecordedChanges returns the number of nodes that are voters or recorded, but not
 // both. A directory of global format version 1 has no record.
@@ -50,4 +54,12 @@ func (r *Replica) hasRecordedMajority() bool {
 	}
 	recorded := r.state.Group().Members.Nodes
 	return 2*len(slices.DeleteFunc(slices.Clone(recorded), r.member.HasAcknowledgedTerm)) < len(recorded)
+}
+
+func (r *Replica) warnOfMissingRecordedMajority(now clock.Instant) {
+	if leader := r.leadership; now.Sub(max(leader.startedAt, leader.membersWarnedAt)) >= membersWarningInterval && !r.hasRecordedMajority() {
+		leader.membersWarnedAt = now
+		r.environment.Logger().Warn("the group serves nothing until its namespaces are taken over, or a majority of its recorded voters are running members",
+			"voters", r.member.ListVoters(), "recorded_voters", r.state.Group().Members.Nodes)
+	}
 }

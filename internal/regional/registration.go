@@ -26,6 +26,7 @@ func (r *Replica) registerLog(now clock.Instant) {
 	if !r.replaceUnprovenHistory() {
 		return
 	}
+	r.warnOfMissingRecordedMajority(now)
 	registration := &peerpb.LogRegistration{
 		Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId,
 		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),

@@ -138,7 +138,7 @@ var unitTestMutations = []mutation{
 	{"later-timeline-in-rounds", "consensus/recovery/history.go", "; local.isAheadOfTimeline(term)", "; false && term == 0"},
 	{"later-timeline-in-rejoin", "consensus/recovery/rejoin.go", "local.isAheadOfTimeline(commitTerm)", "false"},
 	{"later-timeline-vote", "consensus/recovery/history.go", "!isLaterTimeline(candidate, local.Last)", "true"},
-	{"later-timeline-floor", "consensus/recovery/history.go", "isLaterTimeline(floor, last)", "isLaterTimeline(last, last)"},
+	{"later-timeline-floor", "consensus/recovery/history.go", "isLaterTimeline(floor, reply.Last)", "false"},
 	{"unknown-timeline", "consensus/recovery/history.go", "local.Term.Timeline() > local.Last.Term.Timeline()", "false"},
 	{"resumed-leader", "consensus/raftadapter/node.go", "n.hasJustResumed()", "false"},
 	{"lineage", "consensus/replication/member.go", "m.proposeLineage()", ""},

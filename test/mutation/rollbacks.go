@@ -26,6 +26,7 @@ func init() {
 		{"validity-before-init", "global/delegation/bootstrap.go", "getMaxValidity(firstVersion)", "0"},
 		{"floor-with-missing-clocks", "global/leader.go", "l.getWallClockForFloor()", "l.getWallClock()"},
 		{"running-predecessor", "global/delegation/registration.go", "|| isReported &&", "|| false && isReported &&"},
+		{"pending-membership", "consensus/recovery/history.go", "return mayHaveChanged || ", "return "},
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
 		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recoveryID", ""},
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"hash/crc32"
+	"slices"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -21,16 +22,40 @@ const (
 // groupHistory is what the members of a group have done, across restarts.
 type groupHistory struct {
 	leadersByTerm  map[uint64]*role
-	termsByIndex   map[raftlog.Index]raftlog.Term
-	digestsByIndex map[raftlog.Index]uint64
+	termsByIndex   map[entryKey]raftlog.Term
+	digestsByIndex map[entryKey]uint64
 	// membership is the newest that any member has applied.
 	membership *peerpb.Membership
+	// mayLoseEntries is set once an unproven leader was elected while a member had a damaged
+	// disk. hasLostEntries is set once two timelines have then conflicted.
+	mayLoseEntries, hasLostEntries bool
+}
+
+// entryKey identifies the entries that must be equal.
+type entryKey struct {
+	timeline uint64
+	index    raftlog.Index
+}
+
+func (h *groupHistory) getEntryKey(position raftlog.Position) entryKey {
+	if h.hasLostEntries {
+		return entryKey{position.Term.Timeline(), position.Index}
+	}
+	return entryKey{index: position.Index}
+}
+
+// acceptLostEntries limits the comparison of g's members to those of one timeline.
+func (s *simulation) acceptLostEntries(g *group) {
+	s.countEvent("entries lost with an old disk and a missing member")
+	g.hasLostEntries, s.hasDiscardedHistory = true, g == s.global
+	clear(g.termsByIndex)
+	clear(g.digestsByIndex)
 }
 
 func newGroupHistory() groupHistory {
 	return groupHistory{
 		leadersByTerm: map[uint64]*role{},
-		termsByIndex:  map[raftlog.Index]raftlog.Term{}, digestsByIndex: map[raftlog.Index]uint64{},
+		termsByIndex:  map[entryKey]raftlog.Term{}, digestsByIndex: map[entryKey]uint64{},
 	}
 }
 
@@ -52,15 +77,18 @@ func (s *simulation) checkMember(r *role) {
 		}
 		s.countEvent("elections")
 		g.leadersByTerm[term], r.checkedTerm = r, term
+		g.mayLoseEntries = g.mayLoseEntries || !r.member.IsHistoryProven() && slices.ContainsFunc(g.nodes, func(n *node) bool { return n.unrepairedCounts[g.slot] > 0 })
 	}
 	if applied.Index == r.checkedIndex {
 		return
 	}
-	knownTerm, isKnown := g.termsByIndex[applied.Index]
-	if isKnown && knownTerm != applied.Term {
+	knownTerm, isKnown := g.termsByIndex[g.getEntryKey(applied)]
+	if isKnown && knownTerm.Timeline() != applied.Term.Timeline() && g.mayLoseEntries {
+		s.acceptLostEntries(g)
+	} else if isKnown && knownTerm != applied.Term {
 		s.failCheck(checkAgreement, "%s applied term %d at index %d, expected term %d", r, applied.Term, applied.Index, knownTerm)
 	}
-	g.termsByIndex[applied.Index] = applied.Term
+	g.termsByIndex[g.getEntryKey(applied)] = applied.Term
 	if r.voter != nil || applied.Index%stateComparisonInterval == 0 || applied.Index-r.checkedIndex >= stateComparisonInterval {
 		s.compareState(r)
 	}
@@ -68,7 +96,7 @@ func (s *simulation) checkMember(r *role) {
 	if !isKnown && r.member.IsLeader() && membership == r.checkedMembership && s.random.drawBool(durabilityCheckProbability) {
 		s.checkMajorityIsDurable(r)
 	}
-	if membership.Index > g.membership.GetIndex() {
+	if membership.Index > g.membership.GetIndex() && !g.hasLostEntries || g.hasLostEntries && r.member.IsLeader() && membership != g.membership {
 		s.tracef("group %s has membership %v", g.name, membership)
 		g.membership = membership
 	}
@@ -79,11 +107,11 @@ func (s *simulation) checkMember(r *role) {
 }
 
 func (s *simulation) compareState(r *role) {
-	index, digest := r.member.Applied().Index, s.computeStateDigest(r)
-	if expected, isKnown := r.group.digestsByIndex[index]; isKnown && digest != expected {
-		s.failCheck(checkAgreement, "the state of %s at index %d differs from that of another member", r, index)
+	key, digest := r.group.getEntryKey(r.member.Applied()), s.computeStateDigest(r)
+	if expected, isKnown := r.group.digestsByIndex[key]; isKnown && digest != expected {
+		s.failCheck(checkAgreement, "the state of %s at index %d differs from that of another member", r, key.index)
 	}
-	r.group.digestsByIndex[index] = digest
+	r.group.digestsByIndex[key] = digest
 }
 
 // computeStateDigest ignores the order of sessions and locks, which is local to

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -57,7 +58,25 @@ func (s *simulation) runRandomRollbacks() {
 		s.countEvent("rollbacks that erased a majority")
 		s.needsRestore = true
 	}
+	s.pollUntil(repairInterval, func() bool {
+		s.addRecordedMembers(s.groups[0])
+		return false
+	})
 	s.finishMistakes()
+}
+
+// addRecordedMembers follows the runbook for a group that has a pinned namespace, and
+// was restored to a membership without a majority of its recorded voters.
+func (s *simulation) addRecordedMembers(g *group) {
+	recorded := directory.FindGroup(s.directory, g.name).GetMembers().GetNodes()
+	missing := slices.DeleteFunc(slices.Clone(recorded), func(name string) bool { return g.isMember(s.nodesByName[name]) })
+	hasPinnedNamespace := slices.ContainsFunc(s.directory.GetNamespaces(), func(namespace *meridianv1.Namespace) bool {
+		return namespace.Group == g.name && namespace.Policy == meridianv1.Policy_POLICY_PINNED
+	})
+	if hasPinnedNamespace && len(missing) > 0 && 2*len(missing) >= len(recorded) {
+		s.countEvent("recorded members that were added again")
+		s.addMember(g, s.nodesByName[missing[0]])
+	}
 }
 
 // hasLostMajority reports whether g is leaderless, and half of the voters of its newest log

@@ -136,14 +136,19 @@ func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
 	if term, _ := m.summarizeReplies(); local.isAheadOfTimeline(term) {
 		return true
 	}
-	return max(floor.Index, local.Last.Index) > FoundingIndex && m.getNewestMembership(local).HasMajority(func(node string) bool {
-		proof, last := m.round.replies[node].Proof, m.round.replies[node].Last
-		if node == m.options.Node {
-			proof, last = m.getProof(local), local.Last
+	mayHaveChanged := false
+	hasProof := func(node string) bool {
+		reply, isOther := m.round.replies[node]
+		if !isOther || isLaterTimeline(floor, reply.Last) || reply.Proof != ProofCurrent && reply.Proof != ProofUnknown { // Guard UNPROVEN_MAJORITY
+			return false
 		}
-		if isLaterTimeline(floor, last) {
-			return true
-		}
-		return proof != ProofCurrent && proof != ProofUnknown // Guard UNPROVEN_MAJORITY
-	})
+		mayHaveChanged = mayHaveChanged || reply.HasPendingMembership
+		return true
+	}
+	membership := m.getNewestMembership(local)
+	if max(floor.Index, local.Last.Index) <= FoundingIndex || membership.HasMajority(hasProof) {
+		return false
+	}
+	// Half of the voters intersects each of their majorities, but not those of the next membership.
+	return mayHaveChanged || membership.HasMajority(func(node string) bool { return !hasProof(node) })
 }

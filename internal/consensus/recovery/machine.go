@@ -45,7 +45,10 @@ type Machine struct {
 	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
+	reportedAt         clock.Instant
 	round              round
+	// lastReplies has each node's last reply, from any round.
+	lastReplies map[string]timedReply
 	// leaderExpiresAt is when the last reply of a leader no longer shows that there is one.
 	leaderExpiresAt clock.Instant
 	// leaderTerm is that of the last reply of a leader.
@@ -64,7 +67,7 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{
 		options: options, startID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
-		campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
+		lastReplies: map[string]timedReply{}, campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
 	}
 	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.startID
 	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)
@@ -135,7 +138,7 @@ func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, repl
 	if reply.Nonce != m.round.nonce {
 		return m.takeActions()
 	}
-	m.round.replies[from], m.round.repliedAt[from] = reply, now
+	m.round.replies[from], m.lastReplies[from] = reply, timedReply{reply, now}
 	if reply.IsLeader {
 		m.leaderExpiresAt = now.Add(m.options.ElectionTimeout)
 	}

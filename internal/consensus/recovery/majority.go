@@ -22,6 +22,11 @@ const (
 // stall is an interval in which isStalled was true at every tick.
 type stall struct{ since, until clock.Instant }
 
+type timedReply struct {
+	Reply
+	receivedAt clock.Instant
+}
+
 func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
 	return local.HasLeader || now < m.leaderExpiresAt
 }
@@ -39,13 +44,13 @@ func (m *Machine) hasRecentMajority(local Local, now clock.Instant, includesSelf
 		if node == m.options.Node {
 			return includesSelf
 		}
-		return m.hasRecentReply(node, now) && matches(m.round.replies[node])
+		return m.hasRecentReply(node, now) && matches(m.lastReplies[node].Reply)
 	})
 }
 
 func (m *Machine) hasRecentReply(node string, now clock.Instant) bool {
-	repliedAt, hasReply := m.round.repliedAt[node]
-	return hasReply && now.Sub(repliedAt) <= m.options.ElectionTimeout
+	reply, hasReply := m.lastReplies[node]
+	return hasReply && now.Sub(reply.receivedAt) <= m.options.ElectionTimeout
 }
 
 // canOthersElect reports whether a majority can take part in Raft without this member.
@@ -63,7 +68,7 @@ func (m *Machine) isStalled(local Local, now clock.Instant) bool {
 		return !m.canOthersElect(local, now)
 	}
 	for _, member := range m.getNewestMembership(local).Members {
-		if reply := m.round.replies[member.Node]; !member.IsLearner && m.hasRecentReply(member.Node, now) && reply.Proof != ProofNone && m.MaySupport(local, reply.Last) {
+		if reply := m.lastReplies[member.Node]; !member.IsLearner && m.hasRecentReply(member.Node, now) && reply.Proof != ProofNone && m.MaySupport(local, reply.Last) {
 			return false
 		}
 	}

@@ -12,12 +12,21 @@ func (m *Machine) recordReport(local Local, now clock.Instant, reply Reply) {
 	}
 	// A node without a log passes on what it has heard, possibly from an earlier initialization.
 	correctsLineage := reply.Membership.Lineage != m.reportedMembership.Lineage && (reply.IsLeader || local.Membership.Lineage != 0 && reply.Membership.Lineage != 0)
-	if isNewer || correctsLineage {
+	if isNewer || correctsLineage || m.hasReportExpired(local, now) {
 		m.reportedCommitted, m.reportedMembership = reply.Committed, reply.Membership
+	}
+	if reply.Committed.Position == m.reportedCommitted.Position {
+		m.reportedAt = now
 	}
 	if reply.IsLeader {
 		m.leaderTerm = reply.Term
 	}
+}
+
+// hasReportExpired is true of a removal of this member that no node reports any more.
+// The group may have been restored to before it, and then needs this member.
+func (m *Machine) hasReportExpired(local Local, now clock.Instant) bool {
+	return m.FindSelf(local) == nil && now.Sub(m.reportedAt) > MissingMemberTimeout
 }
 
 func (m *Machine) isReportInOwnTimeline(local Local) bool {
@@ -47,9 +56,10 @@ func (m *Machine) getNewestMembership(local Local) Membership {
 	return local.Membership
 }
 
-// buildReport passes on nothing of another timeline, which would outlive the last disk that has it.
+// buildReport passes on nothing of another timeline, nor this member's removal. Either
+// would outlive the last disk that has it.
 func (m *Machine) buildReport(local Local) (Membership, CommittedEntry) {
-	if !m.isReportInOwnTimeline(local) || !m.isReportNewer(local) {
+	if !m.isReportInOwnTimeline(local) || !m.isReportNewer(local) || m.FindSelf(local) == nil {
 		return local.Membership, CommittedEntry{local.Applied, local.Term}
 	}
 	membership := m.getNewestMembership(local)

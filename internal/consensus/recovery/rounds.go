@@ -25,15 +25,13 @@ type round struct {
 	previousLacksProof bool
 	// previousReplies are those of the last complete round.
 	replies, previousReplies map[string]Reply
-	repliedAt                map[string]clock.Instant
 	// firstQueryAt follows the load of the snapshot, which can take seconds.
 	firstQueryAt, lastQueryAt clock.Instant
 }
 
 func (m *Machine) startRound() {
 	m.round = round{
-		nonce: m.round.nonce + 1, replies: map[string]Reply{}, repliedAt: map[string]clock.Instant{},
-		previousReplies: m.round.replies, lastQueryAt: m.round.lastQueryAt,
+		nonce: m.round.nonce + 1, replies: map[string]Reply{}, previousReplies: m.round.replies, lastQueryAt: m.round.lastQueryAt,
 	}
 }
 
@@ -72,7 +70,7 @@ func (m *Machine) ListAwaitedNodes(local Local) []string {
 
 func (m *Machine) listSilentConfiguredNodes() []string {
 	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), func(node string) bool {
-		_, hasReply := m.round.replies[node]
+		_, hasReply := m.lastReplies[node]
 		return hasReply || node == m.options.Node
 	})
 }

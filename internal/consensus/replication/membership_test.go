@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 func TestVotersChangeOnlyWhileTheStateMachineAllowsIt(t *testing.T) {
@@ -18,4 +20,21 @@ func TestVotersChangeOnlyWhileTheStateMachineAllowsIt(t *testing.T) {
 	isAllowed = true
 	g.runFor(time.Second)
 	require.ElementsMatch(t, []string{leader.name, followers[1].name, learner.name}, leader.member.ListVoters())
+}
+
+// The removed member has acknowledged its removal, but has not learned that it is committed.
+func TestRemovedMemberProvesNothingAboutTheRemainingOne(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	leader.executeRequest(newRemoval(followers[0]))
+	followers[1].rebootMember(followers[1].fs)
+	require.True(t, g.waitForLeader().member.IsHistoryProven(), "one of two members is a proof while no change is pending")
+
+	image := leader.fs.Clone()
+	g.interceptMessage = func(*peerpb.Envelope) bool { return len(leader.member.ListVoters()) == 2 }
+	leader.executeRequest(newRemoval(followers[1]))
+	leader.commit("lost")
+	g.interceptMessage, g.inFlight = nil, nil
+	leader.rebootMember(image)
+	g.runFor(5 * time.Second)
+	require.False(t, g.waitForLeader().member.IsHistoryProven())
 }
