@@ -54,7 +54,11 @@ because a second restore adds the same margin. That is true only for the first 2
 Tokens now start 32 s ahead. A range that starts ahead of the clock would have the minimum size, 90 s at the peak rate, so the first one gets 2^32 tokens.
 
 `random-mistakes` then repeated a token in 1 of 100 seeds. Of three voters, one was down and one had a wrong clock, and the median of two readings is the lower.
-A missing voter is now the normal case, so the floor counts each missing reading as late.
+A missing voter is now the normal case. Counting each missing reading as late was my first fix, and wrong: one fast clock then put the tokens years ahead, and
+the next restore went below them. A recovery now waits while the missing readings could move the median by more than 50 s.
+
+The cap has a price. `meridian lock` stopped its command a quarter of the TTL before the deadline, so a TTL above 44 s failed on a healthy cluster. That margin now follows
+the cap. Capping only at the delegation duration cannot work, because the lost entries may have raised that duration.
 
 ## Not solved
 

@@ -33,3 +33,6 @@ The model also showed that delaying the second change is not what gives safety. 
 Seed 345 of the first 400 of `random-rollbacks` gave a stale read. A group of two removed one member, which never learned that its removal had committed. The remaining
 one committed alone, and was restored. The removed member had its marker, and one of two intersects every majority of two, so the history counted as proven.
 Half of the voters now suffices only if none of them has an unapplied change of membership. Always requiring more than half would cost a group of two its locks at every reboot.
+
+A review found a fourth. The restored founder could not register, but it still answered a global recovery for its group. That round cleared the owner, after which
+the registration needed no wait. A report now needs the recorded majority too.

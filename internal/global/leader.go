@@ -122,7 +122,7 @@ func (l *leader) proposeCommand(command *delegation.Command) (isProposed bool) {
 		}
 	}
 	if command.WallClock == 0 && command.GetFinishRestore().GetRecoveryId() != 0 {
-		l.environment.Logger().Warn("the global log cannot recover until a majority of the voters has a wall clock from the years 2026 to 2188")
+		l.environment.Logger().Warn("the global log cannot recover until a majority of the voters has wall clocks that agree, from the years 2026 to 2188")
 	}
 	if isProposed = l.member.Propose(l.encodeCommand(command)); isProposed {
 		l.proposedAt[key] = l.environment.Now()

@@ -14,6 +14,8 @@ const (
 	wallClockQueryInterval = 2 * time.Second
 	// maxWallClockAge counts from the query, so it also bounds the delay of a reply.
 	maxWallClockAge = 8 * time.Second
+	// maxMedianUncertainty allows for maxWallClockAge, and for errors of 15 s and more in both directions.
+	maxMedianUncertainty = 50 * time.Second
 )
 
 // wallClocks is a leader's sample of the voters' wall clocks. They only select token
@@ -59,13 +61,18 @@ func (l *leader) getWallClock() int64 {
 }
 
 // getWallClockForFloor is getWallClock, except that a missing reading counts as a late one.
-// A minority of slow clocks thus cannot lower it, even while other voters are down.
+// It is 0 while the missing readings could move the median by more than maxMedianUncertainty.
 func (l *leader) getWallClockForFloor() int64 {
 	readings := l.listWallClocks()
 	if readings == nil {
 		return 0
 	}
-	return readings[len(l.member.ListOtherNodes())/2]
+	minorityCount := len(l.member.ListOtherNodes()) / 2
+	earliest, latest := readings[len(readings)-1-minorityCount], readings[minorityCount]
+	if time.Duration(latest-earliest) > maxMedianUncertainty {
+		return 0
+	}
+	return latest
 }
 
 func (l *leader) listWallClocks() []int64 {

@@ -30,16 +30,18 @@ func TestLeaderLengthensTheInitialTokenRanges(t *testing.T) {
 	require.EqualValues(t, 1<<44, namespace.TokenLimit-namespace.TokenFloor)
 }
 
-func TestMinorityOfSlowWallClocksDoesNotLowerTheFloorWhileOthersAreMissing(t *testing.T) {
+// One wrong clock among a bare majority could set the tokens below earlier ones, or above those of the next restore.
+func TestRecoveryWaitsWhileMissingWallClocksCouldMoveTheMedian(t *testing.T) {
 	c := startCluster(t)
 	voters := c.findLeader().voter.member.ListVoters()
-	correct := c.nodes[voters[len(voters)-1]]
 	for _, name := range voters[:len(voters)/2] {
-		c.nodes[name].wallClockYear = 2026
+		c.nodes[name].wallClockYear = 1970 // The reading counts as missing.
 	}
-	c.nodes[voters[len(voters)/2]].wallClockYear = 1970
-	c.runFor(2 * wallClockQueryInterval)
-	command := &delegation.Command{Action: &delegation.Command_FinishRestore{FinishRestore: &delegation.FinishRestoreCommand{}}}
-	c.findLeader().voter.leader.proposeCommand(command)
-	require.WithinDuration(t, correct.WallTime(), time.Unix(0, command.WallClock), maxWallClockAge)
+	for _, year := range []int{0, 2026, 2150} {
+		c.nodes[voters[len(voters)/2]].wallClockYear = year
+		c.runFor(2 * wallClockQueryInterval)
+		command := &delegation.Command{Action: &delegation.Command_FinishRestore{FinishRestore: &delegation.FinishRestoreCommand{}}}
+		c.findLeader().voter.leader.proposeCommand(command)
+		require.Equal(t, year == 0, command.WallClock != 0, year)
+	}
 }

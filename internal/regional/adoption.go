@@ -76,7 +76,7 @@ type recoveryFence struct {
 
 func (r *Replica) refreshRecoveryFence(now clock.Instant) {
 	switch recovery := r.state.View().Recovery; {
-	case recovery == nil || recovery.Verifying:
+	case recovery == nil || recovery.Verifying || !r.mayReportRecovery():
 		r.recoveryFence = recoveryFence{}
 	case recovery.Id != r.recoveryFence.recoveryID:
 		r.recoveryFence = recoveryFence{recovery.Id, cmp.Or(r.fence.since, now)}
@@ -93,7 +93,7 @@ func (r *Replica) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence
 // reportRecovery tells the global leader that the group has adopted a round of recovery.
 func (r *Replica) reportRecovery() {
 	recovery := r.state.View().Recovery
-	if awaited := directory.FindRecoveryGroup(recovery, r.group); awaited != nil && !awaited.Reported {
+	if awaited := directory.FindRecoveryGroup(recovery, r.group); awaited != nil && !awaited.Reported && r.mayReportRecovery() {
 		r.sendRecoveryReport(&peerpb.RecoveryReport{Recovery: recovery})
 	}
 }

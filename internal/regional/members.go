@@ -56,6 +56,10 @@ func (r *Replica) hasRecordedMajority() bool {
 	return 2*len(slices.DeleteFunc(slices.Clone(recorded), r.member.HasAcknowledgedTerm)) < len(recorded)
 }
 
+// mayReportRecovery reports whether no other replicas can be serving as this group, which
+// a report to a round of global recovery asserts.
+func (r *Replica) mayReportRecovery() bool { return r.hasRecordedVoters || r.hasRecordedMajority() }
+
 func (r *Replica) warnOfMissingRecordedMajority(now clock.Instant) {
 	if leader := r.leadership; now.Sub(max(leader.startedAt, leader.membersWarnedAt)) >= membersWarningInterval && !r.hasRecordedMajority() {
 		leader.membersWarnedAt = now

@@ -15,7 +15,7 @@ var safetyMutations = []mutation{
 	{"vote-floor", "consensus/recovery/rounds.go", "local.MemberID, term, floor)", "local.MemberID, term, raftlog.Position{})"},
 	{"all-recovery-replies", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", `m.adoptCommitIndex(local)
 		if count := len(m.ListAwaitedNodes(local)); !m.isActive && !m.IsJoining(local) && count > 0 && count <= (len(local.Membership.Members)-3)/2 {
-			term, floor := m.summarizeReplies()
+			term, floor := m.summarizeReplies(local)
 			m.activate(RuleAllReplies, local.MemberID, term, floor)
 		}`},
 	{"second-recovery-round", "consensus/recovery/rounds.go", "case !m.isRoundConfirmed(local):", "case false:"},
@@ -135,7 +135,7 @@ var unitTestMutations = []mutation{
 	{"timeline-conflict", "consensus/raftadapter/node.go", "!n.checkTimeline(message)", "false"},
 	{"timeline-read", "consensus/raftadapter/reads.go", "n.applied.Term.Timeline() == n.hardState.Term.Timeline()", "true"},
 	{"timeline-marker", "consensus/replication/marker.go", " && last.Term.Timeline() >= synced.Term.Timeline()", ""},
-	{"later-timeline-in-rounds", "consensus/recovery/history.go", "; local.isAheadOfTimeline(term)", "; false && term == 0"},
+	{"later-timeline-in-rounds", "consensus/recovery/history.go", "; max(term, local.Term).Timeline() > floor.Term.Timeline()", "; false && term == 0"},
 	{"later-timeline-in-rejoin", "consensus/recovery/rejoin.go", "local.isAheadOfTimeline(commitTerm)", "false"},
 	{"later-timeline-vote", "consensus/recovery/history.go", "!isLaterTimeline(candidate, local.Last)", "true"},
 	{"later-timeline-floor", "consensus/recovery/history.go", "isLaterTimeline(floor, reply.Last)", "false"},

@@ -3,8 +3,9 @@ package main
 // A name in upper case is a guard of spec/recovery.pml or spec/history.pml.
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
-		{"MARKER_TERM", "consensus/replication/marker.go", " && state.Term == raftlog.Term(marker.WrittenTerm)", ""},
+		{"MARKER_TERM", "consensus/replication/marker.go", " && state.Term == writtenTerm", ""},
 		{"RECORDED_MAJORITY", "regional/history.go", " || !r.hasRecordedMajority()", ""},
+		{"report-of-obsolete-members", "regional/members.go", "return r.hasRecordedVoters || ", "return true || "},
 		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{

@@ -13,6 +13,7 @@ var directedRollbacks = []Scenario{
 	{"second-cluster-rollback", (*simulation).runSecondClusterRollback},
 	{"restored-founder", (*simulation).runRestoredFounder},
 	{"restored-founder-and-config", (*simulation).runRestoredFounderAndConfig},
+	{"restored-founder-and-voter-reboot", (*simulation).runRestoredFounderAndVoterReboot},
 	{"group-from-earlier-global-log", (*simulation).runGroupFromEarlierGlobalLog},
 	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
 	{"single-attestation", (*simulation).runSingleAttestation},
@@ -138,6 +139,22 @@ func (s *simulation) runRestoredFounderAndConfig() {
 	if s.getScriptNamespace().TableId != tableID {
 		s.failCheck(checkHandover, "the table of %s was dropped during %s", scriptNamespace, held)
 	}
+}
+
+// runRestoredFounderAndVoterReboot reboots the voters while only the restored founder of
+// group a can report to them. The other replicas keep serving their own gateway.
+func (s *simulation) runRestoredFounderAndVoterReboot() {
+	founding, image := s.growFromOneReplica()
+	g := s.groups[0]
+	s.holdLock("a", scriptDuration)
+	s.rollBackDisks(g.nodes[:1], image, true)
+	g.nodes[0].config = founding
+	running := slices.Concat(g.nodes[1:], s.listGateways("a"))
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(running, n) })
+	s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
+	s.rebootNodes(s.global.nodes...)
+	s.runFor(s.getRecoveryTime())
+	s.addContendersFor("b", 4*scriptDuration)
 }
 
 func (s *simulation) startThreeGroupScript() {

@@ -96,7 +96,7 @@ func (m *Machine) activateUnproven(rule Rule, local Local, floor raftlog.Positio
 }
 
 func (m *Machine) getHighestTerm(local Local) raftlog.Term {
-	term, _ := m.summarizeReplies()
+	term, _ := m.summarizeReplies(local)
 	return max(term, local.Term)
 }
 
@@ -133,7 +133,7 @@ func (m *Machine) IsVoteProven(local Local, node string) bool {
 // is floor, may omit a committed entry. Logs without any entry count as a new group:
 // its state machine must tell such a log from an earlier one in any case.
 func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
-	if term, _ := m.summarizeReplies(); local.isAheadOfTimeline(term) {
+	if term, _ := m.summarizeReplies(local); max(term, local.Term).Timeline() > floor.Term.Timeline() {
 		return true
 	}
 	mayHaveChanged := false

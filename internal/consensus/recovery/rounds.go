@@ -104,7 +104,7 @@ func (m *Machine) completeRound(local Local, now clock.Instant) {
 	if !m.knowsMembership(local) || len(m.listSilentMembers(local)) > 0 { // Guard ALL_REPLIES
 		return
 	}
-	term, floor := m.summarizeReplies()
+	term, floor := m.summarizeReplies(local)
 	lacksProof := m.marker.Incarnation != 0 && m.lacksProof(local, floor)
 	switch {
 	case m.marker.Incarnation == 0:
@@ -143,8 +143,10 @@ func (m *Machine) isRoundConfirmed(local Local) bool {
 	})
 }
 
-func (m *Machine) summarizeReplies() (maxTerm raftlog.Term, maxPosition raftlog.Position) {
-	for _, reply := range m.round.replies {
+// summarizeReplies omits the nodes that are not members. Their disks may be from an abandoned timeline.
+func (m *Machine) summarizeReplies(local Local) (maxTerm raftlog.Term, maxPosition raftlog.Position) {
+	for _, member := range m.getNewestMembership(local).Members {
+		reply := m.round.replies[member.Node]
 		maxTerm = max(maxTerm, reply.Term)
 		if maxPosition.IsBehind(reply.Last) {
 			maxPosition = reply.Last

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,7 +31,7 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 		m.environment.Logger().Error("cannot keep a marker, so each restart counts as a reboot; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
 		memory = &vfs.MemoryMarker{}
 	}
-	m.marker = markerFile{memory: memory, value: &peerpb.Marker{}}
+	m.marker = markerFile{memory: memory, value: &peerpb.Marker{WrittenTerm: m.Term()}}
 	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), m.node.FindCommittedLineage())
 
 	stored := &peerpb.Marker{}
@@ -60,7 +61,8 @@ func (m *Member) hasReachedMarker(marker *peerpb.Marker) bool {
 	}
 	state, last := m.node.HardState(), m.node.LastPosition()
 	term, synced := raftlog.Term(marker.Term), raftlog.NewPosition(marker.LastTerm, marker.LastIndex)
-	hasInterruptedWrite := state.Term > term && state.Term == raftlog.Term(marker.WrittenTerm) // Guard MARKER_TERM
+	writtenTerm := raftlog.Term(cmp.Or(marker.WrittenTerm, marker.Term+1)) // The previous release recorded none.
+	hasInterruptedWrite := state.Term > term && state.Term == writtenTerm  // Guard MARKER_TERM
 	hasVote := hasInterruptedWrite || state.Term == term && (marker.Vote == 0 || marker.Vote == state.Vote)
 	// A leader that replaces entries has every committed one.
 	isReplaced := last.Term > synced.Term && last.Term >= term
