@@ -241,6 +241,9 @@ func (s *simulation) runPowerFailureWithMachinesDown() {
 	s.timing, s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = config.DefaultTiming(), true, false, 3
 	s.startScript()
 	s.holdLock("a", s.timing.DelegationDuration)
+	for _, n := range s.nodes {
+		n.wallClockError = s.random.drawDuration(-maxWallClockSkew, maxWallClockSkew)
+	}
 	for _, g := range s.groups[:3] {
 		drawItem(s.random, g.nodes...).cutPower(time.Hour)
 	}
