@@ -47,7 +47,8 @@ help, since an image copies the machine's ID too.
 | Each group measures the wait from the start of its own new history | about 26 s |
 
 The cap alone misses the target of 30 s. A cap of 16 s would have met it with no margin, and a global election would still have restarted the wait.
-The groups' measurement solves both, and needs no log entry. @RUNS@
+The groups' measurement solves both, and needs no log entry.
+On real processes, with five regions, the default timing and six of 17 machines down, the last region granted after 25.6 s and 25.7 s in two runs.
 
 The 60 s had also covered the 17 s by which token ranges lead the clock, and 35 s of clock error. An earlier entry says that a margin above the clock does not help,
 because a second restore adds the same margin. That is true only for the first 20 s after a recovery: ranges do not follow the margin, so the clock catches up.
