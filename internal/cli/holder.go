@@ -16,6 +16,7 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/cli/supervisor"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const releaseTimeout = 5 * time.Second
@@ -125,7 +126,7 @@ func (h *lockHolder) runCommand(grant *client.Grant) error {
 			"MERIDIAN_LOCK=" + strings.Join(h.paths, "\n"),
 		},
 		Lease:         grant,
-		TTL:           h.ttl,
+		TTL:           min(h.ttl, protocol.MaxValidity),
 		Signals:       h.signals,
 		ObserveSignal: h.observeSignal,
 	})

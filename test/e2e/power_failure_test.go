@@ -65,3 +65,9 @@ func TestPinnedNamespaceRecoversFromARebootDuringMaintenance(t *testing.T) {
 	c.recoverNodes("us-east-3")
 	load.requireNoLockLost()
 }
+
+// The cap on validity is what keeps the wait after a power failure short.
+func TestCommandKeepsALockWhoseTTLExceedsTheLongestValidity(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: config.Timing{DelegationDuration: protocol.MaxDelegationDuration}})
+	c.newCLI(usEast).runCommand("lock", "--ttl", protocol.MaxDelegationDuration.String(), "us-east/long", "--", "sleep", "13")
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -65,15 +64,12 @@ func (s *simulation) runRandomRollbacks() {
 	s.finishMistakes()
 }
 
-// addRecordedMembers follows the runbook for a group that has a pinned namespace or that a
-// global recovery awaits, and that was restored to a membership without a majority of its recorded voters.
+// addRecordedMembers follows the runbook for a group that has not registered by itself, and
+// was restored to a membership without a majority of its recorded voters.
 func (s *simulation) addRecordedMembers(g *group) {
 	recorded := directory.FindGroup(s.directory, g.name).GetMembers().GetNodes()
 	missing := slices.DeleteFunc(slices.Clone(recorded), func(name string) bool { return g.isMember(s.nodesByName[name]) })
-	hasPinnedNamespace := slices.ContainsFunc(s.directory.GetNamespaces(), func(namespace *meridianv1.Namespace) bool {
-		return namespace.Group == g.name && namespace.Policy == meridianv1.Policy_POLICY_PINNED
-	})
-	if (hasPinnedNamespace || s.directory.GetRecovery() != nil) && len(missing) > 0 && 2*len(missing) >= len(recorded) {
+	if len(missing) > 0 && 2*len(missing) >= len(recorded) {
 		s.countEvent("recorded members that were added again")
 		s.addMember(g, s.nodesByName[missing[0]])
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // watchdogName is the watchdog's argv[0], and carries the version of these
@@ -30,15 +29,11 @@ type instruction struct {
 
 // getTerminationTime returns when the command gets SIGTERM. Renewals are sent
 // every TTL/5, so a reply may take 55% of the TTL (5.5 s by default).
-func (i instruction) getTerminationTime() clock.Instant {
-	return i.Deadline.Add(-i.getLongestValidity() / 4)
-}
+func (i instruction) getTerminationTime() clock.Instant { return i.Deadline.Add(-i.TTL / 4) }
 
 // getKillTime returns when the command gets SIGKILL. The margin covers
 // pollInterval, scheduling delay and the kernel's teardown of the processes.
-func (i instruction) getKillTime() clock.Instant { return i.Deadline.Add(-i.getLongestValidity() / 10) }
-
-func (i instruction) getLongestValidity() time.Duration { return min(i.TTL, protocol.MaxValidity) }
+func (i instruction) getKillTime() clock.Instant { return i.Deadline.Add(-i.TTL / 10) }
 
 // event is a message from the watchdog to the supervisor.
 type event struct {
