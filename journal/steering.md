@@ -64,6 +64,7 @@ found that an isolated gateway named no address, so a client that listed only th
 | A region is down, and a gateway of another restarts | Gateways compared their counts of silent groups. For its first second the new one counted none, so in three of three restarts both others sent it all their clients | Reports count the leaders that have answered. A remote group moves clients only if half of the gateways hear it |
 | A region is down, and most gateways of another are stopped or send no reports yet | The others reported themselves as cut off | Isolation needs a silent local group, or no leader at all |
 | A gateway is cut off, and a firewall hides the one that it names | The client dialed for 5 s or more and ignored the advice to search. Failed redirects for balance had also raised the interval to 8 s, near the default TTL | The attempt ends after 1.5 s, and an evacuation resets the interval |
+| A cut-off gateway returns after its clients have left | Its delayed renewals routed their sessions' events back to it. A lock with 24 waiters stood still for 2 s after both of two such returns | A renewal that is older than the session's last command sets no route |
 | A machine with 400 connections, among 150 small ones | Its parts joined again, since the limits were checked for two parts at a time: 1,025 moves in the model | The limits apply to the sum: 348 moves |
 
 **A few clients on a slow gateway are the whole tail.** With 13 gateways, one host withheld 1.6 cores. That gateway's round trip of 15 ms was just below the limit for

@@ -67,7 +67,10 @@ func (t *Table) resetPresence(index sessionSlot, firstCheckTime clock.Instant) {
 func (t *Table) renewPresence(index sessionSlot, c *call) bool {
 	known := &t.presences[index]
 	known.recordRenewal(c.Now)
-	known.route = c.route
+	// A renewal that precedes the last command may be from a gateway that the client has left.
+	if c.request.Id >= t.sessions.get(index).lastRequestID || known.route.Gateway == 0 {
+		known.route = c.route
+	}
 	if c.isLogged {
 		known.renewalIndex, known.isMarked, known.isInherited = c.AppliedIndex, false, false
 	}
