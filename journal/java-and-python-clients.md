@@ -35,6 +35,9 @@ wakes from `get` may run itself, without the mutex; a timeout could then have re
 plain list. And a rejected client certificate appeared as "Broken pipe", because Java writes its last handshake messages one by one. The
 transport now ignores write errors, and the reader reports the alert.
 
+On two busy cores, a new JVM took over 500 ms to write its first TLS message, and then counted the gateway as silent. That timeout now starts
+when the client first waits for input.
+
 Generating the Java code showed that the `.proto` files had never compiled in Java: a string field `x` gets `getXBytes()`, which collided
 with a field `x_bytes`.
 

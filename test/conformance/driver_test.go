@@ -41,6 +41,9 @@ type call struct {
 // startSlots keeps starting runtimes from taking the CPU time of the running scenarios.
 var startSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
+// maxWarmupTime bounds how long a driver that has started keeps its slot without a first result.
+const maxWarmupTime = 500 * time.Millisecond
+
 // startDriver returns a driver whose process starts with the first command, because
 // many scenarios replace their fixture's driver without using it.
 func startDriver(t *testing.T, arguments, environment []string) *driver {
@@ -60,7 +63,8 @@ func startDriver(t *testing.T, arguments, environment []string) *driver {
 
 func (d *driver) startProcess() {
 	startSlots <- struct{}{}
-	defer func() { <-startSlots }()
+	releaseSlot := sync.OnceFunc(func() { <-startSlots })
+	defer time.AfterFunc(maxWarmupTime, releaseSlot)
 	output, err := d.child.StdoutPipe()
 	require.NoError(d.t, err)
 	d.input, err = d.child.StdinPipe()
@@ -69,7 +73,7 @@ func (d *driver) startProcess() {
 	decoder := json.NewDecoder(output)
 	require.NoError(d.t, decoder.Decode(&command.Result{}), "the driver must report its start")
 	d.process = d.child.Process
-	go d.readResults(decoder)
+	go d.readResults(decoder, releaseSlot)
 }
 
 func (d *driver) killProcess() {
@@ -80,13 +84,14 @@ func (d *driver) killProcess() {
 	}
 }
 
-func (d *driver) readResults(decoder *json.Decoder) {
+func (d *driver) readResults(decoder *json.Decoder, releaseSlot func()) {
 	defer close(d.exited)
 	for {
 		var result command.Result
 		if decoder.Decode(&result) != nil {
 			return
 		}
+		releaseSlot()
 		if value, found := d.calls.LoadAndDelete(result.ID); found {
 			finished := value.(*call)
 			finished.result, finished.finishedAt = result, time.Now()

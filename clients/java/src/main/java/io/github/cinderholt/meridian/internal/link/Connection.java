@@ -49,6 +49,7 @@ final class Connection {
   private final Transport transport;
   private final BlockingQueue<Request> unwritten = new LinkedBlockingQueue<>(List.of(PING));
   private final CountDownLatch connected = new CountDownLatch(1);
+  private final CountDownLatch awaitsInput = new CountDownLatch(1);
   private final CountDownLatch handshakeEnded = new CountDownLatch(1);
   private volatile Response firstPong;
   private volatile IOException closeCause;
@@ -72,9 +73,7 @@ final class Connection {
     long deadline = BootClock.now() + DIAL_TIMEOUT_MS;
     Scheduler.createThread("reader", this::readFrames).start();
     try {
-      if (!connected.await(silenceTimeoutMs, TimeUnit.MILLISECONDS)
-          || !handshakeEnded.await(silenceTimeoutMs, TimeUnit.MILLISECONDS)
-              && !transport.hasInput()) {
+      if (detectSilence(silenceTimeoutMs)) {
         close(new SocketTimeoutException("no response for " + silenceTimeoutMs + " ms"));
       } else if (!handshakeEnded.await(deadline - BootClock.now(), TimeUnit.MILLISECONDS)) {
         close(new IOException("the handshake took over " + DIAL_TIMEOUT_MS + " ms"));
@@ -141,6 +140,16 @@ final class Connection {
         });
   }
 
+  private boolean detectSilence(long timeoutMs) throws InterruptedException {
+    if (!connected.await(timeoutMs, TimeUnit.MILLISECONDS)) {
+      return true;
+    }
+    // A new JVM can take longer than the timeout to write its first TLS message.
+    return awaitsInput.await(DIAL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        && !handshakeEnded.await(timeoutMs, TimeUnit.MILLISECONDS)
+        && !transport.hasInput();
+  }
+
   private void releaseResources(IOException cause) {
     closeCause = cause;
     try {
@@ -149,6 +158,7 @@ final class Connection {
       cause.addSuppressed(error);
     }
     connected.countDown();
+    awaitsInput.countDown();
     handshakeEnded.countDown();
     if (writer != null) {
       writer.interrupt();
@@ -163,10 +173,11 @@ final class Connection {
     try {
       transport.connect();
       connected.countDown();
-      Transport.Streams streams = transport.openStreams();
+      Transport.Streams streams = transport.openStreams(awaitsInput::countDown);
       scheduler.runLocked(() -> startWriter(streams.output()));
       DataInputStream input =
           new DataInputStream(new BufferedInputStream(observeInput(streams.input())));
+      awaitsInput.countDown();
       Framing.readPreface(input);
       while (closeCause == null) {
         ResponseFrame frame = Framing.readFrame(input);

@@ -14,6 +14,7 @@ final class TcpTransport extends Socket implements Transport {
   private final SocketAddress address;
   private final Credentials credentials;
   private volatile boolean hasInput;
+  private Runnable beforeRead;
 
   /** If {@code credentials} is null, the connection is plaintext. */
   TcpTransport(SocketAddress address, Credentials credentials) {
@@ -29,14 +30,19 @@ final class TcpTransport extends Socket implements Transport {
   }
 
   @Override
-  public Streams openStreams() throws IOException {
+  public Streams openStreams(Runnable beforeRead) throws IOException {
+    this.beforeRead = beforeRead;
     Socket socket = credentials == null ? this : credentials.secureSocket(this);
     return new Streams(socket.getInputStream(), socket.getOutputStream());
   }
 
   @Override
   public boolean hasInput() {
-    return hasInput;
+    try {
+      return super.getInputStream().available() > 0 || hasInput;
+    } catch (IOException error) {
+      return true; // The reader reports the failure.
+    }
   }
 
   @Override
@@ -44,6 +50,7 @@ final class TcpTransport extends Socket implements Transport {
     return new FilterInputStream(super.getInputStream()) {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
+        beforeRead.run();
         int count = super.read(buffer, offset, length);
         hasInput = true;
         return count;

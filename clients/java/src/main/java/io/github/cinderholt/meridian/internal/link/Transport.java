@@ -15,8 +15,11 @@ interface Transport extends Closeable {
 
   void connect() throws IOException;
 
-  /** Completes the TLS handshake, if there is one. */
-  Streams openStreams() throws IOException;
+  /**
+   * Completes the TLS handshake, if there is one, and calls {@code beforeRead} when that waits for
+   * the gateway.
+   */
+  Streams openStreams(Runnable beforeRead) throws IOException;
 
   /**
    * Returns whether a byte has arrived below the TLS layer, by which a gateway shows that it is

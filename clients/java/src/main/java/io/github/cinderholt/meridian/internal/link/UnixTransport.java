@@ -26,7 +26,7 @@ final class UnixTransport implements Transport, ByteChannel {
   }
 
   @Override
-  public Streams openStreams() {
+  public Streams openStreams(Runnable beforeRead) {
     return new Streams(Channels.newInputStream(this), Channels.newOutputStream(this));
   }
 
