@@ -103,6 +103,20 @@ func runVectors(t *testing.T, driverPath string, file vectorFile) {
 			r.executeStep(step)
 			require.GreaterOrEqual(t, time.Since(r.lastActionAt), step.After)
 		}
+		r.completeRoundTrip()
+	}
+}
+
+// completeRoundTrip keeps the events of one vector from reaching the calls of the next.
+func (r *vectorRun) completeRoundTrip() {
+	r.variables, r.backlog = fields{"ns": "barrier"}, nil
+	for _, step := range []vectorStep{
+		{Call: fields{"operation": "get", "paths": []any{"${ns}/a"}}},
+		{Request: fields{"operation": "OPERATION_GET"}},
+		{Respond: fields{"state": fields{}}},
+		{Result: fields{}},
+	} {
+		r.executeStep(step)
 	}
 }
 

@@ -1,4 +1,5 @@
 import net from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { AddressResolver, type GatewayAddress } from "./addresses.js";
 import { readClock } from "./clock.js";
 import type { Config } from "./config.js";
@@ -9,6 +10,7 @@ import { loadSocketWrapper, type SocketWrapper } from "./socket.js";
 const DIAL_TIMEOUT_MS = 5000;
 /** How long an address may take to accept a connection, and then to send its first byte, before the next is tried. */
 const INITIAL_SILENCE_TIMEOUT_MS = 500;
+const FULL_BACKLOG_RETRY_DELAY_MS = 5;
 
 /** Matches the codes of OpenSSL's verification errors, and of the alerts that it receives. */
 const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT/;
@@ -48,7 +50,7 @@ export class Dialer {
     for (const { address, timeoutMs } of attempts) {
       if (signal.aborted || (failures.has(address) && (degraded || readClock() >= repeatUntil))) break;
       try {
-        const connection = await dialAddress(address, wrapSocket, timeoutMs, signal);
+        const connection = await retryFullBacklog(timeoutMs, () => dialAddress(address, wrapSocket, timeoutMs, signal));
         if (!connection.isDegraded) {
           degraded?.close();
           return connection;
@@ -69,6 +71,19 @@ export class Dialer {
     const causes = [...failures.values(), ...lookupFailures].join("; ");
     if (lookupFailures.length > 0 || rejectedCount < addresses.length) throw new Error(causes + hint);
     throw new CertificateRejectedError(`TLS authentication failed at every address: ${causes}`);
+  }
+}
+
+/** Connecting to a Unix socket fails at once while its listener's backlog is full. */
+async function retryFullBacklog(timeoutMs: number, dial: () => Promise<Connection>): Promise<Connection> {
+  const deadline = readClock() + timeoutMs;
+  for (;;) {
+    try {
+      return await dial();
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "EAGAIN" || readClock() >= deadline) throw error;
+      await sleep(FULL_BACKLOG_RETRY_DELAY_MS);
+    }
   }
 }
 

@@ -1,6 +1,8 @@
 """Opening connections."""
 
 import asyncio
+import contextlib
+import socket
 from collections.abc import Sequence
 
 from meridian._clock import read_clock
@@ -13,6 +15,7 @@ DIAL_TIMEOUT = 5.0
 """Bounds one attempt, handshakes included."""
 INITIAL_SILENCE_TIMEOUT = 0.5
 """How long an address may take to accept a connection, and then to send its first byte, before the next is tried."""
+FULL_BACKLOG_RETRY_DELAY = 0.005
 
 
 class CertificateRejectedError(ConnectionError):
@@ -69,7 +72,7 @@ async def _dial_address(address: Address, credentials: Credentials | None, silen
             if address.port:
                 await loop.create_connection(lambda: connection, address.host, address.port)
             else:
-                await loop.create_unix_connection(lambda: connection, address.host)
+                await loop.create_unix_connection(lambda: connection, sock=await open_unix_socket(address.host))
         try:
             async with asyncio.timeout(silence_timeout):
                 await connection.handshake_ended.wait()
@@ -91,3 +94,14 @@ async def _dial_address(address: Address, credentials: Credentials | None, silen
     if connection.close_cause:
         raise connection.close_cause
     return connection
+
+
+async def open_unix_socket(path: str) -> socket.socket:
+    """Retries while the listener's backlog is full, which asyncio would mistake for a connection in progress."""
+    with socket.socket(socket.AF_UNIX) as unix_socket:
+        unix_socket.setblocking(False)
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                unix_socket.connect(path)
+                return unix_socket.dup()
+            await asyncio.sleep(FULL_BACKLOG_RETRY_DELAY)
