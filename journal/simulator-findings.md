@@ -98,7 +98,7 @@ They are now the scenarios `rejoin-known-only-to-leader`, `data-loss-during-rejo
 
 ## Long batches (commit ee2a82a)
 
-None of these four runs violates safety. One is fixed, and **three still fail**.
+None of these four runs violates safety. One was fixed at once, and three later.
 
 ### Fixed: a gateway ignored a leader whose term had decreased (`random-mistakes` 470206)
 
@@ -107,7 +107,7 @@ from an unreachable group, but the replies to its renewals kept the group reacha
 and the leader dropped all its writes. The gateway now accepts any term from its current leader, in reply to a query that it
 sent after it learned the link epoch. `TestLowerTermOfTheLeaderIsAcceptedOnlyInReplyToALaterQuery` covers this.
 
-### Open: each group has a majority, but the region's acceptor set does not (`random` 73893)
+### Fixed later: each group has a majority, but the region's acceptor set does not (`random` 73893)
 
 Region `a` had a group of five, and an operator added a group of three. `selectAcceptors` takes equally many replicas from
 each group, so the set became `a0` to `a2` and `spare0` to `spare2`. Nodes `a0`, `a1` and `spare1` had been destroyed. `a0` was
@@ -117,7 +117,11 @@ are not acceptors. With two regions, an any-peer lease needs both, so neither na
 A fix must choose other acceptors. That changes a rule of the global state machine, or the member lists that it reads, and
 needs its own safety review. Replacing the destroyed members should restore service, but that was not tested.
 
-### Open: a revocation commits one election late (`random-outages` 290326, 340363)
+Listing all eight replicas would have fixed this seed, but the region would then stop with its larger group. So acceptors got weights: 3 for each of
+five replicas, 5 for each of three, and 1 for the voter. A set simply repeats each acceptor, so the arithmetic of quorums and its safety argument
+are unchanged. Groups of equal size get no weights. `TestRegionAcknowledgesWithAMajorityOfEachGroupOrWithoutOneGroup`.
+
+### Fixed later: a revocation commits one election late (`random-outages` 290326, 340363)
 
 The global leader is paused for a whole outage, in which a lease lapses. It resumes as the outage ends, appends the revocation,
 and stops leading before the entry commits. The owner renews its lease and serves during the election. The next leader then
@@ -133,6 +137,7 @@ is right: a namespace with a healthy owner stops for about 20 s, and misses the 
 
 One untested option is that a leader plans no revocation after a pause until it has confirmed its leadership and collected new reports.
 `maxLapseReportAge` does not ensure that, because it counts from when the leader processes a report.
+The fix instead lets a lease that is still renewed be [reinstated](../docs/architecture.md#renewal-and-takeover).
 
 ## A later batch
 
@@ -145,3 +150,4 @@ new ID. It owns a `pinned` namespace, so by the trace it waits for `attest destr
 Random seed 1515 at f2cd2ef left a lock held by a live session that did not know of it. The leader had probed the waiter before the release committed, so the grant sent only its
 notification count. The probe was lost, and another command of the session made the grant final. With the count delivered, no renewal showed a gap.
 The count now follows the answer to that acquisition. It was the only violation in 1,400 seeds of four scenarios.
+That image can no longer be drawn: a cluster now starts only once every group has reported, and so has committed its log ID.

@@ -990,8 +990,10 @@ type Acceptor struct {
 	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The start_index of group. A later group with the same names has other acceptors.
 	GroupStartIndex uint64 `protobuf:"varint,3,opt,name=group_start_index,json=groupStartIndex,proto3" json:"group_start_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The acceptor counts this many times in its set, or once if 0. From version 3.
+	Weight        uint32 `protobuf:"varint,120,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Acceptor) Reset() {
@@ -1041,6 +1043,13 @@ func (x *Acceptor) GetGroup() string {
 func (x *Acceptor) GetGroupStartIndex() uint64 {
 	if x != nil {
 		return x.GroupStartIndex
+	}
+	return 0
+}
+
+func (x *Acceptor) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
 	}
 	return 0
 }
@@ -1439,11 +1448,12 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\aregions\x18\x14 \x03(\v2\x18.meridian.v1.AcceptorSetR\aregions\"Z\n" +
 	"\vAcceptorSet\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x123\n" +
-	"\tacceptors\x18\x02 \x03(\v2\x15.meridian.v1.AcceptorR\tacceptors\"`\n" +
+	"\tacceptors\x18\x02 \x03(\v2\x15.meridian.v1.AcceptorR\tacceptors\"x\n" +
 	"\bAcceptor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
-	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\"\x86\x04\n" +
+	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\x86\x04\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +

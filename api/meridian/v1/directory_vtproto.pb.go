@@ -307,6 +307,7 @@ func (m *Acceptor) CloneVT() *Acceptor {
 	r.Node = m.Node
 	r.Group = m.Group
 	r.GroupStartIndex = m.GroupStartIndex
+	r.Weight = m.Weight
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -864,6 +865,9 @@ func (this *Acceptor) EqualVT(that *Acceptor) bool {
 		return false
 	}
 	if this.GroupStartIndex != that.GroupStartIndex {
+		return false
+	}
+	if this.Weight != that.Weight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1802,6 +1806,13 @@ func (m *Acceptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.GroupStartIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupStartIndex))
 		i--
@@ -2415,6 +2426,9 @@ func (m *Acceptor) SizeVT() (n int) {
 	}
 	if m.GroupStartIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupStartIndex))
+	}
+	if m.Weight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Weight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4486,6 +4500,25 @@ func (m *Acceptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GroupStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7214,6 +7247,25 @@ func (m *Acceptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GroupStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,6 +19,9 @@ import (
 // acceptorSetVersion is the first global format version with acceptor sets.
 const acceptorSetVersion = 2
 
+// acceptorWeightVersion is the first in which every replica of a larger group is an acceptor.
+const acceptorWeightVersion = 3
+
 // maxAcceptorGroupCount bounds the groups of one region whose replicas are
 // acceptors, so that the cost of a renewal does not grow with the cluster.
 const maxAcceptorGroupCount = 3
@@ -53,7 +56,7 @@ func selectAcceptorSets(current *meridianv1.Directory) (sets []*meridianv1.Accep
 }
 
 // selectAcceptors returns the replicas of the region's group, or its voters if it has
-// none. Several groups of three or more supply equally many replicas, and a voter breaks
+// none. Several groups of three or more have equal weight, and a voter breaks
 // the tie between two, so that the region keeps a majority without any one group. A group that
 // shares a node with an older one supplies none, or that machine would count twice.
 func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []*meridianv1.Acceptor) {
@@ -69,8 +72,12 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 		sizes = append(sizes, len(group.Members.Nodes))
 	}
 	for _, group := range groups {
-		for _, node := range group.Members.Nodes[:min(len(group.Members.Nodes), max(slices.Min(sizes), minFaultTolerantSize))] {
-			acceptors = append(acceptors, &meridianv1.Acceptor{Node: node, Group: group.Name, GroupStartIndex: group.StartIndex})
+		nodes, weight := group.Members.Nodes, computeAcceptorWeight(len(group.Members.Nodes), sizes)
+		if current.Version < acceptorWeightVersion {
+			nodes, weight = nodes[:min(len(nodes), max(slices.Min(sizes), minFaultTolerantSize))], 0
+		}
+		for _, node := range nodes {
+			acceptors = append(acceptors, &meridianv1.Acceptor{Node: node, Group: group.Name, GroupStartIndex: group.StartIndex, Weight: weight})
 		}
 	}
 	switch {
@@ -99,6 +106,20 @@ func sharesNode(group *meridianv1.Group, others []*meridianv1.Group) bool {
 	return slices.ContainsFunc(others, func(other *meridianv1.Group) bool {
 		return slices.ContainsFunc(other.Members.Nodes, func(node string) bool { return slices.Contains(group.Members.Nodes, node) })
 	})
+}
+
+// computeAcceptorWeight returns the weight of each replica of a group of size, among groups
+// of sizes. A majority of each group is then a majority of the region. A weight of 1 is stored as 0.
+func computeAcceptorWeight(size int, sizes []int) uint32 {
+	size = max(size, minFaultTolerantSize)
+	weight := 1
+	for slices.ContainsFunc(sizes, func(other int) bool { return weight*size%max(other, minFaultTolerantSize) != 0 }) {
+		weight++
+	}
+	if weight == 1 {
+		return 0
+	}
+	return uint32(weight)
 }
 
 // setFoundingMembers gives a new cluster its final terms from the first epoch on.

@@ -2,6 +2,7 @@ package delegation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,4 +171,19 @@ func TestGroupRemovalWaitsIfTheTermsCouldNeitherChangeNorBeRenewed(t *testing.T)
 	require.NotNil(t, f.callAdmin(`remove_group {name: "b"}`))
 	f.runFor(promiseDuration + time.Second)
 	f.requireAdminSuccess(`remove_group {name: "b"}`)
+}
+
+func TestRegionAcknowledgesWithAMajorityOfEachGroupOrWithoutOneGroup(t *testing.T) {
+	current := &meridianv1.Directory{Version: acceptorWeightVersion, Voters: []*meridianv1.Voter{{Node: "v"}}, Groups: []*meridianv1.Group{
+		{Name: "a", Members: &meridianv1.GroupMembers{Nodes: []string{"a0", "a1", "a2", "a3", "a4"}}},
+		{Name: "b", Members: &meridianv1.GroupMembers{Nodes: []string{"b0", "b1", "b2"}}},
+	}}
+	set := quorum.ListSets(&meridianv1.LeaseTerms{Regions: selectAcceptorSets(current)})[0]
+	isBlockedWithout := func(nodes ...string) bool {
+		return set.IntersectsEveryMajority(func(id quorum.AcceptorID) bool { return slices.Contains(nodes, id.Node) })
+	}
+	require.False(t, isBlockedWithout("a0", "a1", "b1", "v"))
+	require.False(t, isBlockedWithout("a0", "a1", "a2", "a3", "a4"))
+	require.False(t, isBlockedWithout("b0", "b1", "b2"))
+	require.True(t, isBlockedWithout("a0", "a1", "a2", "b0", "b1"))
 }

@@ -29,7 +29,7 @@ func (id AcceptorID) Role() meridianv1.Role {
 	return meridianv1.Role_ROLE_REPLICA
 }
 
-// Set is a set of acceptors that acts by majority.
+// Set is a set of acceptors that acts by majority. Each occurs as often as its weight.
 type Set []AcceptorID
 
 func (s Set) getMajoritySize() int { return len(s)/2 + 1 }
@@ -43,9 +43,11 @@ func (s Set) IntersectsEveryMajority(matches func(AcceptorID) bool) bool {
 func ListSets(terms *meridianv1.LeaseTerms) []Set {
 	sets := make([]Set, 0, len(terms.GetRegions())+len(terms.GetVoters()))
 	for _, region := range terms.GetRegions() {
-		set := make(Set, len(region.Acceptors))
-		for i, acceptor := range region.Acceptors {
-			set[i] = AcceptorID{acceptor.Node, acceptor.Group}
+		set := make(Set, 0, len(region.Acceptors))
+		for _, acceptor := range region.Acceptors {
+			for range max(acceptor.Weight, 1) {
+				set = append(set, AcceptorID{acceptor.Node, acceptor.Group})
+			}
 		}
 		sets = append(sets, set)
 	}

@@ -183,14 +183,16 @@ class AcceptorSet(_message.Message):
     def __init__(self, region: _Optional[str] = ..., acceptors: _Optional[_Iterable[_Union[Acceptor, _Mapping]]] = ...) -> None: ...
 
 class Acceptor(_message.Message):
-    __slots__ = ("node", "group", "group_start_index")
+    __slots__ = ("node", "group", "group_start_index", "weight")
     NODE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     GROUP_START_INDEX_FIELD_NUMBER: _ClassVar[int]
+    WEIGHT_FIELD_NUMBER: _ClassVar[int]
     node: str
     group: str
     group_start_index: int
-    def __init__(self, node: _Optional[str] = ..., group: _Optional[str] = ..., group_start_index: _Optional[int] = ...) -> None: ...
+    weight: int
+    def __init__(self, node: _Optional[str] = ..., group: _Optional[str] = ..., group_start_index: _Optional[int] = ..., weight: _Optional[int] = ...) -> None: ...
 
 class Namespace(_message.Message):
     __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "creation_id", "last_abort", "uses_default_policy")
