@@ -23,6 +23,10 @@ func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
 	sender, isAcceptor := acceptor.IdentifySender(l.environment.Config(), envelope)
 	isInLog := report.GetGlobalLogId() == l.Directory().LogId && report.GetDirectoryIndex() <= l.Directory().Index
+	if fence := report.GetRecoveryFence(); fence != nil && !l.isConfiguredMajority(sender.Group, fence.RespondingNodes) {
+		report = report.CloneVT()
+		report.RecoveryFence = nil
+	}
 	if isAcceptor && isInLog && l.reports.Record(sender, report, l.environment.Now()) {
 		l.nextPlanAt = 0
 	}

@@ -3,6 +3,8 @@ package global
 // This file connects the rules of delegation/recovery.go to the log and the network.
 
 import (
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
@@ -38,7 +40,20 @@ func (l *leader) proposeTermStart() bool {
 	return l.isTermStartProposed
 }
 
+// isConfiguredMajority reports whether nodes can answer for group. If the voters were restored
+// together with a replica, only their configuration file shows that the group has grown since.
+// The previous release names no nodes.
+func (l *leader) isConfiguredMajority(group string, nodes []string) bool {
+	configured := l.environment.Config().ListReplicas(group)
+	silent := slices.DeleteFunc(slices.Clone(configured), func(node string) bool { return slices.Contains(nodes, node) })
+	return len(nodes) == 0 || len(silent) == 0 || 2*len(silent) < len(configured)
+}
+
 func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {
+	if !report.Group.GetIntact() && !l.isConfiguredMajority(report.Group.GetName(), report.RespondingNodes) {
+		return
+	}
+	report = &peerpb.RecoveryReport{Group: report.Group, Recovery: report.Recovery, Contradicted: report.Contradicted}
 	if l.hasProposalCapacity() && l.promises.State().CheckRecoveryReport(report) == nil {
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RecoveryReport{RecoveryReport: report}})
 	}

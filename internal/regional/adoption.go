@@ -87,7 +87,9 @@ func (r *Replica) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence
 	if r.recoveryFence.recoveryID == 0 {
 		return nil
 	}
-	return &peerpb.RecoveryFence{RecoveryId: r.recoveryFence.recoveryID, AgeMs: r.toClientMilliseconds(now.Sub(r.recoveryFence.since))}
+	return &peerpb.RecoveryFence{
+		RecoveryId: r.recoveryFence.recoveryID, AgeMs: r.toClientMilliseconds(now.Sub(r.recoveryFence.since)), RespondingNodes: r.member.ListRespondingNodes(),
+	}
 }
 
 // reportRecovery tells the global leader that the group has adopted a round of recovery.
@@ -103,7 +105,8 @@ func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 	if now.Sub(adoption.reportedAt) < reportInterval {
 		return
 	}
-	adoption.reportedAt = now
+	r.member.QuerySilentNodes()
+	adoption.reportedAt, report.RespondingNodes = now, r.member.ListRespondingNodes()
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered()}
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {

@@ -53,7 +53,7 @@ func (r *Replica) refreshHistoryFence(now clock.Instant) {
 	group := r.state.Group()
 	key := fenceKey{r.state.View().LogId, r.state.HistoryID(), group.GetHistoryId(), group.GetMembers().GetIndex()}
 	switch isReplacing := group != nil && group.LogId == r.state.LogID() && key.historyID != key.replacedHistoryID; {
-	case !isReplacing || !r.hasRecordedMajority(): // Guard RECORDED_MAJORITY
+	case !isReplacing || !r.member.IsHistoryProven() || !r.hasRecordedMajority(): // Guard RECORDED_MAJORITY
 		r.fence = historyFence{}
 	case key != r.fence.key:
 		r.fence = historyFence{key, now}

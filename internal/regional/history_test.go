@@ -46,6 +46,7 @@ func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
 		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.Members = &meridianv1.GroupMembers{Nodes: recorded, Index: 1000} })
 		require.Equal(t, changeCount == 0, n.replica.mayChangeVoters())
 		require.Equal(t, changeCount <= 1, n.replica.getLeaseRemainder(meridianv1.Policy_POLICY_PINNED, n.now) > 0)
+		require.Equal(t, changeCount <= 1, n.replica.mayReportRecovery())
 		require.EqualValues(t, 1001, n.replica.describeMembers().Index)
 	}
 }

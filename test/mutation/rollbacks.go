@@ -5,7 +5,7 @@ func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MARKER_TERM", "consensus/replication/marker.go", " && state.Term == writtenTerm", ""},
 		{"RECORDED_MAJORITY", "regional/history.go", " || !r.hasRecordedMajority()", ""},
-		{"report-of-obsolete-members", "regional/members.go", "return r.hasRecordedVoters || ", "return true || "},
+		{"report-of-configured-minority", "global/recovery.go", "len(nodes) == 0 || ", "true || "},
 		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
@@ -28,6 +28,7 @@ func init() {
 		{"floor-with-missing-clocks", "global/leader.go", "l.getWallClockForFloor()", "l.getWallClock()"},
 		{"running-predecessor", "global/delegation/registration.go", "|| isReported &&", "|| false && isReported &&"},
 		{"pending-membership", "consensus/recovery/history.go", "return mayHaveChanged || ", "return "},
+		{"report-of-obsolete-members", "regional/members.go", "return r.hasRecordedVoters || ", "return true || "},
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
 		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recoveryID", ""},
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},

@@ -14,6 +14,7 @@ var directedRollbacks = []Scenario{
 	{"restored-founder", (*simulation).runRestoredFounder},
 	{"restored-founder-and-config", (*simulation).runRestoredFounderAndConfig},
 	{"restored-founder-and-voter-reboot", (*simulation).runRestoredFounderAndVoterReboot},
+	{"restored-founder-and-voters", (*simulation).runRestoredFounderAndVoters},
 	{"group-from-earlier-global-log", (*simulation).runGroupFromEarlierGlobalLog},
 	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
 	{"single-attestation", (*simulation).runSingleAttestation},
@@ -144,6 +145,16 @@ func (s *simulation) runRestoredFounderAndConfig() {
 // runRestoredFounderAndVoterReboot reboots the voters while only the restored founder of
 // group a can report to them. The other replicas keep serving their own gateway.
 func (s *simulation) runRestoredFounderAndVoterReboot() {
+	s.runGlobalRecoveryWithRestoredFounder(func(clusterImage) { s.rebootNodes(s.global.nodes...) })
+}
+
+// runRestoredFounderAndVoters restores the voters instead, so their record lists only the founder.
+func (s *simulation) runRestoredFounderAndVoters() {
+	s.runGlobalRecoveryWithRestoredFounder(func(image clusterImage) { s.rollBackDisks(s.global.nodes, image, true) })
+}
+
+func (s *simulation) runGlobalRecoveryWithRestoredFounder(restartVoters func(clusterImage)) {
+	s.needsWallClocks = true
 	founding, image := s.growFromOneReplica()
 	g := s.groups[0]
 	s.holdLock("a", scriptDuration)
@@ -152,7 +163,7 @@ func (s *simulation) runRestoredFounderAndVoterReboot() {
 	running := slices.Concat(g.nodes[1:], s.listGateways("a"))
 	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(running, n) })
 	s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
-	s.rebootNodes(s.global.nodes...)
+	restartVoters(image)
 	s.runFor(s.getRecoveryTime())
 	s.addContendersFor("b", 4*scriptDuration)
 }

@@ -69,10 +69,13 @@ func (m *Machine) ListAwaitedNodes(local Local) []string {
 }
 
 func (m *Machine) listSilentConfiguredNodes() []string {
-	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), func(node string) bool {
-		_, hasReply := m.lastReplies[node]
-		return hasReply || node == m.options.Node
-	})
+	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), m.HasHeardFrom)
+}
+
+// HasHeardFrom reports whether node is this one, or has answered a query of this process.
+func (m *Machine) HasHeardFrom(node string) bool {
+	_, hasReply := m.lastReplies[node]
+	return hasReply || node == m.options.Node
 }
 
 // hasConfiguredMajority is a condition for starting an unproven history. The membership

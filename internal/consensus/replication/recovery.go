@@ -78,6 +78,15 @@ func (m *Member) listConfiguredNodes() []string {
 	return m.environment.Config().ListReplicas(m.options.Group)
 }
 
+// QuerySilentNodes queries the configured nodes that ListRespondingNodes may omit.
+func (m *Member) QuerySilentNodes() {
+	for _, node := range m.listConfiguredNodes() {
+		if !m.recovery.HasHeardFrom(node) {
+			m.performActions(m.recovery.ExchangeIncarnations(node, m.environment.Now()))
+		}
+	}
+}
+
 func (m *Member) activate(action recovery.Activate) {
 	if action.Rule == recovery.RuleRejoin {
 		m.counters.rejoins++
