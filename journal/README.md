@@ -1,0 +1,103 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code of its time, in the
+vocabulary of its time, and a later entry may replace its decision. The [architecture](../docs/architecture.md) describes the current design.
+
+## Delegation and moves
+
+- [The global state machine](global-state-machine.md)
+- [Lease acceptors](lease-acceptors.md)
+- [Checking the delegation rules](delegation-checks.md)
+- [Revocations that commit late](stale-revocations.md)
+- [Policies in a cluster that grows](two-regions.md)
+- [Nodes with different max_clock_drift](mixed-clock-drift.md)
+- [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
+
+## Consensus, storage and recovery
+
+- [The Raft driver](raft-driver.md)
+- [The segment log](segment-log.md)
+- [Snapshots and moves in bounded memory](streamed-snapshots.md)
+- [A group that is initialized twice](log-registration.md)
+- [A rejoin keeps the member ID](rejoin-without-new-id.md)
+- [Proving that a disk is current](disk-marker.md)
+- [A regional log that may have lost commits](unproven-history.md)
+- [Recovering the global log without the operator's memory](global-log-recovery.md)
+- [Two restores that gave two holders](restored-markers-and-memberships.md)
+- [Recovery by a majority](majority-recovery.md)
+
+## Locks, sessions and elections
+
+- [The lock table](lock-table.md)
+- [Sessions attach to a namespace, and request IDs only rise](sessions-per-namespace.md)
+- [Expiry across leader changes](expiry-across-terms.md)
+- [Mass expiry: probes, reclaim rate, elections first](mass-expiry.md)
+- [Frozen waiters, and remote waiters that time out](waiter-liveness.md)
+- [Watches](watches.md)
+- [Election sets](election-sets.md)
+- [Election sets with bad instances](bad-electors.md)
+
+## Gateways and the network
+
+- [State per batch in the gateway's router](gateway-router.md)
+- [Client sockets at the gateway](gateway-sockets.md)
+- [Reconnect storms](reconnect-storms.md)
+- [Overload: refuse in the client](overload.md)
+- [One flow controller](flow-control.md)
+- [Flow control that uses an idle leader](work-conserving-flow-control.md)
+- [Host affinity, steering and leader placement](steering.md)
+- [Liveness and relaying on peer links](peer-link-liveness.md)
+- [The write path between nodes](peer-write-path.md)
+- [One connection for both directions](shared-connections.md)
+- [Slow and lossy links between regions](lossy-links.md)
+
+## Clients
+
+- [The client is a state machine plus a thin driver](client-core-and-driver.md)
+- [What the client does when an outcome is unknown](client-uncertain-outcomes.md)
+- [One set of conformance scenarios for every client](client-conformance.md)
+- [The TypeScript client's clock and callbacks](typescript-client.md)
+- [The Java and Python clients](java-and-python-clients.md)
+- [gRPC and HTTP/JSON over a protocol that assumes a stateful client](http-adapter.md)
+- [Requests that need a newer server](capabilities.md)
+- [The host agent](host-agent.md)
+- [Coalescing at the host agent](agent-coalescing.md)
+- [Ending a command before its lock's deadline](command-supervision.md)
+- [Fencing in PostgreSQL](postgres-fencing.md)
+
+## Operations
+
+- [Delayed calls and floods](delayed-calls-and-floods.md)
+- [A rejected admin call must stay rejected](admin-tickets.md)
+- [Rotating certificates without a restart](certificate-rotation.md)
+- [Metrics without a cost per request](metrics-from-status.md)
+- [Monitoring that reports outages](monitoring.md)
+- [Packaging: Kubernetes, systemd and the test server](kubernetes.md)
+
+## Performance
+
+- [Baseline](baseline.md)
+- [A load generator that checks every run](load-generator.md)
+- [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)
+- [Runs on separate machines](separate-machines.md)
+- [One thread per role, with all I/O outside](actors.md)
+- [Event loops with their own threads: built and rejected](event-loops.md)
+- [Making the write path fast](write-path-speed.md)
+- [Pacing batches, and the distance to the null pipeline](batch-pacing.md)
+- [The tail at high rates](tail-latency.md)
+- [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
+- [The cost of renewals and of many namespaces](renewal-cost.md)
+- [The paths other than acquire and release](other-paths.md)
+
+## Testing
+
+- [The simulator and its mutation run](simulator.md)
+- [Bugs that the simulator found](simulator-findings.md)
+- [Checking availability during faults, and safety under operator mistakes](simulated-outages-and-mistakes.md)
+- [The history checker](history-checker.md)
+- [Safety review of the servers and the client core](safety-review.md)
+- [The dev cluster and its WAN emulator](dev-cluster.md)
+- [One way to start a cluster](one-bootstrap.md)
+- [End-to-end findings](end-to-end-findings.md)
+- [Fixtures of released formats](format-fixtures.md)
+- [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
