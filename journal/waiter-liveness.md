@@ -57,3 +57,6 @@ On real processes, equally many local and remote callers competed for 40 s, once
 | 20, 20 ms, 500 ms | 0.00, 0.00 | 0.88, 0.61 | 0.89, 0.70 | 1.15, 0.71 |
 
 Fairness costs throughput when holds are short. In the last row at 200 ms, all grants together fell from 1,113 to 293.
+
+`oversubscribed-lock` first measured one minute, in which the ratio ranged from 0.64 to 1.57 over 200 seeds, around a median of 0.9. The previous release exceeded the
+bound of 1.5 in 4 of those seeds, and limits of 1, 2 and 4 remote turns gave the same ratios, so the sample was too small. Over four minutes, with the same bound, the range is 0.73 to 1.14.

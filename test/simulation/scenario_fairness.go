@@ -21,7 +21,7 @@ func (s *simulation) runOversubscribedLock() {
 			}
 		}
 	}
-	grantCounts, endsAt := map[string]int{}, s.now+time.Minute
+	grantCounts, endsAt := map[string]int{}, s.now+4*time.Minute
 	var startAttempt func(c *client, region string)
 	startAttempt = func(c *client, region string) {
 		if s.now >= endsAt {
