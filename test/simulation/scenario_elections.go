@@ -82,7 +82,8 @@ func (f *electionFleet) disturbMember() {
 		m.isStopped = true
 		f.replaceMember(m)
 	case 2:
-		m.failsUntil = f.drawFaultEnd()
+		m.leaveSet()
+		f.replaceMember(m).failsUntil = f.faultsEndAt
 	case 3:
 		f.changeElections()
 	case 4, 5:

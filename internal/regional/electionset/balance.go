@@ -12,7 +12,7 @@ const (
 	// relistingPeriod is how long an election that a member has added or removed may move by itself.
 	relistingPeriod = 10 * time.Second
 	// maxMoveCost is the highest result of getMoveCost.
-	maxMoveCost = 4
+	maxMoveCost = 8
 )
 
 // donor is a member with the elections that balanceLoads has not examined yet.
@@ -66,13 +66,13 @@ func (p *pass) listDonors() (donors []*donor) {
 	return donors
 }
 
-// getMoveCost is 0 if the target does not lead yet, so that a move costs no handover. It
-// then rises with the recent moves, which spreads them over the elections.
+// getMoveCost rises with the recent moves, which spreads them over the elections. It is lowest if the
+// target does not lead yet, so that a move costs no handover, unless chooseTarget has spared e further moves.
 func (e *election) getMoveCost() int {
-	if e.holder != e.target {
-		return 0
+	if e.holder != e.target && e.moveCount < frequentMoveCount {
+		return e.moveCount
 	}
-	return min(1+e.moveCount, maxMoveCost)
+	return min(frequentMoveCount+e.moveCount+countIf(e.holder != e.target), maxMoveCost)
 }
 
 func (p *pass) moveOneElection(d *donor, isShareReserved bool) (hasMoved bool) {

@@ -101,3 +101,13 @@ func TestOperatorsMoveOutlastsBalancing(t *testing.T) {
 	require.Equal(t, 1, f.countHandovers())
 	require.Equal(t, []int{3, 1}, f.listLoads())
 }
+
+func TestHolderLearnsOfARevocationOnlyWhenItIsDue(t *testing.T) {
+	f, elections := startFleet(t, 1, 1)
+	request := &meridianv1.Request{Namespace: "orders", Name: "set", Token: 1, ElectionMove: &meridianv1.ElectionMove{Election: elections[0], Revoke: true}}
+	require.NoError(t, f.registry.MoveElection(f.now, f, request, f.now.Add(5*time.Second)))
+	f.runFor(5 * time.Second)
+	require.Empty(t, f.instances[0].assignment.RevokedTokens)
+	f.runFor(time.Second)
+	require.Equal(t, []int64{1}, f.instances[0].assignment.RevokedTokens)
+}

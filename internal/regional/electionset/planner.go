@@ -164,11 +164,11 @@ func (m *member) addLoad(count int64) {
 	}
 }
 
-// assignTargets is step 2. The elections that have moved recently choose first.
+// assignTargets is step 2. The elections that have moved most choose first.
 func (p *pass) assignTargets() {
-	for _, hasMoved := range []bool{true, false} {
+	for minMoveCount := frequentMoveCount; minMoveCount >= 0; minMoveCount-- {
 		for _, e := range p.elections {
-			if e.target == nil && (e.moveCount > 0) == hasMoved && !e.hasUnknownHolder() && p.hasBudget() && p.checkRetryDue(e) {
+			if e.target == nil && min(e.moveCount, frequentMoveCount) == minMoveCount && !e.hasUnknownHolder() && p.hasBudget() && p.checkRetryDue(e) {
 				p.setTarget(e, p.chooseTarget(e), p.now)
 			}
 		}

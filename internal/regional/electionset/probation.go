@@ -115,7 +115,8 @@ func (p *pass) advanceProbations() {
 		case m.probation == nil:
 		case isColdStart && !m.isFailing():
 			m.probation = nil
-		case !m.isAvailable || m.readyCount < min(m.load, m.probation.allowance): // The time to prepare does not count.
+		case !m.isAvailable: // A late poll does not restart the step, or a distant member would never pass a long one.
+		case m.readyCount < min(m.load, m.probation.allowance): // The time to prepare does not count.
 			m.probation.startedAt = p.now
 		case p.checkTimeout(m.getStepEnd()):
 			if m.probation.step > 1 && m.hasAllowance() {

@@ -13,6 +13,9 @@ const (
 // skipsPerComparison is how many unavailable members can be skipped in the time of one comparison.
 const skipsPerComparison = 16
 
+// frequentMoveCount is the number of recent moves from which avoiding another matters more than probation.
+const frequentMoveCount = 2
+
 type moveKind int
 
 const (
@@ -41,7 +44,7 @@ func (p *pass) chooseTarget(e *election) *member {
 		return best
 	}
 	newer := p.searchRecipient(e, func(m *member) bool {
-		return m.joinNumber > e.lastJoinNumber && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && (m.hasAllowance() || e.moveCount > 1)
+		return m.joinNumber > e.lastJoinNumber && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && (m.hasAllowance() || e.moveCount >= frequentMoveCount)
 	})
 	return cmp.Or(newer, best)
 }
