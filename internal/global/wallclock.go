@@ -51,13 +51,15 @@ func (l *leader) recordWallClock(from string, reply *peerpb.WallClockReply) {
 }
 
 // getWallClock returns the median of the recent, plausible readings, or 0 unless a
-// majority of the voters has one.
+// majority of the voters has one. A missing reading counts as an early one, so a minority
+// of fast clocks cannot put a range ahead of the tokens of a later restore.
 func (l *leader) getWallClock() int64 {
 	readings := l.listWallClocks()
 	if readings == nil {
 		return 0
 	}
-	return readings[(len(readings)-1)/2]
+	missingCount := len(l.member.ListOtherNodes()) + 1 - len(readings)
+	return readings[(len(readings)+missingCount-1)/2-missingCount]
 }
 
 // getWallClockForFloor is getWallClock, except that a missing reading counts as a late one.

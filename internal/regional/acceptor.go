@@ -67,8 +67,8 @@ func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
 // confirm an expiry, because a removed replica adopts no more directories.
 func (r *Replica) checkMemberRemoval(removedNode string) error {
 	members := r.member.Membership().GetNodes()
-	if slices.Contains(members, removedNode) && slices.Contains(r.member.ListVoters(), removedNode) && !r.mayChangeVoters() {
-		return fmt.Errorf("replica %q cannot be removed until the global group has recorded the previous change of the members of group %q", removedNode, r.group)
+	if slices.Contains(members, removedNode) && slices.Contains(r.member.ListVoters(), removedNode) && !r.mayChangeVoters(removedNode) {
+		return fmt.Errorf("replica %q cannot be removed until the global group has recorded the log and the latest members of group %q", removedNode, r.group)
 	}
 	for id, lease := range directory.IterateLeases(r.state.View()) {
 		canConfirm := func(id quorum.AcceptorID) bool {

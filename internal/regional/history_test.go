@@ -44,7 +44,7 @@ func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
 	n, current := startAdoptingNode(t)
 	for changeCount, recorded := range [][]string{{"a"}, {"a", "b"}, {"a", "b", "c"}} {
 		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.Members = &meridianv1.GroupMembers{Nodes: recorded, Index: 1000} })
-		require.Equal(t, changeCount == 0, n.replica.mayChangeVoters())
+		require.Equal(t, changeCount == 0, n.replica.mayChangeVoters("z"))
 		require.Equal(t, changeCount <= 1, n.replica.getLeaseRemainder(meridianv1.Policy_POLICY_PINNED, n.now) > 0)
 		require.Equal(t, changeCount <= 1, n.replica.mayReportRecovery())
 		require.EqualValues(t, 1001, n.replica.describeMembers().Index)
@@ -60,5 +60,15 @@ func TestFencingRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregistered(t *testin
 		current.Recovery = &meridianv1.Recovery{Id: 7}
 		n.pushGroupChange(current, func(*meridianv1.Group) {})
 		require.Equal(t, isUnregistered, n.replica.describeRecoveryFence(n.now).AgeMs > clock.ToMilliseconds(time.Minute))
+	}
+}
+
+func TestUnregisteredGroupOnlyRegainsItsRecordedVoters(t *testing.T) {
+	n, current := startAdoptingNode(t)
+	n.pushGroupChange(current, func(group *meridianv1.Group) {
+		group.HistoryId, group.Members = 1, &meridianv1.GroupMembers{Nodes: []string{"a", "b"}}
+	})
+	for node, isAllowed := range map[string]bool{"a": false, "b": true, "z": false} {
+		require.Equal(t, isAllowed, n.replica.mayChangeVoters(node), node)
 	}
 }

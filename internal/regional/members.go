@@ -35,9 +35,13 @@ func (r *Replica) countUnrecordedChanges() int {
 	return count
 }
 
-// mayChangeVoters is true for an unregistered log, which may need its recorded members back.
-func (r *Replica) mayChangeVoters() bool {
-	return !r.isRegistered() || r.countUnrecordedChanges() == 0
+// mayChangeVoters lets an unregistered log, whose changes cannot be recorded, only regain recorded voters.
+func (r *Replica) mayChangeVoters(node string) bool {
+	recorded := r.state.Group().GetMembers().GetNodes()
+	if r.isRegistered() || len(recorded) == 0 {
+		return r.countUnrecordedChanges() == 0
+	}
+	return slices.Contains(recorded, node) && !slices.Contains(r.member.ListVoters(), node)
 }
 
 // describeMembers returns the record that a registered leader asks for. Its index follows

@@ -25,7 +25,7 @@ var restoreMutations = []mutation{
 	{"restore-added-group", "global/delegation/registration.go", "if !isAdded(group)", "if true"},
 	{"restore-old-branch", "directory/lineage.go", "!directory.Recovery.GetVerifying()", "true"},
 	{"restore-clock-bound", "global/delegation/tokens.go", " && reading <= maxWallClock", ""},
-	{"restore-clock-median", "global/wallclock.go", "readings[(len(readings)-1)/2]", "readings[len(readings)-1]"},
+	{"restore-clock-median", "global/wallclock.go", "(len(readings)+missingCount-1)/2-missingCount", "(len(readings)-1)/2+0*missingCount"},
 	{"restore-earlier-log", "regional/adoption.go", "return hasServedAnotherLog &&", "return false && hasServedAnotherLog &&"},
 	{"restore-old-confirmation", "directory/confirmation.go", " || sentAt <= state.confirmedAt", ""},
 	{"confirmed-absence", "gateway/routing/routes.go", "IsConfirmedSince(run.queuedAt)", "IsConfirmedSince(0)"},

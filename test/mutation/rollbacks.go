@@ -36,7 +36,7 @@ func init() {
 		{"rejected-marker", "consensus/replication/marker.go", "m.marker.storeValue()", ""},
 		{"wait-per-history", "regional/history.go", "case key != r.fence.key:", "case r.fence.since == 0:"},
 		{"RECORD_CONFIRMED", "regional/history.go", "!r.directory.IsConfirmedSince(r.fence.since)", "false"},
-		{"one-unrecorded-change", "regional/members.go", "!r.isRegistered() || ", "true || "},
+		{"one-unrecorded-change", "regional/members.go", "return r.countUnrecordedChanges() == 0", "return true"},
 		{"RECORD_BEFORE_SERVING", "regional/replica.go", " && r.countUnrecordedChanges() <= 1", ""},
 		{"delayed-change-of-voters", "consensus/replication/membership.go", "m.options.MayChangeVoters == nil", "true"},
 	}...)

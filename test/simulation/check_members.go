@@ -79,7 +79,8 @@ func (s *simulation) checkMember(r *role) {
 		g.leadersByTerm[term], r.checkedTerm = r, term
 		g.mayLoseEntries = g.mayLoseEntries || !r.member.IsHistoryProven() && slices.ContainsFunc(g.nodes, func(n *node) bool { return n.unrepairedCounts[g.slot] > 0 })
 	}
-	if applied.Index == r.checkedIndex {
+	// A member that has discarded its store keeps its old state until a snapshot arrives.
+	if applied.Index == r.checkedIndex || applied.Index == 0 {
 		return
 	}
 	knownTerm, isKnown := g.termsByIndex[g.getEntryKey(applied)]

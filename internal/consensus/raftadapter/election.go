@@ -60,6 +60,9 @@ func (n *Node) StartElectionTimer(betterCandidateCount int) {
 	n.election.retriesEndAt = n.election.campaignAt.Add(n.options.ElectionTimeout)
 }
 
+// IsCampaignDue reports whether the election timer has expired.
+func (n *Node) IsCampaignDue(now clock.Instant) bool { return now >= n.election.campaignAt }
+
 func (n *Node) resetElectionTimer(now clock.Instant) {
 	timeout := n.options.ElectionTimeout * time.Duration(min(max(n.election.failedCampaigns-1, 1), maxCampaignBackoff))
 	delay := timeout + time.Duration(n.environment.Random().Int64N(int64(timeout/2)))
@@ -127,7 +130,7 @@ func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (was
 		// A follower that remembers a leader refuses every vote.
 		_ = n.raw.ForgetLeader()
 	}
-	if now >= n.election.campaignAt && !isWriting {
+	if n.IsCampaignDue(now) && !isWriting {
 		if now < n.election.retriesEndAt {
 			n.election.campaignAt = now.Add(n.HeartbeatInterval())
 		} else {

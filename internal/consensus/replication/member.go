@@ -85,8 +85,8 @@ type Options struct {
 	// CampaignsLast delays this member's campaigns until the others have tried.
 	CampaignsLast bool
 	Tuning        Tuning
-	// MayChangeVoters, if set, delays a leader's promotions and removals of voters while it is false.
-	MayChangeVoters func() bool
+	// MayChangeVoters, if set, delays a leader's promotion or removal of the voter on node while it is false.
+	MayChangeVoters func(node string) bool
 }
 
 // Member is one node's part in a Raft group. It is not safe for concurrent use.
@@ -137,7 +137,8 @@ func (m *Member) Tick() {
 	now := m.environment.Now()
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
 	if m.recovery.IsActive() {
-		if m.recoveryMembership.HasMajority(func(node string) bool { return node == m.environment.Node().Name }) {
+		isSoleVoter := m.recoveryMembership.HasMajority(func(node string) bool { return node == m.environment.Node().Name })
+		if isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal()) {
 			m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal())) // A sole voter receives no vote.
 		}
 		isWriting := m.writer.startedAt != 0

@@ -49,20 +49,20 @@ func (m *Member) reconcileMembership(now clock.Instant) {
 		switch isRemoved := !slices.Contains(m.Membership().Nodes, member.Node); {
 		case isRemoved && member.Id == m.getID():
 			m.TransferLeadership(nil)
-		case isRemoved && (member.Learner || m.mayChangeVoters()):
+		case isRemoved && (member.Learner || m.mayChangeVoters(member.Node)):
 			m.proposeRemoval(member)
 		case !member.Learner:
 		case findNodeMember(m.Membership(), member.Node, false) != nil:
 			// Format version 1 allows a second ID for a node. The node rejoins under its voting one.
 			m.proposeRemoval(member)
-		case m.hasCaughtUp(member.Id) && m.mayChangeVoters():
+		case m.hasCaughtUp(member.Id) && m.mayChangeVoters(member.Node):
 			m.proposeMember(&peerpb.Member{Id: member.Id, Node: member.Node})
 		}
 	}
 }
 
-func (m *Member) mayChangeVoters() bool {
-	return m.options.MayChangeVoters == nil || m.options.MayChangeVoters()
+func (m *Member) mayChangeVoters(node string) bool {
+	return m.options.MayChangeVoters == nil || m.options.MayChangeVoters(node)
 }
 
 func (m *Member) hasCaughtUp(learnerID uint64) bool {

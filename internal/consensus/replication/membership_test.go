@@ -12,7 +12,7 @@ import (
 func TestVotersChangeOnlyWhileTheStateMachineAllowsIt(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	isAllowed := false
-	leader.member.options.MayChangeVoters = func() bool { return isAllowed }
+	leader.member.options.MayChangeVoters = func(string) bool { return isAllowed }
 	learner := leader.addLearner("d")
 	leader.executeRequest(newRemoval(followers[0]))
 	require.Equal(t, testNodeNames, leader.member.ListVoters())
