@@ -14,14 +14,14 @@ RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensu
 
 .NOTPARALLEL:
 .PHONY: build lint generate release bench-build bench-compare bench-scenarios check-faults simulate mutation
-.PHONY: test test-unit test-spec test-cluster test-race
+.PHONY: test test-unit test-spec test-cluster test-bench test-rehearsal test-race
 
 build:
 	go build -o bin/meridian ./cmd/meridian
 
 include clients/clients.mk
 
-test: test-unit clients-test test-spec test-cluster
+test: test-unit clients-test test-spec test-cluster test-bench test-rehearsal
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
@@ -34,8 +34,13 @@ else
 endif
 
 test-cluster:
-	go test $(CLUSTER_TEST_FLAGS) $(CLUSTER_PACKAGES)
+	go test $(CLUSTER_TEST_FLAGS) -skip TestRehearsal $(CLUSTER_PACKAGES)
+
+test-bench:
 	cd bench && go test $(CLUSTER_TEST_FLAGS) ./...
+
+test-rehearsal:
+	go test $(CLUSTER_TEST_FLAGS) -run TestRehearsal ./test/faults
 
 test-race:
 	go test $(TEST_FLAGS) -race $(RACE_PACKAGES)
