@@ -29,3 +29,5 @@ and encoded messages as well.
 The rehearsal keeps the full wait, twice. It installs the previous release, which cannot move a namespace after a real `init`, so the upgrade has to come before the drain and
 the failback. Takeover and failback come after the restore, so that they run on a log that this release's `init` created, without a second cluster of 27 servers.
 Its first run took 303 s on three cores, of which 150 s were the two waits.
+On two cores, the 27 servers and the load saturated the machine: 40 of the 50 long-held locks were lost, 36 of them before the first restart.
+A machine with fewer than four CPUs therefore rehearses three regions, with the same checks.

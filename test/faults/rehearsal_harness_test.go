@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +63,7 @@ func installCluster(t *testing.T) *rehearsal {
 	example, err := config.Load(filepath.Join(repositoryRoot, "deploy", "meridian.toml"))
 	require.NoError(t, err)
 	example.Timing.FailbackHoldDown = 2 * time.Second
+	regions := selectRegions(example)
 	r := &rehearsal{t: t}
 	previousBinary := r.buildPreviousRelease()
 	r.currentBinary, err = devcluster.BuildBinary(t.Context(), t.TempDir())
@@ -69,7 +72,7 @@ func installCluster(t *testing.T) *rehearsal {
 	require.NoError(t, installBinary(previousBinary, r.getInstalledBinary()))
 	r.cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Binary: r.getInstalledBinary(), DataDirectory: filepath.Join(r.directory, "cluster"),
-		ReplicaCount: 5, VotersPerRegion: 3, Timing: example.Timing, SkipReadyWait: true,
+		Regions: regions, ReplicaCount: 5, VotersPerRegion: 3, Timing: example.Timing, SkipReadyWait: true,
 		EditConfig: func(cfg *config.Config) {
 			cfg.Cluster, cfg.Access, cfg.Namespaces = example.Cluster, example.Access, example.Namespaces
 		},
@@ -83,6 +86,17 @@ func installCluster(t *testing.T) *rehearsal {
 	require.NotEmpty(t, r.runCommand("lock", "--wait-for-availability", formatNamespace(operatorRegion)+"/smoke-test", "--", "printenv", "MERIDIAN_TOKEN"))
 	r.waitUntilHealthy()
 	return r
+}
+
+// selectRegions deletes two regions from example on a machine that all five would saturate.
+func selectRegions(example *config.Config) []string {
+	if runtime.GOMAXPROCS(0) >= cpusPerCluster {
+		return devcluster.ListDefaultRegions()
+	}
+	regions := []string{operatorRegion, drainedRegion, lostRegion}
+	example.Nodes = slices.DeleteFunc(example.Nodes, func(node config.Node) bool { return !node.Witness && !slices.Contains(regions, node.Region) })
+	example.Namespaces = slices.DeleteFunc(example.Namespaces, func(namespace config.Namespace) bool { return !slices.Contains(regions, namespace.Group) })
+	return regions
 }
 
 // buildPreviousRelease skips the test in a checkout without that commit, except with CI=true.

@@ -12,13 +12,15 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
+// cpusPerCluster suffices for five regions and their load.
+const cpusPerCluster = 4
+
 // TestMain lets the workload start the test binary as its holder process.
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == holderCommandName {
 		main()
 		return
 	}
-	const cpusPerCluster = 4
 	_ = flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/cpusPerCluster, 1))) // The command line still overrides this.
 	m.Run()
 }
