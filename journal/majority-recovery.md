@@ -30,6 +30,8 @@ just reset their timers.
 another history. I considered two guards at the leader: stepping down on learning an incarnation, and the existing check after a pause. The first misses
 a helper that never restarted, and the second depends on timing. The guard is at the follower: it recovers again, and a rejoin entry cannot commit
 without a live majority. For the same reason, a committed rejoin entry lets a disk from a higher timeline be discarded. It used to cost the group its locks.
+At first a higher term alone caused that. In 2 of some 15,000 seeds an intact voter discarded its store just before others were destroyed, which cost the global group its majority.
+Such a member now only lowers its term.
 
 That exposed two liveness faults. A member ignored the membership of a leader in a lower timeline, so its rejoin never completed. And members passed on
 memberships of abandoned timelines to each other for ever.
@@ -57,6 +59,7 @@ Tokens now start 32 s ahead. A range that starts ahead of the clock would have t
 `random-mistakes` then repeated a token in 1 of 100 seeds. Of three voters, one was down and one had a wrong clock, and the median of two readings is the lower.
 A missing voter is now the normal case. Counting each missing reading as late was my first fix, and wrong: one fast clock then put the tokens years ahead, and
 the next restore went below them. A recovery now waits while the missing readings could move the median by more than 50 s.
+A larger batch found the same fault in the lengthening of ranges, which now counts each missing reading as early.
 
 The cap has a price. `meridian lock` stopped its command a quarter of the TTL before the deadline, so a TTL above 44 s failed on a healthy cluster. That margin now follows
 the cap. Capping only at the delegation duration cannot work, because the lost entries may have raised that duration.
@@ -65,3 +68,6 @@ the cap. Capping only at the delegation duration cannot work, because the lost e
 
 If every current member is restored to before a change of membership, and a removed node still runs with the newer log, the members wait for a membership that none
 of them has. That was 3 of 300 `random-rollbacks` seeds. Ignoring the newer membership after a timeout would also ignore it when it is right.
+
+A group that shrinks from two voters to one, and reboots before the directory has recorded that, has only half of its recorded voters. Unless it can be taken over, it waits until an
+operator adds the removed member again. That was 2 of about 10,000 `random` seeds. Accepting half would be unsafe if a lost history had grown to three instead.

@@ -39,7 +39,7 @@ func (r *Replica) countUnrecordedChanges() int {
 func (r *Replica) mayChangeVoters(node string) bool {
 	recorded := r.state.Group().GetMembers().GetNodes()
 	if r.isRegistered() || len(recorded) == 0 {
-		return r.countUnrecordedChanges() == 0
+		return r.countUnrecordedChanges() == 0 && r.state.View().Index != 0
 	}
 	return slices.Contains(recorded, node) && !slices.Contains(r.member.ListVoters(), node)
 }

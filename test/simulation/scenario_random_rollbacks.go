@@ -21,6 +21,12 @@ const maxAbsence = 20 * time.Second
 type rollbackOperator struct {
 	*simulation
 	images []clusterImage
+	// members has, for each image, the nodes that were members of the first group.
+	members [][]*node
+}
+
+func (o *rollbackOperator) saveImage() {
+	o.images, o.members = append(o.images, o.saveClusterImage()), append(o.members, o.selectNodes(o.groups[0].isMember))
 }
 
 func (s *simulation) runRandomRollbacks() {
@@ -37,7 +43,13 @@ func (s *simulation) runRandomRollbacks() {
 	s.waitForCondition("each group has registered its log", s.areLogsRegistered)
 	s.runFor(time.Second)
 
-	o := &rollbackOperator{s, []clusterImage{s.saveClusterImage()}}
+	o := &rollbackOperator{simulation: s}
+	if g := s.groups[0]; s.random.drawBool(0.25) {
+		o.setMembers(g, g.nodes[:1])
+		o.saveImage()
+		o.setMembers(g, g.nodes)
+	}
+	o.saveImage()
 	includesVoters := s.random.drawBool(0.3)
 	for range 3 + s.random.IntN(6) {
 		g := drawItem(s.random, s.groups[0], s.groups[0], s.groups[1])
@@ -117,17 +129,17 @@ func (o *rollbackOperator) changeCluster() {
 			o.advanceReplacement(nil)
 		}
 		o.runFor(o.random.drawLogDuration(10*time.Millisecond, 2*time.Second))
-		o.images = append(o.images, o.saveClusterImage())
+		o.saveImage()
 	}
 	if o.random.drawBool(0.3) {
-		o.resizeGroup(o.groups[0])
-		o.images = append(o.images, o.saveClusterImage())
+		g := o.groups[0]
+		o.setMembers(g, append(drawSubset(o.random, g.nodes, drawItem(o.random, 0, 0.5, 1)), drawItem(o.random, g.nodes...)))
+		o.saveImage()
 	}
 }
 
-// resizeGroup tries to make a random set of its nodes the members of g.
-func (o *rollbackOperator) resizeGroup(g *group) {
-	members := append(drawSubset(o.random, g.nodes, drawItem(o.random, 0, 0.5, 1)), drawItem(o.random, g.nodes...))
+// setMembers requests the changes once, so a fault may prevent some of them.
+func (o *rollbackOperator) setMembers(g *group, members []*node) {
 	for _, n := range members {
 		o.addMember(g, n)
 		o.runFor(time.Second)
@@ -142,13 +154,20 @@ func (o *rollbackOperator) resizeGroup(g *group) {
 
 func (o *rollbackOperator) rollBackMembers(g *group) {
 	nodes := drawItem(o.random, o.drawMajority(g), g.nodes, drawSubset(o.random, g.nodes, 0.5))
+	imageIndex, isRebooted := drawItem(o.random, 0, o.random.IntN(len(o.images))), o.random.drawBool(0.5)
+	if g == o.groups[0] && o.random.drawBool(0.4) {
+		nodes = o.members[imageIndex]
+	}
 	o.hideOtherMembers(g, nodes)
-	image, isRebooted := drawItem(o.random, o.images...), o.random.drawBool(0.5)
 	switch {
 	case o.random.drawBool(0.3):
 		o.cutPower(nodes)
 	case o.random.drawBool(0.6):
-		o.rollBackDisks(nodes, image, isRebooted)
+		o.rollBackDisks(nodes, o.images[imageIndex], isRebooted)
+		if o.random.drawBool(0.4) { // The operator corrects the choice of image.
+			o.runFor(o.random.drawDuration(time.Second, 3*time.Second))
+			o.rollBackDisks(nodes, o.images[len(o.images)-1], false)
+		}
 	default:
 		for _, n := range nodes {
 			o.rollBackDisks([]*node{n}, drawItem(o.random, o.images...), isRebooted)

@@ -171,6 +171,11 @@ func (n *Node) Abstain(memberID uint64, term raftlog.Term, commit raftlog.Index)
 	n.Restart()
 }
 
+// LowerTerm forgets the terms above term and above the last entry's. The caller then calls Abstain.
+func (n *Node) LowerTerm(term raftlog.Term) {
+	n.hardState.Term, n.hardState.Vote = max(term, n.LastPosition().Term), ReservedMemberID
+}
+
 // AbandonCampaign makes a candidate a follower that has counted no vote. It does the
 // same to a leader that has just resumed, whose voters may have been restored meanwhile.
 func (n *Node) AbandonCampaign() {

@@ -115,6 +115,7 @@ func TestRejoinAdoptsTheTermThatCommittedItsEntry(t *testing.T) {
 func TestRejoinDiscardsAStoreFromAHigherTimeline(t *testing.T) {
 	m := newTestMember("a", "b", "c")
 	m.local.Term = m.local.Term.AddTimelines(1)
+	m.local.Last.Term = m.local.Term
 	m.tick()
 	m.now = m.now.Add(testTimeout + 2*rejoinDelay)
 	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm)

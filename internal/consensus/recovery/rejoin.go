@@ -72,9 +72,14 @@ func (m *Machine) completeRejoin(local Local) bool {
 	}
 	// A reply's committed entry is no older than its membership.
 	commitTerm := max(self.RejoinTerm, m.reportedCommitted.CommitTerm)
-	if local.isAheadOfTimeline(commitTerm) {
+	// This rule assumes nothing of the disk, so the member may forget a timeline that the group did not follow.
+	if local.Last.Term.Timeline() > commitTerm.Timeline() {
 		m.addAction(DiscardStore{})
 		return true
+	}
+	if local.isAheadOfTimeline(commitTerm) {
+		m.marker.AdoptedTerm = 0
+		m.addAction(LowerTerm{commitTerm})
 	}
 	// The leader that created the entry may have missed what the group lost afterwards.
 	m.marker.IsHistoryUnproven = self.RejoinTerm != 0 && commitTerm.Timeline() != self.RejoinTerm.Timeline()

@@ -183,6 +183,9 @@ type SaveMarker struct{ Marker Marker }
 // acknowledgements. The cause is a later incarnation, or else a leader of another timeline.
 type Deactivate struct{ IsSuperseded bool }
 
+// LowerTerm replaces a term of a timeline in which the member has no entry. An Activate follows it.
+type LowerTerm struct{ Term raftlog.Term }
+
 // DiscardStore replaces the member's store with an empty one, and its Machine with a new one.
 type DiscardStore struct{}
 
@@ -192,6 +195,7 @@ type AbandonCampaign struct{}
 // ReportDuplicate reports that Witness has had a query from another process with this node's name.
 type ReportDuplicate struct{ Witness string }
 
+func (LowerTerm) isAction()       {}
 func (DiscardStore) isAction()    {}
 func (SaveMarker) isAction()      {}
 func (Deactivate) isAction()      {}

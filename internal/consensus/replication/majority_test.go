@@ -59,6 +59,9 @@ func TestMemberThatResumedAloneRejoinsAProvenGroup(t *testing.T) {
 	followers[0].isIsolated = false
 	require.True(t, g.waitForLeader().member.IsHistoryProven())
 	require.Equal(t, "x", followers[0].state)
+	require.Zero(t, followers[0].member.counters.diskRollbacks, "an intact store was discarded")
+	followers[0].restartMember()
+	require.Zero(t, followers[0].member.counters.diskRollbacks)
 }
 
 func TestEachUnprovenLeaderStartsItsOwnTimeline(t *testing.T) {

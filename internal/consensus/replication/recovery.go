@@ -56,6 +56,8 @@ func (m *Member) performActions(actions []recovery.Action) {
 			m.node.AbandonCampaign()
 		case recovery.Deactivate:
 			m.deactivate(action)
+		case recovery.LowerTerm:
+			m.node.LowerTerm(action.Term)
 		case recovery.DiscardStore:
 			m.discardStore()
 		case recovery.ReportDuplicate:
