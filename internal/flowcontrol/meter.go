@@ -8,7 +8,8 @@ import (
 
 // A connection's bulk cost is forgotten after maxBulkExcess of sparse cost, or a pause of meterTimeout.
 const (
-	maxBulkExcess = 4 * identityAllowance
+	// maxBulkExcess exceeds the sparse allowances of many groups over several ticks.
+	maxBulkExcess = 4 << 20
 	meterTimeout  = 500 * time.Millisecond
 )
 

@@ -48,6 +48,9 @@ func TestPipeliningConnectionIsNotInteractive(t *testing.T) {
 	require.Equal(t, 10, countInteractiveRuns(10, 60))
 	countInteractiveRuns(100, Quantum)
 	require.Zero(t, countInteractiveRuns(100, Quantum))
+	for range 10 { // Between two bursts, each of several groups has its own sparse allowance.
+		require.Zero(t, countInteractiveRuns(identityAllowance/Quantum, Quantum))
+	}
 	f.now = f.now.Add(meterTimeout)
 	require.Equal(t, 10, countInteractiveRuns(10, 60))
 }
