@@ -61,3 +61,19 @@ A client's deadline belongs to its session, so a server cannot shorten one grant
 
 A frozen elector needs no revocation, because its session expires. One of an earlier release ignores it, and keeps the lock.
 
+## Measurements
+
+[Performance](../docs/performance.md#election-sets) has the comparison with 578a659. Its runs on the idle machine are of 33e3a0c. In the run with a p99 of 29 ms, the
+virtual CPUs waited 52 s for the host, against about 20 s in the other two.
+
+- Those runs moved one election 5, 5 and 6 times, which the tests had missed because they started from a set that had never moved. After a scale-out every election has
+  moved once. The planner sent many to the few redeployed instances, and balancing, which prefers pending handovers, sent them back. A model of 100 instances had 77 elections
+  with 4 or 5 moves, and none since an often-moved pending handover counts as expensive. The idle machine has not been measured again.
+- On three saturated cores, the most moves were then 4, and 7 with the polling change below. The cause of the 7 was not established.
+- 79 kills leave about 7,600 elections with neither leader nor standby, so each needs a plan, a poll and an acquire. That takes about 100 ms, and was not profiled.
+- During a redeploy the p99 of plain acquires doubles. The likely cause is that probation keeps some handover pending at all times, so a pass runs about 20 times a
+  second, and takes 2.6 ms on a stand-in table. An incremental pass was not built.
+- Letting only the members that await a pass poll every 20 ms saved 5% of the polls, and delayed the replacement of a frozen successor. It was reverted.
+
+The simulator found two faults of liveness. A late poll restarted a probation step, so a distant member never passed a long one. And three dead processes of one
+label, which a planner removed together, doubled that label's backoff three times.

@@ -28,6 +28,32 @@ At about 150, the medians were 7 and 10 ms and the p99s 10 and 35 ms; to the nex
 A waiter whose round trip exceeds 440 ms would always be passed over. Exempting every client that had once missed a probe would have left
 a client that was only paused without protection. The leader therefore probes a returning client once more, and exempts it only if that answer is late too.
 
+### The second commit
+
+A waiter is stale after 250 ms but renews every 2 s, so most handovers took two commits in a row.
+
+| Option | Result |
+|---|---|
+| Stale only after a missed renewal | A waiter that froze up to 2.3 s earlier would block the lock for a TTL. Not built. |
+| Waiters renew five times a second | About 120,000 more requests/s for the peak's candidates. Not built. |
+| Give the token for an unlogged answer | A new leader could not withdraw a tentative grant, every read needs another rule, and four clients change. Not built. |
+| Probe when the release arrives | The answer's entry still waits for the release's sync. On a busy machine, medians of 3.1, 4.5 and 3.7 ms against 5.4, 3.2 and 8.1. |
+| **The same, and an idle leader holds the release until the next batch or tick** | Chosen. One entry has both: 1.5, 3.1 and 2.8 ms in those runs. A frozen local waiter delays the release by up to 20 ms. |
+
+`handoff-idle` on an idle machine, in three alternating runs, in ms:
+
+| | 578a659 | With the early probe |
+|---|---|---|
+| To the next candidate, p50 | 2.63, 2.71, 2.58 | 1.41, 2.14, 1.65 |
+| p99 | 3.88, 3.84, 3.81 | 2.09, 3.59, 2.58 |
+| To a named candidate, which adds a read, p50 | 3.35, 3.57, 3.48 | 2.54, 3.60, 2.69 |
+
+One round trip to the waiter remains. On a very busy machine, 2c1a8f9, which has no probes, had medians of 1.1 to 1.5 ms beside 1.6 to 2.3. A closed session's
+locks, and batches above 2 KiB, still take two commits. The cost of decoding smaller batches twice was not measured.
+
+The grant's own probe is omitted, because a second transmission would supersede the answer. At first its notification count was still delivered. The simulator then lost
+an early probe, and the client never saw a gap, so its session held the lock unknowingly. The count now follows the answer.
+
 ## Remote waiters
 
 The scenario `oversubscribed-lock` has ten local callers and ten at a round trip of 200 ms, with a 2 s timeout and a hold of 100 ms. Local callers

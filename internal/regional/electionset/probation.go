@@ -51,6 +51,10 @@ type failureHistory struct {
 	failedAt     clock.Instant
 }
 
+func (h failureHistory) getBackoff() time.Duration {
+	return minBackoff << min(h.failureCount, maxDoublings)
+}
+
 // electionFailures is the recent failures of one election.
 type electionFailures struct {
 	// count is the number of failures since the last stable term.
@@ -78,7 +82,7 @@ func (m *member) hasAllowance() bool {
 func (m *member) isFailing() bool { return m.probation != nil && m.history.failureCount > 0 }
 
 func (m *member) getStepEnd() clock.Instant {
-	backoff, duration := minBackoff<<min(m.history.failureCount, maxDoublings), stepDuration
+	backoff, duration := m.history.getBackoff(), stepDuration
 	switch {
 	case m.probation.step == 0:
 		duration = backoff
@@ -89,11 +93,12 @@ func (m *member) getStepEnd() clock.Instant {
 }
 
 // recordFailure does not lengthen a backoff that has kept the member from every election.
-// So an instance whose fast crash loop was fixed soon gets its share.
+// So an instance whose fast crash loop was fixed soon gets its share. Processes with one
+// label that end together count once.
 func (m *member) recordFailure(now clock.Instant) {
 	histories := m.set.histories
 	history, isKnown := histories[m.instanceKey]
-	if !isKnown || m.getProbationStep() > 0 {
+	if !isKnown || m.getProbationStep() > 0 && now.Sub(history.failedAt) >= history.getBackoff() {
 		history.failureCount++
 	}
 	history.failedAt = now

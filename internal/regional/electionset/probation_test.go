@@ -130,3 +130,16 @@ func TestSetStaysVisibleAfterAllMembersHaveCrashed(t *testing.T) {
 	f.runFor(failedSetRetention)
 	require.Nil(t, f.getStatus())
 }
+
+func TestProcessesWithOneLabelThatEndTogetherCountOnce(t *testing.T) {
+	f, elections := newFleet(t), listElections(10)
+	for range 5 {
+		f.addInstances(1, elections).poll.Label = "shared"
+	}
+	f.runFor(time.Second)
+	for range 4 {
+		f.removeInstance(f.instances[0])
+	}
+	f.runFor(time.Second)
+	require.EqualValues(t, 1, f.getStatus().Members[0].FailureCount)
+}
