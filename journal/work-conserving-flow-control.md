@@ -44,3 +44,11 @@ the normal value before, and 7, 6 and 7 after.
   was a delivery of its own, and 200,000 of those per second saturated the gateway. Consecutive rejections now share a delivery.
 - The window first grew with the measured commit latency at every rate. A queue then enlarged its own window, and a model of the leader showed
   waits of 5.2 ms. With the latency from before the flood, the longest is 2.7 ms, at 88 to 100% of the leader's capacity.
+- A connection's bulk cost was first forgotten after 64 KiB of sparse cost. Each group has its own sparse allowance, so with three groups a pipelining connection
+  looked interactive between its bursts, and four identities got 1.2 to 1.4 million operations/s. With 4 MiB they got 2.33, 2.29 and 2.41 million.
+
+## Work that no window covers
+
+A frame of 2,000 watches or status queries occupied the router for 1.7 to 3.9 ms, and closing a connection with 18,000 watches for 13 ms. That work now runs in slices.
+In three later runs, which did not alternate with the earlier ones, the others' p99 beside floods of watches was 5.4 to 6.9 ms instead of 10 ms or more, and beside status
+queries 13 to 14 ms instead of 18 ms or more. The normal p99 is about 3.5 ms. Status queries and listings still exceed twice that, and neither was profiled.
