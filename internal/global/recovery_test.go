@@ -41,7 +41,7 @@ func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsAdopted(t *testing.T
 	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{
 		CreateNamespace: &meridianv1.CreateNamespace{Name: "vault", Group: owner.name, Policy: meridianv1.Policy_POLICY_PINNED},
 	}})
-	report := &peerpb.Envelope_AcceptorReport{AcceptorReport: &peerpb.AcceptorReport{DirectoryIndex: 500}}
+	report := &peerpb.Envelope_AcceptorReport{AcceptorReport: &peerpb.AcceptorReport{GlobalLogId: leader.voter.Directory().LogId, DirectoryIndex: 500}}
 	leader.voter.Receive(&peerpb.Envelope{From: owner.name, FromRole: meridianv1.Role_ROLE_REPLICA, Body: report})
 	c.isolateNodes(owner.name)
 	longestMilliseconds := leader.voter.Directory().LongestDurationMs
@@ -50,4 +50,11 @@ func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsAdopted(t *testing.T
 	c.runFor(time.Minute)
 	require.EqualValues(t, 5000, leader.voter.Directory().DurationMs)
 	require.Equal(t, longestMilliseconds, leader.voter.Directory().LongestDurationMs)
+}
+
+func TestGroupAnswersARecoveryOnlyWithAMajorityOfItsConfiguredNodes(t *testing.T) {
+	leader := startCluster(t).findLeader().voter.leader
+	configured := leader.environment.Config().ListReplicas("a")
+	require.True(t, leader.isConfiguredMajority("a", configured))
+	require.False(t, leader.isConfiguredMajority("a", append(configured[:len(configured)/2], "removed")))
 }

@@ -43,6 +43,10 @@ func TestRecoveryWaitsWhileMissingWallClocksCouldMoveTheMedian(t *testing.T) {
 		command := &delegation.Command{Action: &delegation.Command_FinishRestore{FinishRestore: &delegation.FinishRestoreCommand{}}}
 		c.findLeader().voter.leader.proposeCommand(command)
 		require.Equal(t, year == 0, command.WallClock != 0, year)
-		require.Less(t, time.Unix(0, c.findLeader().voter.leader.getWallClock()).Year(), 2150)
 	}
+	for _, name := range voters[len(voters)/2 : len(voters)-1] {
+		c.nodes[name].wallClockYear = 2150
+	}
+	c.runFor(2 * wallClockQueryInterval)
+	require.Less(t, time.Unix(0, c.findLeader().voter.leader.getWallClock()).Year(), 2150)
 }

@@ -23,13 +23,17 @@ type adoptingNode struct {
 	upgradingNode
 	replica *Replica
 	// confirmed is the result of the voter's linearizable reads.
-	confirmed  *meridianv1.Directory
-	lastReport *peerpb.RecoveryReport
+	confirmed       *meridianv1.Directory
+	lastReport      *peerpb.RecoveryReport
+	reportedMembers *meridianv1.GroupMembers
 }
 
 func (n *adoptingNode) Send(envelope *peerpb.Envelope) {
 	if report := envelope.GetRecoveryReport(); report != nil {
 		n.lastReport = report
+	}
+	if members := envelope.GetAcceptorReport().GetMembers(); members != nil {
+		n.reportedMembers = members
 	}
 	if query := envelope.GetDirectoryQuery(); query.GetChallenge() != nil && n.confirmed != nil {
 		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, n.confirmed)}

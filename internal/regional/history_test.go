@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // pushGroupChange publishes the successor of current in which edit has changed the node's group.
@@ -71,4 +72,19 @@ func TestUnregisteredGroupOnlyRegainsItsRecordedVoters(t *testing.T) {
 	for node, isAllowed := range map[string]bool{"a": false, "b": true, "z": false} {
 		require.Equal(t, isAllowed, n.replica.mayChangeVoters(node), node)
 	}
+}
+
+func TestHistoryWithoutItsRecordedMajorityNeitherAgesNorReportsMembers(t *testing.T) {
+	n, current := startAdoptingNode(t)
+	n.confirmed = current
+	n.replica.receiveAnnouncement(&peerpb.Envelope{From: n.name, FromRole: meridianv1.Role_ROLE_VOTER})
+	n.pushDirectory(current)
+	require.NotNil(t, n.reportedMembers)
+	current = n.pushGroupChange(current, func(group *meridianv1.Group) {
+		group.HistoryId, group.Members = 1, &meridianv1.GroupMembers{Nodes: []string{"a", "b"}}
+	})
+	n.reportedMembers = nil
+	n.pushDirectory(current)
+	require.Nil(t, n.reportedMembers)
+	require.Zero(t, n.replica.getHistoryAge(n.now))
 }

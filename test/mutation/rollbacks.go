@@ -4,9 +4,6 @@ package main
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MARKER_TERM", "consensus/replication/marker.go", " && state.Term == writtenTerm", ""},
-		{"RECORDED_MAJORITY", "regional/history.go", " || !r.hasRecordedMajority()", ""},
-		{"report-of-configured-minority", "global/recovery.go", "len(nodes) == 0 || ", "true || "},
-		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},
@@ -29,6 +26,9 @@ func init() {
 		{"running-predecessor", "global/delegation/registration.go", "|| isReported &&", "|| false && isReported &&"},
 		{"pending-membership", "consensus/recovery/history.go", "return mayHaveChanged || ", "return "},
 		{"report-of-obsolete-members", "regional/members.go", "return r.hasRecordedVoters || ", "return true || "},
+		{"RECORDED_MAJORITY", "regional/history.go", " || !r.hasRecordedMajority()", ""},
+		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
+		{"report-of-configured-minority", "global/recovery.go", "len(nodes) == 0 || ", "true || "},
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
 		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recoveryID", ""},
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},

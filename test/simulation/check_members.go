@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -63,7 +64,11 @@ func newGroupHistory() groupHistory {
 func (s *simulation) checkMember(r *role) {
 	if s.hasDiscardedHistory {
 		if r.voter != nil && r.member.IsLeader() {
-			s.directory = r.voter.Directory()
+			next := r.voter.Directory()
+			if s.alwaysChecksHandovers && next.GetIndex() > s.directory.GetIndex() && directory.Includes(next, directory.GetPosition(s.directory)) {
+				s.recordDirectory(next)
+			}
+			s.directory = next
 		}
 		if r.member.IsLeader() {
 			r.group.membership = r.member.Membership()

@@ -36,6 +36,7 @@ func (s *simulation) runRandomRollbacks() {
 	} else {
 		s.spareGroupSize = 0
 	}
+	s.alwaysChecksHandovers = true
 	s.startRandomRun()
 	s.faultsEndAt = time.Hour
 	s.startLongHolders()
@@ -44,7 +45,7 @@ func (s *simulation) runRandomRollbacks() {
 	s.runFor(time.Second)
 
 	o := &rollbackOperator{simulation: s}
-	if g := s.groups[0]; s.random.drawBool(0.25) {
+	if g := s.groups[0]; s.random.drawBool(0.4) {
 		o.setMembers(g, g.nodes[:1])
 		o.saveImage()
 		o.setMembers(g, g.nodes)
@@ -58,7 +59,8 @@ func (s *simulation) runRandomRollbacks() {
 		}
 		o.changeCluster()
 		o.rollBackMembers(g)
-		s.runFor(s.random.drawLogDuration(100*time.Millisecond, 12*time.Second))
+		s.runFor(drawItem(s.random, s.random.drawLogDuration(100*time.Millisecond, 12*time.Second), 2*time.Second+2*s.timing.DelegationDuration))
+		o.saveImage()
 	}
 	s.removeRules(s.network.rules...)
 	for _, n := range s.nodes {
@@ -184,7 +186,7 @@ func (o *rollbackOperator) hideOtherMembers(g *group, restored []*node) {
 		for _, n := range o.selectNodes(absent.contains) {
 			n.pauseUntil(o.now + duration)
 		}
-	case 1:
+	case 1, 2:
 		cuts := o.separateNodes(absent, drawItem(o.random, allNodes, newNodeSet(g.nodes...))&^absent, allKinds)
 		cuts = append(cuts, o.dropMessages(allNodes, absent, kindDirectory))
 		o.scheduleAfter(duration, func() { o.removeRules(cuts...) })

@@ -99,6 +99,8 @@ type simulation struct {
 	// hasDiscardedHistory is set once an operator has emptied or rolled back a majority's
 	// disks. A group then has several logs, so only clients' observations can be compared.
 	hasDiscardedHistory bool
+	// alwaysChecksHandovers checks each directory that descends from the previous one even then.
+	alwaysChecksHandovers bool
 	// needsRestore is set while the cluster may wait for the operator to correct a mistake.
 	needsRestore bool
 }

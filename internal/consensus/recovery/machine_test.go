@@ -175,3 +175,46 @@ func TestAllRepliesWithADiskFromALaterTimelineAreUnproven(t *testing.T) {
 	require.True(t, m.IsActive())
 	require.False(t, m.IsHistoryProven())
 }
+
+func TestUnprovenMemberLeavesTheTimelineOfItsLeader(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	for range 4 {
+		m.receiveReply("b", m.setProof(ProofCurrent))
+		m.receiveReply("c", m.setProof(ProofNone))
+	}
+	require.Greater(t, listActions[Activate](m)[0].Term.Timeline(), m.local.Term.Timeline())
+}
+
+func TestUnprovenVoteMakesItsCandidateStartATimeline(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm)
+	require.Empty(t, m.CheckCampaignTimeline(m.local))
+	m.ObserveUnprovenVote()
+	m.actions = m.CheckCampaignTimeline(m.local)
+	require.Len(t, listActions[Activate](m), 1)
+	require.False(t, m.IsHistoryProven())
+}
+
+func TestProvenCandidateWithoutAnEntryOfItsTimelineStartsAnother(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm)
+	m.local.Term = m.local.Term.AddTimelines(1)
+	m.CheckCampaignTimeline(m.local)
+	require.False(t, m.IsHistoryProven())
+}
+
+func TestProofCoversNoHigherTimeline(t *testing.T) {
+	m, higher := newTestMember("a", "b", "c"), raftlog.Position{Term: raftlog.Term(testTerm).AddTimelines(1), Index: 3}
+	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm)
+	m.RecordCampaign("b", higher.Term+1, 7, higher)
+	require.True(t, m.IsHistoryProven())
+	require.False(t, m.IsVoteProven(m.local, "b"))
+
+	m = newTestMember("a", "b", "c")
+	for range 4 {
+		m.receiveReply("b", m.setProof(ProofCurrent), func(reply *Reply) { reply.Term, reply.Last = higher.Term, higher })
+		m.receiveReply("c", m.setProof(ProofCurrent))
+	}
+	require.True(t, m.IsActive())
+	require.False(t, m.IsHistoryProven())
+}

@@ -13,7 +13,7 @@ func TestVotersChangeOnlyWhileTheStateMachineAllowsIt(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	isAllowed := false
 	leader.member.options.MayChangeVoters = func(string) bool { return isAllowed }
-	learner := leader.addLearner("d")
+	learner := leader.addLearner("spare")
 	leader.executeRequest(newRemoval(followers[0]))
 	require.Equal(t, testNodeNames, leader.member.ListVoters())
 
