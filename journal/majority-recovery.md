@@ -51,6 +51,8 @@ help, since an image copies the machine's ID too.
 The cap alone misses the target of 30 s. A cap of 16 s would have met it with no margin, and a global election would still have restarted the wait.
 The groups' measurement solves both, and needs no log entry.
 On real processes, with five regions, the default timing and six of 17 machines down, the last region granted after 25.6 s and 25.7 s in two runs.
+With five replicas per region it took 26.3 s. Under load, with all 22 processes on three cores, two runs took 36 s and 39 s, because the regional elections took up to 13 s.
+The probable cause is that a reply counted for only 240 ms, so each late one restarted the timeout. It now counts for 1 s. That case was not measured again.
 
 The 60 s had also covered the 17 s by which token ranges lead the clock, and 35 s of clock error. An earlier entry says that a margin above the clock does not help,
 because a second restore adds the same margin. That is true only for the first 20 s after a recovery: ranges do not follow the margin, so the clock catches up.

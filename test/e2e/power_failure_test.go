@@ -23,7 +23,7 @@ func (c *testCluster) rebootNodes(nodes ...string) {
 
 // The timing is the default. The test logs each region's time, and bounds it loosely for busy machines.
 func TestEveryRegionGrantsAfterAPowerFailureWithOneMachineDownInEach(t *testing.T) {
-	c := startCluster(t, devcluster.Options{VotersPerRegion: 3})
+	c := startCluster(t, devcluster.Options{ReplicaCount: 5, VotersPerRegion: 3})
 	c.newCLI(usEast).runCommand("namespace", "set-policy", usEast, "pinned")
 	grants, missingNodes := map[string]*client.Grant{}, []string{"witness-1"}
 	for _, region := range c.ListRegions() {

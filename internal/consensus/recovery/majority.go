@@ -48,9 +48,12 @@ func (m *Machine) hasRecentMajority(local Local, now clock.Instant, includesSelf
 	})
 }
 
+// getMaxReplyAge allows for machines that are overloaded after a power failure.
+func (m *Machine) getMaxReplyAge() time.Duration { return max(m.options.ElectionTimeout, time.Second) }
+
 func (m *Machine) hasRecentReply(node string, now clock.Instant) bool {
 	reply, hasReply := m.lastReplies[node]
-	return hasReply && now.Sub(reply.receivedAt) <= m.options.ElectionTimeout
+	return hasReply && now.Sub(reply.receivedAt) <= m.getMaxReplyAge()
 }
 
 // canOthersElect reports whether a majority can take part in Raft without this member.
@@ -81,7 +84,7 @@ func (m *Machine) recoverByMajority(local Local, now clock.Instant) {
 		return
 	}
 	// After a pause of the process, its replies are older than they seem.
-	if m.stall.since == 0 || now.Sub(m.stall.until) > m.options.ElectionTimeout {
+	if m.stall.since == 0 || now.Sub(m.stall.until) > m.getMaxReplyAge() {
 		m.stall.since = now
 	}
 	m.stall.until = now
