@@ -135,7 +135,7 @@ func (r *rehearsal) connectClient(identity, region string) *client.Client {
 }
 
 func (r *rehearsal) configureWorkload() workload.Config {
-	run := localRun{delegationDuration: r.cluster.Config().Timing.DelegationDuration, hasClusterRollback: true, workload: &workload.Config{
+	run := localRun{delegationDuration: r.cluster.Config().Timing.DelegationDuration, workload: &workload.Config{
 		Endpoints: map[string][]string{}, HTTPAddresses: map[string][]string{}, Operator: r.connectClient(operatorIdentity, operatorRegion),
 		Clock: history.NewClock(), Seed: 1, WorkerCount: 1, RecoveryTimeout: stepTimeout,
 	}}

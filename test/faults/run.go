@@ -35,6 +35,9 @@ type localRun struct {
 	hasReboots         bool
 	hasClusterRollback bool
 	isPlannedRestart   bool
+	isRedirectRun      bool
+	isPowerFailureRun  bool
+	isOfflineUpgrade   bool
 	binary             string
 	previousBinary     string
 	jumpsWallClock     bool
@@ -53,20 +56,24 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&run.hasReboots, "reboots", true, "also reboot machines, and roll back all disks of a regional group")
 	flags.BoolVar(&run.hasClusterRollback, "cluster-rollback", false, "end with a rollback of every disk, which adds about 90 s")
 	flags.BoolVar(&run.isPlannedRestart, "planned-restart", false, "replace the faults with one rolling restart, which must lose no lock; uses the default timing")
+	flags.BoolVar(&run.isRedirectRun, "redirects", false, "replace the faults with an outage of each gateway, which must lose no lock or queue position; uses the default timing")
+	flags.BoolVar(&run.isPowerFailureRun, "power-failures", false, "replace the faults with reboots of the cluster, after which a majority must grant within 30 s; uses the default timing")
+	flags.BoolVar(&run.isOfflineUpgrade, "offline-upgrade", false, "with --upgrade-from, restart all nodes at once")
 	flags.StringVar(&run.binary, "binary", "", "meridian executable (default: build it)")
 	flags.StringVar(&run.previousBinary, "upgrade-from", "", "meridian executable that the cluster starts with, and that a rolling restart replaces")
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
-	command.MarkFlagsMutuallyExclusive("cluster-rollback", "wall-clock-jumps") // Tokens then come from the wall clocks.
-	for _, name := range []string{"duration", "delegation-duration", "reboots", "cluster-rollback"} {
-		command.MarkFlagsMutuallyExclusive("planned-restart", name)
+	command.MarkFlagsMutuallyExclusive("cluster-rollback", "power-failures", "wall-clock-jumps") // Tokens then come from the wall clocks.
+	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "duration")
+	for _, name := range []string{"delegation-duration", "reboots", "cluster-rollback", "offline-upgrade"} {
+		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", name)
 	}
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if run.directory, err = os.MkdirTemp("", "meridian-faults-"); err != nil {
 			return err
 		}
-		if run.isPlannedRestart {
+		if run.isPlannedRestart || run.isRedirectRun || run.isPowerFailureRun {
 			run.delegationDuration = config.DefaultTiming().DelegationDuration
 		}
 		run.output = command.OutOrStdout()
@@ -90,16 +97,13 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	if err := r.configureWorkload(cluster); err != nil {
 		return err
 	}
-	runSchedule, minCounts := schedule.Run, map[string]int{history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1, history.CountEpochChanges: 1}
-	if r.isPlannedRestart {
-		runSchedule, minCounts = schedule.RunPlannedRestart, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
-	}
+	runSchedule, minCounts := r.selectSchedule()
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	err = recordHistory(ctx, *r.workload, historyPath, "", func(clients *workload.Workload, writer *history.Writer) error {
 		return runSchedule(ctx, schedule.Config{
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
-			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "",
-			HasReboots: r.hasReboots, HasClusterRollback: r.hasClusterRollback,
+			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
+			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, HasClusterRollback: r.hasClusterRollback,
 		})
 	})
 	if err == nil {
@@ -110,6 +114,19 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	}
 	cluster.Stop()
 	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, history.Options{MinCounts: minCounts}, historyPath))
+}
+
+// selectSchedule returns the run's faults, and the counts that show that they happened.
+func (r *localRun) selectSchedule() (runSchedule func(context.Context, schedule.Config) error, minCounts map[string]int) {
+	switch {
+	case r.isPlannedRestart:
+		return schedule.RunPlannedRestart, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
+	case r.isRedirectRun:
+		return schedule.RunRedirects, map[string]int{history.FormatCountName(workload.LongWaiterScenario, history.OK): 1}
+	case r.isPowerFailureRun:
+		return schedule.RunPowerFailures, map[string]int{history.FormatCountName(workload.RecoveryScenario, history.OK): 1}
+	}
+	return schedule.Run, map[string]int{history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1, history.CountEpochChanges: 1}
 }
 
 func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
@@ -170,7 +187,6 @@ func (r *localRun) buildBinary(ctx context.Context) (string, error) {
 func (r *localRun) configureWorkload(cluster *devcluster.Cluster) error {
 	w := r.workload
 	w.Name, w.RunID, w.MaxTTL, w.Namespaces = "local", "run", r.delegationDuration, cluster.ListRegions()
-	w.MayLoseSessions = !r.isPlannedRestart && (r.hasReboots || r.hasClusterRollback)
 	for _, region := range cluster.ListRegions() {
 		settings, err := cluster.GetClientSettings(region)
 		if err != nil {

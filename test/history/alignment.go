@@ -116,6 +116,10 @@ func (r *Record) shiftTimes(offset time.Duration) {
 		r.Deadline = r.Deadline.Add(offset)
 	}
 	for index := range r.States {
-		r.States[index].ReceivedAt = r.States[index].ReceivedAt.Add(offset)
+		state := &r.States[index]
+		state.ReceivedAt = state.ReceivedAt.Add(offset)
+		if state.CurrentUntil != 0 {
+			state.CurrentUntil = state.CurrentUntil.Add(offset)
+		}
 	}
 }

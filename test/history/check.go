@@ -49,6 +49,7 @@ func Check(records []*Record, options Options) *Report {
 		lock := c.locks[path]
 		c.checkHolders(lock)
 		c.checkReads(lock)
+		c.checkStaleness(lock)
 		c.checkLinearizability(lock)
 	}
 	c.checkEpochOrder()

@@ -14,6 +14,7 @@ type lockHistory struct {
 	acquisitions  map[string]*Record
 	grants        map[int64]*grant
 	proclamations []*Record
+	watches       []*Record
 	// reads holds the linearizable reads of the lock's state.
 	reads []read
 	// tokenQueries holds the answered Validate and ForceRelease records.
@@ -92,6 +93,9 @@ func (c *checker) indexRecord(lock *lockHistory, record *Record) {
 	case Proclaim:
 		lock.proclamations = append(lock.proclamations, record)
 	case Get, Watch:
+		if record.Kind == Watch {
+			lock.watches = append(lock.watches, record)
+		}
 		for index, state := range record.States {
 			c.explainState(lock, state, record)
 			if index == 0 { // The later states of a watch may lag.

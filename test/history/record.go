@@ -107,6 +107,9 @@ type State struct {
 	Value      string `json:"value,omitempty"`
 	Revision   int64  `json:"revision"`
 	ReceivedAt Time   `json:"received_at"`
+	// CurrentUntil is the last time at which a watch showed this state without
+	// the stale flag, or 0 if it never did.
+	CurrentUntil Time `json:"current_until,omitempty"`
 }
 
 // String returns the record as it appears in a history file.

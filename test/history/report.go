@@ -24,6 +24,7 @@ const (
 	RuleLossNotice       Rule = "loss-notice"
 	RuleForcedRelease    Rule = "forced-release"
 	RuleWatch            Rule = "watch"
+	RuleStaleness        Rule = "staleness"
 	RuleListing          Rule = "listing"
 	RuleAtomicity        Rule = "atomicity"
 	RuleLedger           Rule = "ledger"
@@ -36,6 +37,7 @@ const (
 	CountUnseenGrants    = "grants seen only by readers"
 	CountCheckedRefusals = "refusals checked"
 	CountEpochChanges    = "epoch changes"
+	CountStaleStates     = "obsolete states marked stale"
 )
 
 // Violation is a broken promise.

@@ -74,7 +74,10 @@ func (i *injection) slowLinks(ctx context.Context) error {
 
 // cutLocalLinks is one of processFaults, because pauseLeader uses the same links.
 func (i *injection) cutLocalLinks(ctx context.Context, replicas []string) error {
-	outage := i.drawOutage()
+	return i.cutLocalLinksFor(ctx, replicas, i.drawOutage())
+}
+
+func (i *injection) cutLocalLinksFor(ctx context.Context, replicas []string, outage time.Duration) error {
 	i.logFault("cut the traffic to %v from their region for %s", replicas, outage)
 	for _, replica := range replicas {
 		link := i.LocalNetwork.getInboundLink(replica)

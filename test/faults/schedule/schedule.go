@@ -52,6 +52,8 @@ type Config struct {
 	// HasRollingRestart makes a rolling restart precede the process faults. It
 	// overlaps the other sequences, and completes even after Duration.
 	HasRollingRestart bool
+	// HasFullRestart kills and restarts every node at once before the sequences.
+	HasFullRestart bool
 	// HasReboots adds rebootFaults to the process faults.
 	HasReboots bool
 	// HasClusterRollback ends the schedule with a rollback of every disk.
@@ -80,25 +82,41 @@ func Run(ctx context.Context, config Config) error {
 	if err := workload.RetryUntilSuccess(retryCtx, func() error { return config.injectFault(ctx, (*injection).pauseLeader, random) }); err != nil {
 		return fmt.Errorf("pause a leader of the healthy cluster: %w", err)
 	}
+	if config.HasFullRestart {
+		retry.Sleep(ctx, 2*config.getDelegationDuration())
+		if err := config.injectFault(ctx, (*injection).killEveryNode, random); err != nil {
+			return err
+		}
+	}
+	var err error
+	if runSequences := func() error { return config.runSequences(ctx, random, deadline) }; config.HasRollingRestart {
+		err = runSequences() // The previous release may execute a rejected call.
+	} else {
+		err = config.checkRejectedCallsDuring(ctx, runSequences)
+	}
+	if err != nil || !config.HasClusterRollback {
+		return err
+	}
+	return config.injectFault(ctx, (*injection).restoreEveryDisk, random)
+}
+
+func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline time.Time) error {
 	nodeFaults := processFaults
-	if config.HasReboots {
+	if c.HasReboots {
 		nodeFaults = slices.Concat(processFaults, rebootFaults)
 	}
 	sequences, sequenceCtx := errgroup.WithContext(ctx)
 	for index, faults := range [][]fault{nodeFaults, networkFaults, operatorActions} {
 		sequences.Go(func() error {
-			if index == 0 && config.HasRollingRestart {
-				if err := config.runRollingRestart(sequenceCtx, random, config.getDelegationDuration()); err != nil {
+			if index == 0 && c.HasRollingRestart {
+				if err := c.runRollingRestart(sequenceCtx, random, c.getDelegationDuration()); err != nil {
 					return err
 				}
 			}
-			return config.runSequence(sequenceCtx, faults, rand.New(rand.NewPCG(config.Seed, uint64(index+1))), deadline)
+			return c.runSequence(sequenceCtx, faults, rand.New(rand.NewPCG(c.Seed, uint64(index+1))), deadline)
 		})
 	}
-	if err := sequences.Wait(); err != nil || !config.HasClusterRollback {
-		return err
-	}
-	return config.injectFault(ctx, (*injection).restoreEveryDisk, random)
+	return sequences.Wait()
 }
 
 // runSequence injects every one of faults once before it repeats any.

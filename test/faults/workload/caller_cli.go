@@ -18,8 +18,8 @@ import (
 
 const exitCodeLocked = 75
 
-// errUnconfirmedRelease is the best outcome of a release by the CLI.
-var errUnconfirmedRelease = errors.New("the exit code of meridian lock does not confirm its release")
+// errUnconfirmedRelease is the best outcome of a release by the CLI or an elector.
+var errUnconfirmedRelease = errors.New("the caller does not confirm its release")
 
 // cliCaller runs `meridian lock` or `meridian get` for each call.
 type cliCaller struct{ worker *callerWorker }

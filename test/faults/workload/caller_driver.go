@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 )
 
 var errDriverExited = errors.New("the conformance driver has exited")
+
+// unabortableOperations may continue after a Cancel, so their results are not awaited.
+var unabortableOperations = []command.Operation{command.Release, command.ReadWatch, command.ReadTerm}
 
 // driverCaller operates the client of another language through its conformance driver.
 type driverCaller struct {
@@ -44,6 +48,15 @@ func newDriverCaller(worker *callerWorker) (caller, error) {
 	}()
 	c.sessionID, err = c.createSession(worker.label)
 	return c, err
+}
+
+func (w *Workload) listDrivers() (drivers []*driverCaller) {
+	for _, worker := range w.callerWorkers {
+		if driver, isDriver := worker.caller.(*driverCaller); isDriver {
+			drivers = append(drivers, driver)
+		}
+	}
+	return drivers
 }
 
 func (c *driverCaller) readResults(decoder *json.Decoder) {
@@ -77,7 +90,7 @@ func (c *driverCaller) executeCommand(ctx context.Context, input command.Command
 	id, results := c.sendCommand(input)
 	defer context.AfterFunc(ctx, func() { c.sendCommand(command.Command{Operation: command.Cancel, Target: id}) })()
 	var timeout <-chan struct{}
-	if input.Operation == command.Release { // A release cannot be aborted.
+	if slices.Contains(unabortableOperations, input.Operation) {
 		timeout = ctx.Done()
 	}
 	select {
@@ -103,7 +116,26 @@ func (c *driverCaller) createSession(label string) (id int, err error) {
 
 func (c *driverCaller) getLock(ctx context.Context, path string) (*client.LockState, error) {
 	result, err := c.executeCommand(ctx, command.Command{Operation: command.Get, Paths: []string{path}})
-	return &client.LockState{Name: c.worker.trimNamespace(path), Held: result.Token != 0, Token: result.Token, Value: []byte(result.Text), Label: result.Label}, err
+	return c.convertResult(path, result), err
+}
+
+func (c *driverCaller) convertResult(path string, result command.Result) *client.LockState {
+	return &client.LockState{Name: c.worker.trimNamespace(path), Held: result.Token != 0, Token: result.Token, Value: []byte(result.Text), Label: result.Label, Stale: result.Stale}
+}
+
+func (c *driverCaller) watchLock(ctx context.Context, path string) stateSequence {
+	return func(yield func(*client.LockState, error) bool) {
+		watch, err := c.executeCommand(ctx, command.Command{Operation: command.Watch, Paths: []string{path}})
+		defer c.sendCommand(command.Command{Operation: command.Cancel, Target: watch.ID})
+		for err == nil {
+			var result command.Result
+			result, err = c.executeCommand(ctx, command.Command{Operation: command.ReadWatch, Target: watch.ID})
+			if err == nil && !yield(c.convertResult(path, result), nil) {
+				return
+			}
+		}
+		yield(nil, err)
+	}
 }
 
 func (c *driverCaller) acquireLock(ctx context.Context, path, value string, wait bool) (_ grant, err error) {

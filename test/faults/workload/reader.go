@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -119,27 +118,4 @@ func (r *reader) listLocks(ctx context.Context, prefix string) ([]history.State,
 	}
 	record.States = states
 	return states, r.finishRecord(record, nil)
-}
-
-// watchLock records the states of path until ctx ends or the watch fails, and
-// passes each token to onToken.
-func (r *reader) watchLock(ctx context.Context, path string, onToken func(int64)) error {
-	record := r.startRecord(history.Watch, 0, path)
-	var (
-		failure  error
-		previous *client.LockState
-	)
-	for state, err := range r.connection.Watch(ctx, path, client.WithWaitForAvailability()) {
-		if err == nil {
-			// Only a change of staleness may repeat a state.
-			if previous == nil || state.Stale == previous.Stale || state.Token != previous.Token || !bytes.Equal(state.Value, previous.Value) {
-				record.States = append(record.States, r.convertState(state))
-			}
-			previous = state
-			onToken(state.Token)
-		} else if ctx.Err() == nil || len(record.States) == 0 {
-			failure = err
-		}
-	}
-	return r.finishRecord(record, failure)
 }

@@ -21,12 +21,13 @@ const (
 // scenarios produce interleavings that random operations rarely do. Each returns
 // nil if it got to its end; package history judges the operations that it made.
 var scenarios = map[string]func(*scenario, context.Context) error{
-	"cancel-race":     (*scenario).raceCancelWithGrant,
-	"cut-off-holder":  (*scenario).cutOffHolder,
-	"expired-waiter":  (*scenario).expireWaiter,
-	"paused-holder":   (*scenario).pauseHolderProcess,
-	"retried-release": (*scenario).retryRelease,
-	"revoked-holder":  (*scenario).revokeHolder,
+	"cancel-race":      (*scenario).raceCancelWithGrant,
+	"cut-off-holder":   (*scenario).cutOffHolder,
+	"expired-waiter":   (*scenario).expireWaiter,
+	"paused-holder":    (*scenario).pauseHolderProcess,
+	"retried-release":  (*scenario).retryRelease,
+	"revoked-election": (*scenario).revokeElection,
+	"revoked-holder":   (*scenario).revokeHolder,
 }
 
 // scenario is one run of a scenario, on a lock of its own.

@@ -50,8 +50,6 @@ type Config struct {
 	RecoveryTimeout time.Duration
 	Seed            uint64
 	Clock           history.Clock
-	// MayLoseSessions is set if a majority of the voters may reboot or be rolled back.
-	MayLoseSessions bool
 	// HolderCommand starts a process that calls RunHolderProcess.
 	HolderCommand []string
 }
@@ -136,6 +134,7 @@ func (w *Workload) Run(ctx, loadCtx context.Context) {
 	for _, worker := range w.callerWorkers {
 		tasks.Go(func() { worker.run(recoveryCtx, loadCtx) })
 	}
+	tasks.Go(func() { w.runWatchedLocks(loadCtx) })
 	for name := range scenarios {
 		tasks.Go(func() { w.repeatScenario(recoveryCtx, loadCtx, name) })
 	}
