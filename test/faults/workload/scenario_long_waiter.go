@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -46,12 +47,18 @@ func (w *Workload) KeepQueuesDuring(ctx context.Context, operation func() error)
 				})
 				err = s.waitForWaiterCount(ctx, position)
 			}
+			revisions, listErr := s.listWaiterRevisions(ctx)
 			setups.Done()
-			if err != nil {
+			if err := errors.Join(err, listErr); err != nil {
 				return fmt.Errorf("fill the queue of %s: %w", s.path, err)
 			}
 			<-operationEnded
-			_ = s.recordScenario(LongWaiterScenario, func() error { return held.checkQueueOrder(ctx, positions, len(members)-1) }) // The history has the outcome.
+			_ = s.recordScenario(LongWaiterScenario, func() error { // The history has the outcome.
+				if current, err := s.listWaiterRevisions(ctx); !maps.Equal(current, revisions) {
+					return errors.Join(fmt.Errorf("%w: the waiters of %s have the revisions %v, expected %v", errViolation, s.path, current, revisions), err)
+				}
+				return held.checkQueueOrder(ctx, positions, len(members)-1)
+			})
 			return nil
 		})
 	}
@@ -88,7 +95,20 @@ func (s *scenario) waitForWaiterCount(ctx context.Context, expected int) error {
 	})
 }
 
+// listWaiterRevisions returns the revision at which each waiter was queued, by session ID.
+func (s *scenario) listWaiterRevisions(ctx context.Context) (map[uint64]int64, error) {
+	revisions := map[uint64]int64{}
+	for waiter, err := range s.connection.ListWaiters(ctx, s.namespace, s.trimNamespace(s.path)) {
+		if err != nil {
+			return nil, err
+		}
+		revisions[waiter.SessionId] = waiter.Revision
+	}
+	return revisions, nil
+}
+
 // checkQueueOrder releases the lock, and requires that positions yields 1 to waiterCount.
+// That needs round trips below 440 ms, because the owner passes over a slower waiter.
 func (h *holding) checkQueueOrder(ctx context.Context, positions <-chan int, waiterCount int) error {
 	if err := h.release(ctx); err != nil {
 		return fmt.Errorf("%w: the grant of %s must last until its release: %w", errViolation, h.paths[0], err)
