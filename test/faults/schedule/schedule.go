@@ -77,6 +77,7 @@ type injection struct {
 func Run(ctx context.Context, config Config) error {
 	deadline := time.Now().Add(config.Duration)
 	random := rand.New(rand.NewPCG(config.Seed, 0))
+	config.Workload.SetHasOldServers(config.HasRollingRestart)
 	retryCtx, cancel := context.WithTimeout(ctx, pausedLeaderTimeout)
 	defer cancel()
 	if err := workload.RetryUntilSuccess(retryCtx, func() error { return config.injectFault(ctx, (*injection).pauseLeader, random) }); err != nil {
@@ -112,6 +113,7 @@ func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline ti
 				if err := c.runRollingRestart(sequenceCtx, random, c.getDelegationDuration()); err != nil {
 					return err
 				}
+				c.Workload.SetHasOldServers(false)
 			}
 			return c.runSequence(sequenceCtx, faults, rand.New(rand.NewPCG(c.Seed, uint64(index+1))), deadline)
 		})

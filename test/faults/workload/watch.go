@@ -20,6 +20,9 @@ const (
 
 type stateSequence = iter.Seq2[*client.LockState, error]
 
+// SetHasOldServers says whether a server may run a release that marks no watch as stale.
+func (w *Workload) SetHasOldServers(hasOldServers bool) { w.hasOldServers.Store(hasOldServers) }
+
 // watchLock records the states of path until ctx ends or the watch fails, and
 // passes each token to onToken.
 func (r *reader) watchLock(ctx context.Context, path string, onToken func(int64)) error {
@@ -32,7 +35,7 @@ func (r *reader) recordWatch(ctx context.Context, path string, states stateSeque
 	var previous *history.State
 	isStale := true
 	for state, err := range states {
-		if !isStale {
+		if !isStale && !r.hasOldServers.Load() {
 			previous.CurrentUntil = r.config.Clock.Now()
 		}
 		if err != nil {

@@ -75,6 +75,7 @@ type Workload struct {
 	callerWorkers []*callerWorker
 	ledger        ledger
 	lastID        atomic.Int64
+	hasOldServers atomic.Bool
 }
 
 // Connect connects the clients. writeRecord must be safe for concurrent use.
