@@ -98,6 +98,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 		return err
 	}
 	runSchedule, minCounts := r.selectSchedule()
+	minCounts[history.FormatCountName(workload.RevokedElectionScenario, history.OK)] = 1
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	err = recordHistory(ctx, *r.workload, historyPath, "", func(clients *workload.Workload, writer *history.Writer) error {
 		return runSchedule(ctx, schedule.Config{

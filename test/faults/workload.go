@@ -64,6 +64,7 @@ func parseRegions(flagName string, values []string, addressesByRegion map[string
 
 func bindWorkloadFlags(command *cobra.Command) *workload.Config {
 	config, flags := &workload.Config{Clock: history.NewClock(), Endpoints: map[string][]string{}, HTTPAddresses: map[string][]string{}}, command.Flags()
+	config.RevokesElections = true
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")
 	flags.IntVar(&config.WorkerCount, "workers", 3, "sessions for each pair of region and namespace")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "time after the load within which every namespace must serve")

@@ -21,13 +21,12 @@ const (
 // scenarios produce interleavings that random operations rarely do. Each returns
 // nil if it got to its end; package history judges the operations that it made.
 var scenarios = map[string]func(*scenario, context.Context) error{
-	"cancel-race":      (*scenario).raceCancelWithGrant,
-	"cut-off-holder":   (*scenario).cutOffHolder,
-	"expired-waiter":   (*scenario).expireWaiter,
-	"paused-holder":    (*scenario).pauseHolderProcess,
-	"retried-release":  (*scenario).retryRelease,
-	"revoked-election": (*scenario).revokeElection,
-	"revoked-holder":   (*scenario).revokeHolder,
+	"cancel-race":     (*scenario).raceCancelWithGrant,
+	"cut-off-holder":  (*scenario).cutOffHolder,
+	"expired-waiter":  (*scenario).expireWaiter,
+	"paused-holder":   (*scenario).pauseHolderProcess,
+	"retried-release": (*scenario).retryRelease,
+	"revoked-holder":  (*scenario).revokeHolder,
 }
 
 // scenario is one run of a scenario, on a lock of its own.
@@ -40,14 +39,14 @@ type scenario struct {
 
 // repeatScenario runs a scenario during the load, and after it until it has
 // completed once, because a fault can interrupt any run.
-func (w *Workload) repeatScenario(ctx, loadCtx context.Context, name string) {
+func (w *Workload) repeatScenario(ctx, loadCtx context.Context, name string, run func(*scenario, context.Context) error) {
 	random := w.newRandom(name)
 	for hasCompleted := false; ctx.Err() == nil && (loadCtx.Err() == nil || !hasCompleted); retry.Sleep(ctx, retryInterval) {
 		region := DrawElement(random, w.regions)
 		s := &scenario{reader: w.newReader(w.clients[region], name, DrawElement(random, w.config.Namespaces)), random: random, region: region}
 		s.path = s.formatPath(s.label)
 		runCtx, cancel := context.WithTimeout(ctx, scenarioTimeout)
-		err := s.recordScenario(name, func() error { return scenarios[name](s, runCtx) })
+		err := s.recordScenario(name, func() error { return run(s, runCtx) })
 		cancel()
 		hasCompleted = hasCompleted || err == nil
 	}

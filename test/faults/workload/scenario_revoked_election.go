@@ -12,6 +12,9 @@ import (
 	"github.com/cinderholt/meridian/test/history"
 )
 
+// RevokedElectionScenario is the name under which each revocation is recorded.
+const RevokedElectionScenario = "revoked-election"
+
 // revokeElection revokes a term whose work hangs, while a resource validates its
 // token. The handover rule compares the next term with both kinds of deadline.
 func (s *scenario) revokeElection(ctx context.Context) error {

@@ -50,6 +50,8 @@ type Config struct {
 	RecoveryTimeout time.Duration
 	Seed            uint64
 	Clock           history.Clock
+	// RevokesElections adds RevokedElectionScenario, whose hung terms raise status warnings.
+	RevokesElections bool
 	// HolderCommand starts a process that calls RunHolderProcess.
 	HolderCommand []string
 }
@@ -136,8 +138,11 @@ func (w *Workload) Run(ctx, loadCtx context.Context) {
 		tasks.Go(func() { worker.run(recoveryCtx, loadCtx) })
 	}
 	tasks.Go(func() { w.runWatchedLocks(loadCtx) })
-	for name := range scenarios {
-		tasks.Go(func() { w.repeatScenario(recoveryCtx, loadCtx, name) })
+	for name, run := range scenarios {
+		tasks.Go(func() { w.repeatScenario(recoveryCtx, loadCtx, name, run) })
+	}
+	if w.config.RevokesElections {
+		tasks.Go(func() { w.repeatScenario(recoveryCtx, loadCtx, RevokedElectionScenario, (*scenario).revokeElection) })
 	}
 	tasks.Wait()
 }
