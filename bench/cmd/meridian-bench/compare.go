@@ -46,7 +46,7 @@ func newCompareCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 3*time.Second, "length of each measured interval, in whole seconds")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "throughput: requests in flight (default: tuned for each system)")
 	flags.IntVar(&options.GroupCount, "groups", 3, "throughput: Meridian's groups, which share the servers")
-	flags.IntVar(&options.PipelinedConnectionCount, "pipelined-connections", 12, "throughput: connections")
+	flags.IntVar(&options.PipelinedConnectionCount, "pipelined-connections", 36, "throughput and one_namespace: connections")
 	flags.IntVar(&options.SparseConnectionCount, "sparse-connections", 8000, "sparse: connections")
 	flags.Float64Var(&options.SparseRate, "rate", 0, "sparse: measure this many operations per second instead of searching")
 	flags.IntVar(&options.WaiterCount, "waiters", 1000, "handoff: waiters")

@@ -18,7 +18,7 @@ import (
 const meridianName = "meridian"
 
 var meridianSystem = system{
-	name: meridianName, warmup: 2 * time.Second, concurrency: 49152, initialSparseRate: 100_000, hasGroups: true,
+	name: meridianName, warmup: 2 * time.Second, concurrency: 122880, initialSparseRate: 100_000, hasGroups: true,
 	installation:      "run `make build`, or pass --meridian-binary",
 	getVersionCommand: func(options *Options) []string { return []string{options.MeridianBinary, "version"} },
 	startCluster:      startMeridian,
