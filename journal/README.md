@@ -12,6 +12,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Policies in a cluster that grows](two-regions.md)
 - [Nodes with different max_clock_drift](mixed-clock-drift.md)
 - [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
+- [Several groups per server, and placement by load](several-groups-per-server.md)
 
 ## Consensus, storage and recovery
 
