@@ -68,7 +68,7 @@ func (c *Client) Admin(ctx context.Context, request *meridianv1.AdminRequest) (*
 }
 
 // ListCapabilities returns the names of the features that the current gateway and all
-// replicas support. The list grows during an upgrade. docs/protocol.md describes them.
+// replicas support. The list grows during an upgrade. docs/design/protocol.md describes them.
 func (c *Client) ListCapabilities(ctx context.Context, options ...CallOption) ([]string, error) {
 	query, err := c.runQuery(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING, ListCapabilities: true}, options)
 	if err != nil {

@@ -27,7 +27,7 @@ list-client-languages:
 # The main Makefile runs one recipe at a time, so a separate make runs the languages at once.
 clients-lint clients-test: clients-%:
 	$(if $(CLIENT_LANGUAGES),$(MAKE) --no-print-directory --file clients/clients.mk --jobs 3 --old-file build $(CLIENT_LANGUAGES:=-$*))
-	@$(if $(SKIPPED_LANGUAGES),echo "Skipping the clients for $(SKIPPED_LANGUAGES): docs/install.md lists their tools.",:)
+	@$(if $(SKIPPED_LANGUAGES),echo "Skipping the clients for $(SKIPPED_LANGUAGES): docs/operating/install.md lists their tools.",:)
 
 clients-test $(ALL_CLIENT_LANGUAGES:=-test): build
 $(ALL_CLIENT_LANGUAGES:=-test): export MERIDIAN_BINARY := $(CURDIR)/bin/meridian

@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code of its time, in the
-vocabulary of its time, and a later entry may replace its decision. The [architecture](../docs/architecture.md) describes the current design.
+vocabulary of its time, and a later entry may replace its decision. The [architecture](../docs/design/architecture.md) describes the current design.
 
 ## Delegation and moves
 

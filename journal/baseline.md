@@ -38,6 +38,6 @@ The first three-system comparison (993f03e), on a second machine with no priorit
 46 thousand against 24) and T5 2.0x. Busy neighbors were the first explanation, but part of it was the aligned renewals, which
 were then removed (`client-cost-and-tail.md`). The current etcd build was available only on that machine.
 
-Commits behind the other figures in `docs/performance.md`: the comparisons, the 60 s latency runs and `renewals` at ad91d07;
+Commits behind the other figures in `docs/performance/performance.md`: the comparisons, the 60 s latency runs and `renewals` at ad91d07;
 the protocols at 993f03e; `paths`, `handoff`, `saturation`, `slow-link`, `slow-disk` and the large-holder and leader-kill
 expiries at 22225e0; the other scenarios at 4b122db.

@@ -14,7 +14,7 @@ All clients of a gateway shared its windows, and a flood waited in front of them
 
 ## Design
 
-`docs/architecture.md` describes the result. These alternatives were rejected by reasoning, and not built.
+`docs/design/architecture.md` describes the result. These alternatives were rejected by reasoning, and not built.
 
 | Option | Why not |
 |---|---|

@@ -1,7 +1,7 @@
 # The history checker
 
 The simulator checks the state machines. This checks the built product from outside, through the public Go client. Its
-rules come from the requirements and the docs; `docs/fault-testing.md` lists them.
+rules come from the requirements and the docs; `docs/contributing/fault-testing.md` lists them.
 
 ## Modelling a lease in a linearizability check
 

@@ -35,7 +35,7 @@ agent would not have seen it, since a confirmed attachment sends no `Attach`.
 
 ## Measurements
 
-docs/agent.md has the main runs. The machine was never idle. Further runs of `holder-crash`, with the range of the p99 over three TTLs:
+docs/operating/agent.md has the main runs. The machine was never idle. Further runs of `holder-crash`, with the range of the p99 over three TTLs:
 
 | Load average | p99, ms |
 |---|---|

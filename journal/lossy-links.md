@@ -21,7 +21,7 @@ nothing to combine without waiting.
 
 ## Three carriers for the copies
 
-All three ran the same channel logic at the same time, on separate machines under the same link conditions. `docs/links.md` describes the layout
+All three ran the same channel logic at the same time, on separate machines under the same link conditions. `docs/operating/links.md` describes the layout
 and the load; here the replicas outside the hot region had 3 cores. The striped carriers are commit d141c93, which the next commit removes.
 They always send four copies, because reordering among stripes looks like loss. Each row is one run, and gives the p99 in ms of the hot region's remote
 acquires. The second run's phases were shorter.

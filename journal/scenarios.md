@@ -58,7 +58,7 @@ code, and have unit tests only:
 ## Eleven scenarios on an idle machine
 
 One run each of ba24353, on 32 cores with no other jobs, unpinned, with default settings (`noisy-neighbor` at `--scale 0.3`).
-docs/performance.md and docs/agent.md have the results. No request of the background load failed, no grant was lost, and no history had a violation.
+docs/performance/performance.md and docs/operating/agent.md have the results. No request of the background load failed, no grant was lost, and no history had a violation.
 These results changed most. The earlier ones are single runs of other commits, so no cause is established.
 
 | Measurement | Earlier | ba24353 |

@@ -78,7 +78,7 @@ Its one run was worse, though a slow leader machine may explain that. Inline wri
 
 ## The peak load
 
-130 machines; `docs/performance-cluster.md` has the layout, the commands and the figures beside their targets. This entry
+130 machines; `docs/performance/performance-cluster.md` has the layout, the commands and the figures beside their targets. This entry
 adds what went wrong. The builds:
 
 | Build | Runs |

@@ -137,7 +137,7 @@ is right: a namespace with a healthy owner stops for about 20 s, and misses the 
 
 One untested option is that a leader plans no revocation after a pause until it has confirmed its leadership and collected new reports.
 `maxLapseReportAge` does not ensure that, because it counts from when the leader processes a report.
-The fix instead lets a lease that is still renewed be [reinstated](../docs/architecture.md#renewal-and-takeover).
+The fix instead lets a lease that is still renewed be [reinstated](../docs/design/delegation.md#renewal-and-takeover).
 
 ## A later batch
 

@@ -1,5 +1,5 @@
 // Package agent is the host agent's I/O: it connects a multiplexer.Multiplexer to a Unix
-// socket, a gateway, and the kernel's reports of process exits. See docs/agent.md.
+// socket, a gateway, and the kernel's reports of process exits. See docs/operating/agent.md.
 package agent
 
 import (

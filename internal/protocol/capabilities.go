@@ -30,7 +30,7 @@ type capability struct {
 // StreamsCapability is what a host agent needs of its gateway.
 const StreamsCapability = "streams"
 
-// docs/protocol.md describes each capability.
+// docs/design/protocol.md describes each capability.
 var capabilities = []capability{
 	{name: "strict-requests"},
 	{name: StreamsCapability},

@@ -29,7 +29,7 @@ const (
 	handoverRetryDelay = 10 * time.Second
 )
 
-// placement moves a group's leadership off a slow machine (docs/steering.md).
+// placement moves a group's leadership off a slow machine (docs/operating/steering.md).
 type placement struct {
 	environment actor.Environment
 	member      *replication.Member

@@ -23,7 +23,7 @@ const (
 	upgradeCommand = "helm upgrade us-east chart --reuse-values "
 )
 
-// release follows docs/kubernetes.md.
+// release follows docs/operating/kubernetes.md.
 type release struct {
 	podRunner
 	pods      []pod

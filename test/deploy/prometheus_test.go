@@ -39,7 +39,7 @@ func TestEveryAlertFiresOnItsFault(t *testing.T) {
 	const casesPath = "testdata/alerts_test.yml"
 	runCommand(t, newCommand(t, nil, "promtool", "test", "rules", casesPath))
 	for _, name := range listSubmatches(regexp.MustCompile(`alert: (\w+)`), readFile(t, deployDirectory, "prometheus/alerts.yml")) {
-		for _, path := range []string{casesPath, "../../docs/monitoring.md"} {
+		for _, path := range []string{casesPath, "../../docs/operating/monitoring.md"} {
 			assert.True(t, regexp.MustCompile(name+`\b`).MatchString(readFile(t, path)), "%s omits the alert %s", path, name)
 		}
 	}
@@ -91,7 +91,7 @@ func TestPrometheusScrapesEveryNodeAndAlertsOnADeadGroup(t *testing.T) {
 		Regions: []string{usEast}, EditConfig: func(cfg *config.Config) { cfg.Access = append(cfg.Access, example.Access...) },
 	})
 	guideCommand := regexp.MustCompile(`meridian certs client --config meridian.toml (.+)`)
-	identities := strings.Fields(listSubmatches(guideCommand, readFile(t, "../../docs/deployment.md"))[0])
+	identities := strings.Fields(listSubmatches(guideCommand, readFile(t, "../../docs/operating/deployment.md"))[0])
 	runCommand(t, newCommand(t, nil, append([]string{meridianBinary, "certs", "client", "--cert-dir", cluster.CertificateDirectory()}, identities...)...))
 
 	serverURL, nodeCount := startPrometheus(t, cluster), len(cluster.ListNodes())

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The exit codes of docs/cli.md.
+// The exit codes of docs/using/cli.md.
 const (
 	exitUsage             = 64
 	exitNotHeld           = 65

@@ -1,5 +1,5 @@
 // Command faults records what real clients send and receive while a cluster
-// fails, and checks that history. See docs/fault-testing.md.
+// fails, and checks that history. See docs/contributing/fault-testing.md.
 package main
 
 import (

@@ -1,6 +1,6 @@
 package main
 
-// The steps in this file are those of docs/deployment.md and docs/runbook.md.
+// The steps in this file are those of docs/operating/deployment.md and docs/operating/runbook.md.
 
 import (
 	"fmt"

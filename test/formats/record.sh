@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: test/formats/record.sh COMMIT
-# Writes the fixtures of the release COMMIT to testdata/releases/COMMIT. See docs/format-fixtures.md.
+# Writes the fixtures of the release COMMIT to testdata/releases/COMMIT. See docs/contributing/format-fixtures.md.
 set -euo pipefail
 commit=${1:?usage: record.sh COMMIT}
 formats=$(cd "$(dirname "$0")" && pwd)

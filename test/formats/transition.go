@@ -1,5 +1,5 @@
 // Package formats holds fixtures of the stored formats, which each release wrote
-// with its own code. docs/format-fixtures.md says how to record them.
+// with its own code. docs/contributing/format-fixtures.md says how to record them.
 package formats
 
 import (

@@ -1,6 +1,6 @@
 // Package history defines the record of what clients sent and received, and
 // checks such a record against the service's promises. It knows nothing about
-// the servers: docs/fault-testing.md lists the promises and the rules.
+// the servers: docs/contributing/fault-testing.md lists the promises and the rules.
 package history
 
 import (

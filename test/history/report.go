@@ -13,7 +13,7 @@ const maxPrintedViolationsPerRule = 3
 // Rule names a check.
 type Rule string
 
-// The rules, which docs/fault-testing.md describes.
+// The rules, which docs/contributing/fault-testing.md describes.
 const (
 	RuleLinearizability  Rule = "linearizability"
 	RuleUnexplainedGrant Rule = "unexplained-grant"

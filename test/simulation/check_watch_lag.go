@@ -6,7 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-// maxObsoleteSeconds is the bound in docs/watches.md, with an allowance for clock drift.
+// maxObsoleteSeconds is the bound in docs/using/watches.md, with an allowance for clock drift.
 const maxObsoleteSeconds = 10
 
 // checkWatchLag requires that a watch does not show one obsolete state of the lock name for

@@ -12,7 +12,7 @@ import (
 // callRetryInterval is below the latency of some calls, so copies overlap.
 const callRetryInterval = 250 * time.Millisecond
 
-// singleUseCaller follows docs/http-api.md with one session. Each call goes to any
+// singleUseCaller follows docs/using/http-api.md with one session. Each call goes to any
 // gateway, after any delay, so the commands of its session have no order, and only
 // single_use keeps a late ACQUIRE from leaving an orphan lock.
 type singleUseCaller struct {

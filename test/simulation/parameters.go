@@ -122,7 +122,7 @@ func (p *parameters) drawProductionSettings(random generator) {
 		func() { p.timing.UnreachableTimeout = defaults.UnreachableTimeout },
 		func() { p.timing.FailbackHoldDown = defaults.FailbackHoldDown },
 		func() { p.tuning = replication.Tuning{} },
-		func() { // The layout of docs/deployment.md.
+		func() { // The layout of docs/operating/deployment.md.
 			p.groupSizes, p.votersPerRegion, p.witnessCount = slices.Repeat([]int{5}, len(p.groupSizes)), 3, 2
 			p.hasSeparateVoters, p.hasRelays, p.embeddedGatewayCount = false, true, 5
 		},

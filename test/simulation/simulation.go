@@ -1,6 +1,6 @@
 // Package simulation runs a whole cluster and its clients, from the production
 // actors, on a simulated clock, network and disk. A scenario and a seed determine
-// a run completely. docs/simulation.md lists the faults and the checks.
+// a run completely. docs/contributing/simulation.md lists the faults and the checks.
 package simulation
 
 import (

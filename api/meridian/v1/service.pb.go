@@ -1,4 +1,4 @@
-// The gRPC and HTTP/JSON API. docs/http-api.md gives the deadline rules that a
+// The gRPC and HTTP/JSON API. docs/using/http-api.md gives the deadline rules that a
 // caller must follow.
 //
 // A lock is "NAMESPACE/NAME". Every validity_ms counts from the time at which

@@ -39,7 +39,7 @@ export interface AttachmentOptions {
   onEnd(): void;
 }
 
-/** A session's presence in one namespace. It implements the deadline rules of docs/protocol.md. */
+/** A session's presence in one namespace. It implements the deadline rules of docs/design/protocol.md. */
 export class Attachment {
   static #lastCommandOfProcessAt = 0;
   readonly id = randomBytes(8).readBigUInt64BE() || 1n;

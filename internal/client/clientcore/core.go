@@ -1,6 +1,6 @@
 // Package clientcore holds the client's retry, session and deadline logic as a
 // deterministic, single-threaded state machine without I/O. Package client and
-// the simulator both drive it. docs/protocol.md states the rules it implements.
+// the simulator both drive it. docs/design/protocol.md states the rules it implements.
 //
 // A driver calls Advance before it starts calls, and by NextDeadline. It passes
 // in responses with Receive. After each step it sends TakeOutput to the gateway

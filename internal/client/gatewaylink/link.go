@@ -1,6 +1,6 @@
 // Package gatewaylink keeps one working connection to a gateway, for the Go client and
 // for the host agent. It dials, detects a frozen gateway and fails over, by the rules
-// under "Connection" in docs/protocol.md.
+// under "Connection" in docs/design/protocol.md.
 package gatewaylink
 
 import (

@@ -1,5 +1,5 @@
 // Package storage keeps the log, hard state and snapshot of one Raft member on
-// disk. docs/storage.md specifies the formats and the recovery rules.
+// disk. docs/design/storage.md specifies the formats and the recovery rules.
 //
 // The log is a sequence of checksummed records in segment files, and a snapshot replaces
 // its prefix atomically. A write returns only after its sync. So a crash can damage only

@@ -1,6 +1,6 @@
 package delegation
 
-// This file evens out the request rates of each region's groups (docs/scaling.md).
+// This file evens out the request rates of each region's groups (docs/operating/scaling.md).
 // Rates affect where namespaces go, and never safety.
 
 import (

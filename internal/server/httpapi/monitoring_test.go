@@ -41,7 +41,7 @@ func TestMetricsCoverAlertRulesAndDocumentation(t *testing.T) {
 	require.Regexp(t, `meridian_request_duration_seconds_count\{group="east",kind="write",locality="local"\} [1-9]`, scrapes)
 	require.NotContains(t, scrapes, "payroll")
 
-	for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../docs/monitoring.md"} {
+	for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../docs/operating/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`meridian_\w+`).FindAllString(string(text), -1)

@@ -17,7 +17,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
-// rpcCaller uses LockService as docs/http-api.md prescribes, over gRPC or as JSON
+// rpcCaller uses LockService as docs/using/http-api.md prescribes, over gRPC or as JSON
 // over HTTP/1.1. Each call goes to the next gateway, so calls have no common order.
 type rpcCaller struct {
 	worker    *callerWorker

@@ -1,1 +1,1 @@
-"""The retry, session and deadline rules of docs/protocol.md. All of it runs on one event loop."""
+"""The retry, session and deadline rules of docs/design/protocol.md. All of it runs on one event loop."""

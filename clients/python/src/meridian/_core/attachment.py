@@ -64,7 +64,7 @@ class RenewalSchedule:
 
 
 class Attachment:
-    """Implements the sections Attachments and Deadlines of docs/protocol.md."""
+    """Implements the sections Attachments and Deadlines of docs/design/protocol.md."""
 
     def __init__(
         self,

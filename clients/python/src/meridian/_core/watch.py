@@ -1,4 +1,4 @@
-"""The section Watches of docs/protocol.md."""
+"""The section Watches of docs/design/protocol.md."""
 
 import asyncio
 import contextlib

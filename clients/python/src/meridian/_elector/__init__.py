@@ -1,1 +1,1 @@
-"""The section Election sets of docs/protocol.md."""
+"""The section Election sets of docs/design/protocol.md."""

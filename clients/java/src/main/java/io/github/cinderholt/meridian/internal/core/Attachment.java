@@ -19,7 +19,7 @@ import meridian.v1.Wire.Status;
 
 /**
  * A session's presence in one namespace. It implements the sections Attachments and Deadlines of
- * docs/protocol.md.
+ * docs/design/protocol.md.
  */
 final class Attachment {
   /**
