@@ -73,3 +73,8 @@ of them has. That was 3 of 300 `random-rollbacks` seeds. Ignoring the newer memb
 
 A group that shrinks from two voters to one, and reboots before the directory has recorded that, has only half of its recorded voters. Unless it can be taken over, it waits until an
 operator adds the removed member again. That was 2 of about 10,000 `random` seeds. Accepting half would be unsafe if a lost history had grown to three instead.
+
+One case gives two holders. A group of five shrank to three. Then the voters, one remaining replica and the two removed ones were restored to before that, while the other
+two served a `pinned` namespace behind a split. To the restored side this equals a power failure with two machines down. It was 1 of about 1,700 seeds that combine long splits with
+restores in both tiers. The check against the voters' configuration file covers it only once the removed nodes are deleted from that file. Surviving groups could also report the
+memberships that they know, but that does not help if they were restored too.
