@@ -12,7 +12,6 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Policies in a cluster that grows](two-regions.md)
 - [Nodes with different max_clock_drift](mixed-clock-drift.md)
 - [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
-- [Several groups per server, and placement by load](several-groups-per-server.md)
 
 ## Consensus, storage and recovery
 
@@ -89,6 +88,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
 - [The paths other than acquire and release](other-paths.md)
+- [Several groups per server, and placement by load](several-groups-per-server.md)
 
 ## Testing
 
