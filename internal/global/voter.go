@@ -1,5 +1,3 @@
-// Package global is the voter role: a member of the global consensus group. It
-// connects the rules of package delegation to the replicated log and the network.
 package global
 
 import (

@@ -1,10 +1,3 @@
-// Package delegation decides which regional group owns each namespace, and for
-// how long. It is deterministic and does no I/O; callers pass the time.
-//
-// State is the global group's replicated state machine. PromiseTable holds one
-// voter's promises. Coordinator turns the voters' reports into the leader's
-// proposals. A comment such as "Guard ACK_UNREVOKED" names the condition of
-// spec/delegation.pml that the code implements.
 package delegation
 
 import (

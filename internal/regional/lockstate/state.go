@@ -1,8 +1,3 @@
-// Package lockstate is the state machine of a regional group: one table of
-// sessions, locks and queues for each namespace that the group owns.
-//
-// It does no I/O and reads no clock. The replicated state is a function of the
-// log alone; expiry is a command that the leader proposes.
 package lockstate
 
 import (
