@@ -135,7 +135,7 @@ func TestContextCancelsAcquisition(t *testing.T) {
 	}
 }
 
-func TestCloseEndsGrantsAndRefusesCalls(t *testing.T) {
+func TestCloseEndsGrantsAndRejectsCalls(t *testing.T) {
 	t.Parallel()
 	for _, isFrozen := range []bool{false, true} {
 		gateway := startMockGateway(t, nil)
@@ -155,7 +155,7 @@ func TestCloseEndsGrantsAndRefusesCalls(t *testing.T) {
 	}
 }
 
-func TestInvalidPathsAreRefused(t *testing.T) {
+func TestInvalidPathsAreRejected(t *testing.T) {
 	session := openSession(t, connectClient(t, startMockGateway(t, nil)))
 	for _, paths := range [][]string{nil, {"orders"}, {"orders/a", "billing/b"}, {"orders/a", "orders/a"}} {
 		_, err := session.TryAcquireAll(t.Context(), paths)

@@ -34,7 +34,7 @@ var (
 	ErrClosed = clientcore.ErrClosed
 )
 
-// StatusError is a server's refusal. It wraps one of the errors above and has
+// StatusError is a server's rejection. It wraps one of the errors above and has
 // the server's Message and suggested RetryAfter delay.
 type StatusError = clientcore.StatusError
 

@@ -161,7 +161,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses requests because a group is overloaded. Spread its namespaces over more groups."
+          summary: "{{ $labels.instance }} rejects requests because a group is overloaded. Spread its namespaces over more groups."
 
       - alert: MeridianStateNearlyFull
         expr: max by (group) (meridian_state_bytes / meridian_state_max_bytes) > 0.7

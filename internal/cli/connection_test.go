@@ -15,9 +15,9 @@ func TestElectWaitsForGatewayOnRequest(t *testing.T) {
 
 	process := startCommand(t, nil, append(arguments, "--", "echo", "executed")...)
 	for range 3 {
-		refused, err := listener.Accept()
+		rejected, err := listener.Accept()
 		require.NoError(t, err)
-		require.NoError(t, refused.Close())
+		require.NoError(t, rejected.Close())
 	}
 	serveMockListener(t, listener, nil)
 	output := process.requireExit(0)

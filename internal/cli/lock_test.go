@@ -52,7 +52,7 @@ func TestTerminationSignalCancelsMinHold(t *testing.T) {
 	require.NotEmpty(t, releases)
 }
 
-func TestRefusedLockDoesNotRunCommand(t *testing.T) {
+func TestRejectedLockDoesNotRunCommand(t *testing.T) {
 	for status, expectedCode := range map[meridianv1.Status]int{
 		meridianv1.Status_STATUS_LOCKED:             exitLocked,
 		meridianv1.Status_STATUS_UNAVAILABLE:        exitUnavailable,

@@ -101,7 +101,7 @@ func TestForceReleaseWaitsUntilTokenChanges(t *testing.T) {
 	require.GreaterOrEqual(t, len(reads), 3)
 }
 
-func TestBackupIsCompleteOrRefused(t *testing.T) {
+func TestBackupIsCompleteOrRejected(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.json")
 	answer := answerAdminInOrder(newDirectoryResponse("east", nil))
 	startCommand(t, func(request *meridianv1.Request, response *meridianv1.Response) {

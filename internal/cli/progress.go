@@ -48,22 +48,22 @@ func (i *invocation) printResult(format string, arguments ...any) error {
 	return err
 }
 
-// requestChange repeats request, for up to retryTimeout, while its refusal has a retry delay.
+// requestChange repeats request, for up to retryTimeout, while its rejection has a retry delay.
 func (i *invocation) requestChange(ctx context.Context, request *meridianv1.AdminRequest, retryTimeout time.Duration) (*meridianv1.AdminResponse, error) {
 	start := time.Now()
 	for printedAt := start; ; {
 		response, err := i.Admin(ctx, request)
-		var refusal *client.StatusError
-		isTemporary := errors.Is(err, client.ErrFailedPrecondition) && errors.As(err, &refusal) && refusal.RetryAfter > 0
+		var rejection *client.StatusError
+		isTemporary := errors.Is(err, client.ErrFailedPrecondition) && errors.As(err, &rejection) && rejection.RetryAfter > 0
 		if !isTemporary || time.Since(start) > retryTimeout {
 			return response, err
 		}
 		if time.Since(printedAt) >= progressRepeatInterval {
 			printedAt = time.Now()
-			printDiagnostic(i.stderr, "retrying (%.1fs): %s", time.Since(start).Seconds(), refusal.Message)
+			printDiagnostic(i.stderr, "retrying (%.1fs): %s", time.Since(start).Seconds(), rejection.Message)
 		}
 		select {
-		case <-time.After(refusal.RetryAfter):
+		case <-time.After(rejection.RetryAfter):
 		case <-ctx.Done():
 			return nil, err
 		}

@@ -46,7 +46,7 @@ type Timing struct {
 	RegionalElectionTimeout time.Duration
 	GlobalElectionTimeout   time.Duration
 	// UnreachableTimeout is how long a gateway waits for a silent or leaderless
-	// group before it refuses requests for that group's namespaces.
+	// group before it rejects requests for that group's namespaces.
 	UnreachableTimeout time.Duration
 	// FailbackHoldDown is how long a home group must renew after one lapse
 	// before its namespaces move back.

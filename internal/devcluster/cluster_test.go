@@ -67,7 +67,7 @@ func TestStartSucceedsAfterFailedFirstStart(t *testing.T) {
 	}
 }
 
-func TestSecondInstanceIsRefused(t *testing.T) {
+func TestSecondInstanceIsRejected(t *testing.T) {
 	t.Parallel()
 	options := newMockOptions(t.TempDir(), "us-east")
 	cluster := startCluster(t, options)

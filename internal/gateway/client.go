@@ -31,15 +31,15 @@ type client struct {
 	route        *routing.Connection
 	output       outputQueue
 
-	// intake is that of the current call of addFrame.
-	intake *intake
+	// requestBuffer is that of the current call of addFrame.
+	requestBuffer *requestBuffer
 }
 
 // requester has the limits of one client connection, or of one stream of a host agent's connection.
 type requester struct {
 	*client
 	pendingAuditCount atomic.Int32
-	overdraft         access.Overdraft
+	deficit           access.PriorityDeficit
 }
 
 // addRequester makes the connection or stream of options use limits of its own.
@@ -47,7 +47,7 @@ func (c *client) addRequester(options *routing.ConnectionOptions) {
 	r, deliver := &requester{client: c}, options.Deliver
 	options.Admit = r.admitRequest
 	options.Deliver = func(items []byte) {
-		r.overdraft.SettleResponses(c.identity, items)
+		r.deficit.ApplyRefunds(c.identity, items)
 		deliver(items)
 	}
 }
@@ -95,16 +95,16 @@ func (c *client) close() {
 
 // addFrame adds a frame's requests to destination, and queues the immediate
 // responses. Calls must not overlap.
-func (c *client) addFrame(destination *intake, frame []byte, now time.Time) (needsWriter bool, err error) {
+func (c *client) addFrame(destination *requestBuffer, frame []byte, now time.Time) (needsWriter bool, err error) {
 	destination.selectIdentity(c.identity, now)
-	c.intake = destination
+	c.requestBuffer = destination
 	responses, err := destination.submission.AddFrame(c.route, frame)
-	c.intake = nil
+	c.requestBuffer = nil
 	return len(responses) > 0 && c.output.add(responses), err
 }
 
 func (r *requester) admitRequest(route *routing.Connection, request *meridianv1.Request) *meridianv1.Response {
-	r.intake.requestCount++
+	r.requestBuffer.requestCount++
 	if err := r.identity.Rights().Authorize(request); err != nil {
 		r.gateway.counters.deniedCount.Add(1)
 		denial := newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED, err)
@@ -115,9 +115,9 @@ func (r *requester) admitRequest(route *routing.Connection, request *meridianv1.
 	}
 	if retryAfter, err := r.chargeRequest(request); err != nil {
 		r.gateway.counters.rateLimitedCount.Add(1)
-		refusal := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err)
-		refusal.RetryAfterMs = clock.ToMilliseconds(retryAfter)
-		return refusal
+		rejection := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err)
+		rejection.RetryAfterMs = clock.ToMilliseconds(retryAfter)
+		return rejection
 	}
 	if !access.IsOperatorAction(request) {
 		return nil
@@ -134,11 +134,11 @@ func (r *requester) admitRequest(route *routing.Connection, request *meridianv1.
 func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
 	switch {
 	case !protocol.HasPriority(request.Operation):
-		return r.intake.quota.Consume()
+		return r.requestBuffer.quota.Consume()
 	case request.Operation == meridianv1.Operation_OPERATION_UNWATCH:
 		return 0, nil // It has no response that could reject it. Like a PING, it is limited by getReadPause.
 	default:
-		return priorityRetryDelay, r.overdraft.Admit(&r.intake.priorityQuota, request)
+		return priorityRetryDelay, r.deficit.Admit(&r.requestBuffer.priorityQuota, request)
 	}
 }
 

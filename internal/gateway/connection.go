@@ -18,7 +18,7 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// lingerTimeout is how long a refused client has to read the reason. Closing
+	// lingerTimeout is how long a rejected client has to read the reason. Closing
 	// with unread input would reset the connection and could discard it.
 	lingerTimeout = time.Second
 )
@@ -62,9 +62,9 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	}
 
 	// TLS may have read frames along with the preface, and no poller reports those.
-	var requests intake
+	var requests requestBuffer
 	isOpen, violation := c.readFrames(&requests, time.Now())
-	g.submitIntake(&requests)
+	g.submitRequestBuffer(&requests)
 	if !isOpen {
 		c.finish(violation)
 		return
@@ -115,7 +115,7 @@ func (c *connection) performHandshake() (identity string, err error) {
 
 // readFrames adds the frames that the socket has received to requests. If the
 // connection has ended, violation is the client's protocol error, if any.
-func (c *connection) readFrames(requests *intake, now time.Time) (isOpen bool, violation error) {
+func (c *connection) readFrames(requests *requestBuffer, now time.Time) (isOpen bool, violation error) {
 	for {
 		frame, err := c.frames.ReadFrame()
 		if err != nil {

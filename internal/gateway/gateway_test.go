@@ -53,7 +53,7 @@ func TestConcurrentClientsGetTheirResponsesInOrder(t *testing.T) {
 	clients.Wait()
 }
 
-func TestRefusedRequestLeavesTheConnectionUsable(t *testing.T) {
+func TestRejectedRequestLeavesTheConnectionUsable(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	client := f.connect("worker")
 	request := newAcquire()

@@ -8,7 +8,7 @@ import (
 )
 
 // maxInboxSize bounds the bytes that wait for the router's thread. Beyond it,
-// readers block. The router refuses what it cannot queue, so it drains quickly.
+// readers block. The router rejects what it cannot queue, so it drains quickly.
 const maxInboxSize = 1 << 20
 
 // inbox passes requests from any goroutine to the router's thread. All that

@@ -41,8 +41,8 @@ func (g *Gateway) OpenLocalConnection(identity, address string) (*LocalConnectio
 	return c, nil
 }
 
-// Send submits request and does not retain it. A refusal arrives as a response.
-// Send blocks while too many responses have not been received, and after many refusals.
+// Send submits request and does not retain it. A rejection arrives as a response.
+// Send blocks while too many responses have not been received, and after many rejections.
 func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request) error {
 	if size := request.SizeVT(); size > protocol.MaxFrameSize {
 		return fmt.Errorf("%w: request (%d bytes) must not exceed %d bytes", protocol.ErrFrameTooLarge, size, protocol.MaxFrameSize)
@@ -57,9 +57,9 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	var requests intake
+	var requests requestBuffer
 	needsWriter, err := c.client.addFrame(&requests, protocol.AppendItem(nil, request), time.Now())
-	c.client.gateway.submitIntake(&requests)
+	c.client.gateway.submitRequestBuffer(&requests)
 	if needsWriter {
 		c.notifyReceiver()
 	}
@@ -84,7 +84,7 @@ func (c *LocalConnection) Receive(ctx context.Context) ([]*meridianv1.Response, 
 	return decodeResponses(frames.data)
 }
 
-// Close ends the connection's watches, and makes owners pass over the waiters of
+// Close ends the connection's watches, and makes owners skip the waiters of
 // the sessions that sent a waiting ACQUIRE on it. Held locks are not affected.
 func (c *LocalConnection) Close() {
 	c.closeOnce.Do(func() {

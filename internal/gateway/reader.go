@@ -19,11 +19,11 @@ const (
 // reader reads the requests of many connections on one goroutine. Only that
 // goroutine removes a connection, so a descriptor is never reused under it.
 type reader struct {
-	gateway  *Gateway
-	poller   *netio.Poller
-	buffer   [readBufferSize]byte
-	intake   intake
-	readable []*connection
+	gateway       *Gateway
+	poller        *netio.Poller
+	buffer        [readBufferSize]byte
+	requestBuffer requestBuffer
+	readable      []*connection
 
 	mutex sync.Mutex
 	// connections is keyed by descriptor. It is nil once the reader has stopped.
@@ -38,7 +38,7 @@ func (g *Gateway) startReader() error {
 	r := &reader{gateway: g, poller: poller, connections: map[int]*connection{}}
 	g.readers = append(g.readers, r)
 	g.goroutines.Go(r.readRequests)
-	g.goroutines.Go(r.abortSilentConnections)
+	g.goroutines.Go(r.abortIdleConnections)
 	return nil
 }
 
@@ -66,7 +66,7 @@ func (r *reader) removeConnection(c *connection, next func()) {
 	r.gateway.goroutines.Go(next)
 }
 
-func (r *reader) submitRequests() { r.gateway.submitIntake(&r.intake) }
+func (r *reader) submitRequests() { r.gateway.submitRequestBuffer(&r.requestBuffer) }
 
 func (r *reader) readRequests() {
 	defer r.closeConnections()
@@ -106,7 +106,7 @@ func (r *reader) readConnection(c *connection, now time.Time) {
 		r.removeConnection(c, func() { c.finish(nil) })
 		return
 	}
-	if isOpen, violation := c.readFrames(&r.intake, now); !isOpen {
+	if isOpen, violation := c.readFrames(&r.requestBuffer, now); !isOpen {
 		r.removeConnection(c, func() { c.finish(violation) })
 	} else if resumed := c.getReadPause(now); resumed != nil {
 		r.removeConnection(c, func() {
@@ -116,13 +116,13 @@ func (r *reader) readConnection(c *connection, now time.Time) {
 			}
 			r.addConnection(c)
 		})
-	} else if r.intake.submission.Size() >= readBufferSize {
+	} else if r.requestBuffer.submission.Size() >= readBufferSize {
 		r.submitRequests()
 	}
 }
 
-// abortSilentConnections also interrupts the reader when the gateway closes.
-func (r *reader) abortSilentConnections() {
+// abortIdleConnections also interrupts the reader when the gateway closes.
+func (r *reader) abortIdleConnections() {
 	defer r.poller.Interrupt()
 	timeout := r.gateway.options.IdleTimeout
 	ticker := time.NewTicker(timeout / 10)

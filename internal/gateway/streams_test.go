@@ -13,9 +13,9 @@ func TestEachStreamHasItsOwnReserveBeyondTheRateLimit(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	f.gateway.SetConfig(&config.Config{Access: f.config.Access, Limits: []config.IdentityLimits{{Identity: "*", MaxRequestsPerSecond: 1}}})
 	encodeRenewals := func(id uint64, count int) []byte {
-		marker := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_SELECT_STREAM, StreamId: id})
+		selector := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_SELECT_STREAM, StreamId: id})
 		renewal := &meridianv1.Request{Id: id, Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: "orders", SessionIds: []uint64{id}, Incarnations: []uint64{1}}
-		return append(marker, bytes.Repeat(protocol.AppendItem(nil, renewal), count)...)
+		return append(selector, bytes.Repeat(protocol.AppendItem(nil, renewal), count)...)
 	}
 	const flooderID, neighborID = 2, 3
 	agent := f.connect("worker")

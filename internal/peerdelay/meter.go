@@ -144,8 +144,8 @@ func (m *Meter[R]) ListReports(now clock.Instant) iter.Seq2[string, R] {
 	}
 }
 
-// ListSilentPeers returns the peers that ListReports omits.
-func (m *Meter[R]) ListSilentPeers(now clock.Instant) (names []string) {
+// ListUnresponsivePeers returns the peers that ListReports omits.
+func (m *Meter[R]) ListUnresponsivePeers(now clock.Instant) (names []string) {
 	for _, p := range m.peers {
 		if now >= p.expiresAt {
 			names = append(names, p.name)

@@ -25,10 +25,10 @@ type readQueue struct {
 func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	leader := r.leadership
 	if leader == nil {
-		r.refuseBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)
+		r.rejectBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)
 		return
 	}
-	if !r.screenBatch(batch) {
+	if !r.admitBatch(batch) {
 		return
 	}
 	r.placement.countBatch(batch)
@@ -43,8 +43,8 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	case !isWrite && r.canQueueBatch(batch, queue.size):
 		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
 	default:
-		r.refusedBatchCount++
-		r.refuseBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
+		r.rejectedBatchCount++
+		r.rejectBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
 	}
 }
 
@@ -64,7 +64,7 @@ func (r *Replica) queueBatch(batch *peerpb.Batch) {
 	r.queueCommand(&statepb.Command{Kind: &statepb.Command_Batch{Batch: batch}})
 }
 
-func (r *Replica) refuseBatch(batch *peerpb.Batch, outcome peerpb.BatchOutcome) {
+func (r *Replica) rejectBatch(batch *peerpb.Batch, outcome peerpb.BatchOutcome) {
 	r.environment.Send(&peerpb.Envelope{
 		To: batch.Gateway, ToRole: meridianv1.Role_ROLE_GATEWAY,
 		Body: &peerpb.Envelope_BatchReply{BatchReply: &peerpb.BatchReply{BatchIds: []uint64{batch.Id}, Outcome: outcome}},

@@ -26,18 +26,18 @@ func GetStoreDirectory(node *config.Node, group string) string {
 // Initialize makes node a founding member of each of its groups that has no store yet.
 // It fails if all of them have one.
 func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node) error {
-	var refusals []error
+	var rejections []error
 	for _, group := range node.ListGroups() {
 		if err := createStore(fs, cfg, node, group, cfg.ListReplicas(group)); errors.Is(err, replication.ErrInitialized) {
-			refusals = append(refusals, err)
+			rejections = append(rejections, err)
 		} else if err != nil {
 			return err
 		}
 	}
-	if len(refusals) < len(node.ListGroups()) {
+	if len(rejections) < len(node.ListGroups()) {
 		return nil
 	}
-	return errors.Join(refusals...)
+	return errors.Join(rejections...)
 }
 
 // FoundingError stops a replica that has no store, once it must found its group.

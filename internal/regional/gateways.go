@@ -61,8 +61,8 @@ func (l *gatewayLink) isAbandoned(batch *peerpb.Batch) bool {
 	return batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE && (isFromEarlierEpoch || isFinished)
 }
 
-// screenBatch records the arrival of batch at the leader, and reports whether to serve it.
-func (r *Replica) screenBatch(batch *peerpb.Batch) bool {
+// admitBatch records the arrival of batch at the leader, and reports whether to serve it.
+func (r *Replica) admitBatch(batch *peerpb.Batch) bool {
 	now, demand := r.environment.Now(), &r.leadership.demand
 	link := r.recordContact(batch.Gateway, now)
 	demand.AddBatch(batch, now)

@@ -116,27 +116,27 @@ func (r *Replica) tickLeases(now clock.Instant) {
 	})
 }
 
-// renewLeases only probes for a lease whose quorum has been silent for a whole
+// renewLeases sends only dry runs for a lease whose quorum has not answered for a whole
 // duration. Otherwise a region that can send but not receive would block its
 // takeover forever.
 func (r *Replica) renewLeases() {
 	now := r.environment.Now()
-	var renewed, probed []*meridianv1.Lease
+	var renewed, dryRuns []*meridianv1.Lease
 	for _, lease := range r.state.Group().GetLeases() {
 		if now.Sub(r.leases.byPolicy[lease.Policy].quorumAt) > clock.FromMilliseconds(lease.Terms.GetDurationMs()) {
-			probed = append(probed, lease)
+			dryRuns = append(dryRuns, lease)
 		} else {
 			renewed = append(renewed, lease)
 		}
 	}
 	r.sendRenewal(renewed, false)
-	r.sendRenewal(probed, true)
+	r.sendRenewal(dryRuns, true)
 }
 
 // sendRenewal sends one request for all of leases to each of their acceptors.
-func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isProbe bool) {
+func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isDryRun bool) {
 	request := r.newLeaseRequest(leases)
-	request.ForAcceptor, request.Probe = true, isProbe
+	request.ForAcceptor, request.Probe = true, isDryRun
 	isSent := map[quorum.AcceptorID]bool{}
 	for _, lease := range leases {
 		for _, id := range quorum.ListAcceptors(lease.Terms) {
@@ -238,7 +238,7 @@ func (r *Replica) queryDirectory(id quorum.AcceptorID) {
 	}
 }
 
-// recordAnswer counts an acceptor's answer. For a probe, expiry equals sentAt.
+// recordAnswer counts an acceptor's answer. For a dry run, expiry equals sentAt.
 func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt, expiry clock.Instant) {
 	s.promises[sender], s.answers[sender] = max(s.promises[sender], expiry), max(s.answers[sender], sentAt)
 	promisedUntil := quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.promises[id] })

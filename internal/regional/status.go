@@ -52,7 +52,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 			"reads":               counters.Reads,
 			"expired_sessions":    counters.ExpiredSessions,
 			"grant_notifications": r.outbox.grantNotificationCount,
-			"refused_batches":     r.refusedBatchCount,
+			"refused_batches":     r.rejectedBatchCount,
 		},
 	}
 	r.member.AddCounters(status.Counters)

@@ -11,7 +11,7 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
-// unexecutedStatuses refuse a cleanup for a cause that may pass while its session lives.
+// unexecutedStatuses reject a cleanup for a cause that may pass while its session lives.
 var unexecutedStatuses = []meridianv1.Status{
 	meridianv1.Status_STATUS_NOT_FOUND, meridianv1.Status_STATUS_PERMISSION_DENIED, meridianv1.Status_STATUS_INVALID_ARGUMENT,
 }
@@ -40,7 +40,7 @@ func checkEarlierIncarnationIsIgnored(f *fixture) {
 }
 
 // Another grant keeps the session alive, so only a second RELEASE can free the lock.
-func checkRefusedReleaseIsRetried(f *fixture) {
+func checkRejectedReleaseIsRetried(f *fixture) {
 	gateway := f.startInterceptor()
 	session := f.createSession(longTTL, "")
 	other := session.callMethod(command.Acquire, f.otherPath).requireSuccess()
@@ -55,7 +55,7 @@ func checkRefusedReleaseIsRetried(f *fixture) {
 	}
 }
 
-func checkRefusedCancelIsRetried(f *fixture) {
+func checkRejectedCancelIsRetried(f *fixture) {
 	gateway := f.startInterceptor()
 	session := f.createSession(longTTL, "")
 	other := session.callMethod(command.Acquire, f.otherPath).requireSuccess()
@@ -73,7 +73,7 @@ func checkRefusedCancelIsRetried(f *fixture) {
 
 // A gateway can deliver one transmission twice. After these statuses the other copy
 // may hold the lock, even if the client sent the ACQUIRE only once.
-func checkIndefiniteRefusalIsCanceled(f *fixture) {
+func checkIndefiniteRejectionIsCanceled(f *fixture) {
 	gateway := f.startInterceptor()
 	session := f.createSession(longTTL, "")
 	for _, status := range []meridianv1.Status{meridianv1.Status_STATUS_INVALID_ARGUMENT, meridianv1.Status_STATUS_UNAVAILABLE} {

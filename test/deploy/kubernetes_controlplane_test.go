@@ -92,7 +92,7 @@ func (c *controlPlane) runCommand(commandLine string) string {
 	return runCommand(c.t, c.newCommand(commandLine))
 }
 
-func (c *controlPlane) requireRefusal(expectedMessage, commandLine string) {
+func (c *controlPlane) requireRejection(expectedMessage, commandLine string) {
 	c.t.Helper()
 	output, err := c.newCommand(commandLine).CombinedOutput()
 	require.Error(c.t, err, commandLine)

@@ -59,7 +59,7 @@ func (r *release) checkInitCannotRunAgain() {
 	require.Contains(r.t, string(output), "meridian.toml: no such file")
 
 	r.runCommand("helm uninstall us-east")
-	r.requireRefusal("the volume claim data-us-east-1 exists", installCommand)
+	r.requireRejection("the volume claim data-us-east-1 exists", installCommand)
 }
 
 func (r *release) newClientCommand(identity string, arguments ...string) *exec.Cmd {
@@ -88,14 +88,14 @@ func (r *release) prepareFiles() {
 }
 
 func (r *release) checkInvalidValues() {
-	r.requireRefusal("replicas", installCommand+" --set replicas=3")
+	r.requireRejection("replicas", installCommand+" --set replicas=3")
 	for _, test := range []struct{ oldText, newText, expectedMessage string }{
 		{`"us-east-2"`, `"us-east-9"`, `config has no node "us-east-2"`},
 		{"/var/lib/meridian", "/data", `data_directory ("/data") of node "us-east-1" must be "/var/lib/meridian"`},
 		{"[tls]", "[tls", "config is not valid TOML"},
 	} {
 		r.editConfig("invalid.toml", test.oldText, test.newText)
-		r.requireRefusal(test.expectedMessage, installCommand+" --set-file config=invalid.toml")
+		r.requireRejection(test.expectedMessage, installCommand+" --set-file config=invalid.toml")
 	}
 }
 
@@ -116,7 +116,7 @@ func (r *release) checkVariants() {
 
 func (r *release) initializeVolumes() {
 	r.runCommand(installCommand)
-	r.requireRefusal("us-east-1-init has not succeeded", upgradeCommand+"--set initialize=")
+	r.requireRejection("us-east-1-init has not succeeded", upgradeCommand+"--set initialize=")
 	for _, job := range r.waitForPods("component=init", serverCount) {
 		runCommand(r.t, r.newPodCommand(job, job.Spec.Containers[0].Args, devcluster.FirstStartVariable+"=1"))
 		r.setPodStatus(job, `{"phase":"Succeeded"}`)
@@ -171,14 +171,14 @@ func (r *release) evictPod() {
 	}
 	r.runCommand("kubectl wait poddisruptionbudget/us-east --for jsonpath={.status.disruptionsAllowed}=1 --timeout " + stepTimeout.String())
 	r.runCommand(formatEviction("us-east-1"))
-	r.requireRefusal("disruption budget", formatEviction("us-east-2"))
+	r.requireRejection("disruption budget", formatEviction("us-east-2"))
 	r.processes[0].terminate(r.t)
 	r.runCommand("kubectl delete pod us-east-1 --force")
 }
 
 func (r *release) replaceLostDisk() {
 	require.NoError(r.t, os.RemoveAll(filepath.Join(r.directory, "data-us-east-1")))
-	r.requireRefusal("only for the first installation", upgradeCommand+"--set initialize=cluster")
+	r.requireRejection("only for the first installation", upgradeCommand+"--set initialize=cluster")
 	r.pods = r.waitForPods("component=server", serverCount)
 	r.waitForPods("component=init", 0)
 	require.Equal(r.t, "server", r.pods[0].Spec.Containers[0].Args[0])

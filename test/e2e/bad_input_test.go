@@ -15,7 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-func TestBadInputIsRefused(t *testing.T) {
+func TestBadInputIsRejected(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, SeparateGateways: 1})
 	load := c.startLoad(usEast, usEast)
 	c.runStep("arguments", testBadArguments)

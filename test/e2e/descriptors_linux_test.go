@@ -27,7 +27,7 @@ func TestConnectionsLeaveDescriptorsForTheLog(t *testing.T) {
 	settings := c.getSettings(name)
 	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(t, err)
-	// Clients connect until one is refused. Connections without a handshake follow.
+	// Clients connect until one is rejected. Connections without a handshake follow.
 	for {
 		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Second}, "tcp", node.ClientAddress, tlsConfig)
 		if err != nil {
@@ -45,7 +45,7 @@ func TestConnectionsLeaveDescriptorsForTheLog(t *testing.T) {
 			t.Cleanup(func() { _ = conn.Close() })
 		}
 	}
-	// A further client is served or refused at once, however many were refused before it.
+	// A further client is served or rejected at once, however many were rejected before it.
 	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node.ClientAddress, tlsConfig)
 	require.NotErrorIs(t, err, context.DeadlineExceeded)
 	if err == nil {

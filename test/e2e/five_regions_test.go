@@ -161,17 +161,17 @@ func TestBothSidesOfSplitServeTheirOwnNamespaces(t *testing.T) {
 	require.NoError(t, c.Partition(smallSide...))
 	require.NoError(t, c.Restart(c.ctx, "eu-central-voter"))
 
-	// The commands have no --timeout, so only a refusal ends them.
-	var refused []*process
+	// The commands have no --timeout, so only a rejection ends them.
+	var rejected []*process
 	for _, region := range c.ListRegions() {
 		for _, namespace := range c.ListRegions() {
 			if slices.Contains(smallSide, region) != slices.Contains(smallSide, namespace) {
-				refused = append(refused, c.newCLI(region).startCommand("lock", "--ttl", shortTTL.String(), namespace+"/remote", "--", "true"))
+				rejected = append(rejected, c.newCLI(region).startCommand("lock", "--ttl", shortTTL.String(), namespace+"/remote", "--", "true"))
 			}
 		}
 	}
 	c.requireLeasesRenewed(loads...)
-	for _, command := range refused {
+	for _, command := range rejected {
 		command.requireExit(exitUnavailable)
 	}
 

@@ -17,7 +17,7 @@ import (
 
 func TestUnresponsiveClientsBlockNoLock(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})
-	c.runStep("frozen and dead candidates are passed over", testUnresponsiveCandidates)
+	c.runStep("frozen and dead candidates are skipped", testUnresponsiveCandidates)
 	c.runStep("a grant that crosses its cancellation keeps its turn", testMissedTurn)
 	c.runStep("leader changes do not prolong a frozen holder", testFrozenHolderUnderLeaderChanges)
 }

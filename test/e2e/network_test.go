@@ -68,7 +68,7 @@ func TestRegionsServeWithoutGlobalQuorum(t *testing.T) {
 	require.False(t, majorityLoad.heldGrant.Valid())
 	cli.waitForWarning("no_global_leader")
 	cli.runFailingCommand(exitUnavailable, "get", majorityLoad.heldPath)
-	cli.runFailingCommand(exitUnavailable, "namespace", "create", "refused")
+	cli.runFailingCommand(exitUnavailable, "namespace", "create", "rejected")
 
 	c.Heal()
 	c.recoverNodes(voters...)

@@ -119,7 +119,7 @@ func testStaleReleasesAreRateLimited(t *testing.T, c *testCluster, flood floodte
 	for _, grant := range grants {
 		require.NoError(t, grant.Release(c.ctx))
 	}
-	// The overdraft of 8,192 requests, and then the limit.
+	// The deficit of 8,192 requests, and then the limit.
 	require.Less(t, float64(c.getLeaderStatus().Counters["writes"]-writeCount), 9000+200*time.Since(start).Seconds())
 }
 

@@ -71,7 +71,7 @@ func TestClockOffsetNeitherHidesNorCausesAnOverlap(t *testing.T) {
 	}
 }
 
-func TestFilesWithoutACommonClockAreRefused(t *testing.T) {
+func TestFilesWithoutACommonClockAreRejected(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for expected, path := range map[string]string{
 		"no clock probe":    writeHistoryFile(t, newGet(1, 0, 15)),

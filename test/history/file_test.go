@@ -28,7 +28,7 @@ func TestSingleFileIsReadUnchangedWithoutTolerance(t *testing.T) {
 	require.Zero(t, tolerance)
 }
 
-func TestDamagedFilesAreRefused(t *testing.T) {
+func TestDamagedFilesAreRejected(t *testing.T) {
 	for content, expected := range map[string]string{
 		"{}\n":                           "is not a history file",
 		fileHeader + "{}\n":              "is incomplete",

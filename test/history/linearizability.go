@@ -35,7 +35,7 @@ var lockModel = porcupine.Model{
 }
 
 func (c *checker) checkLinearizability(lock *lockHistory) {
-	steps := slices.Concat(buildGrantSteps(lock), buildProclamationSteps(lock), buildReadSteps(lock), c.buildRefusalSteps(lock))
+	steps := slices.Concat(buildGrantSteps(lock), buildProclamationSteps(lock), buildReadSteps(lock), c.buildRejectionSteps(lock))
 	operations := make([]porcupine.Operation, len(steps))
 	for index, s := range steps {
 		operations[index] = porcupine.Operation{Input: s, Call: int64(s.start), Return: int64(s.end.Add(c.ClockTolerance))}
@@ -117,27 +117,27 @@ func buildReadSteps(lock *lockHistory) (steps []step) {
 	return steps
 }
 
-// buildRefusalSteps requires a holder for each refused try of this lock alone.
-// It omits a refusal that has another explanation: an uncertain acquisition
+// buildRejectionSteps requires a holder for each rejected try of this lock alone.
+// It omits a rejection that has another explanation: an uncertain acquisition
 // whose grant nobody saw, or a multi-lock waiter that is first in the queue.
-func (c *checker) buildRefusalSteps(lock *lockHistory) (steps []step) {
-	var refusals, blockers []*Record
+func (c *checker) buildRejectionSteps(lock *lockHistory) (steps []step) {
+	var rejections, blockers []*Record
 	for _, record := range lock.acquisitions {
 		if record.Outcome == Locked && len(record.Locks) == 1 {
-			refusals = append(refusals, record)
+			rejections = append(rejections, record)
 		}
 		if record.isUncertain() || record.Wait && len(record.Locks) > 1 {
 			blockers = append(blockers, record)
 		}
 	}
-	for _, refusal := range refusals {
+	for _, rejection := range rejections {
 		isExplained := slices.ContainsFunc(blockers, func(blocker *Record) bool {
-			return !c.isBefore(refusal.Return, blocker.Call) && (blocker.isUncertain() || !c.isBefore(blocker.Return, refusal.Call))
+			return !c.isBefore(rejection.Return, blocker.Call) && (blocker.isUncertain() || !c.isBefore(blocker.Return, rejection.Call))
 		})
 		if !isExplained {
-			steps = append(steps, step{refusal.Call, refusal.Return, refusal, func(state lockState) (lockState, bool) { return state, state.token != 0 }})
+			steps = append(steps, step{rejection.Call, rejection.Return, rejection, func(state lockState) (lockState, bool) { return state, state.token != 0 }})
 		}
 	}
-	c.report.Counts[CountCheckedRefusals] += len(steps)
+	c.report.Counts[CountCheckedRejections] += len(steps)
 	return steps
 }

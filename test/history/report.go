@@ -34,10 +34,10 @@ const (
 
 // Entries of Report.Counts that the checks derive.
 const (
-	CountUnseenGrants    = "grants seen only by readers"
-	CountCheckedRefusals = "refusals checked"
-	CountEpochChanges    = "epoch changes"
-	CountStaleStates     = "obsolete states marked stale"
+	CountUnseenGrants      = "grants seen only by readers"
+	CountCheckedRejections = "rejections checked"
+	CountEpochChanges      = "epoch changes"
+	CountStaleStates       = "obsolete states marked stale"
 )
 
 // Violation is a broken promise.

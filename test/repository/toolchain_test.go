@@ -25,8 +25,8 @@ func TestModulesSelectPatchedToolchain(t *testing.T) {
 	}
 }
 
-func TestReleaseScriptRefusesOlderToolchain(t *testing.T) {
-	for reported, isRefused := range map[string]bool{"go1.26.8": true, "go1.26rc1": true, minToolchain: false, "go1.100.0 X:experiment": false} {
+func TestReleaseScriptRejectsOlderToolchain(t *testing.T) {
+	for reported, isRejected := range map[string]bool{"go1.26.8": true, "go1.26rc1": true, minToolchain: false, "go1.100.0 X:experiment": false} {
 		// The stub reports its version, and fails every other command.
 		directory := t.TempDir()
 		stub := "#!/bin/sh\n[ \"$*\" = 'env GOVERSION' ] && echo '" + reported + "' || { echo 'stub build' >&2; exit 1; }\n"
@@ -35,7 +35,7 @@ func TestReleaseScriptRefusesOlderToolchain(t *testing.T) {
 		script.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"), "VERSION=v1.2.3", "PLATFORMS=")
 		output, err := script.CombinedOutput()
 		require.Error(t, err)
-		if isRefused {
+		if isRejected {
 			require.Contains(t, string(output), "("+reported+") is older than")
 			require.NotContains(t, string(output), "stub build")
 		} else {

@@ -20,7 +20,7 @@ import (
 type restorePlan struct {
 	// backup is nil for an init without --from-backup.
 	backup *meridianv1.Directory
-	// raisesGeneration makes the restored nodes refuse connections from the others.
+	// raisesGeneration makes the restored nodes reject connections from the others.
 	raisesGeneration bool
 	// Each set has the nodes on which the operator forgets one step.
 	leftRunning, keepsConfig, keepsData, notInitialized, omitsBackup nodeSet

@@ -420,7 +420,7 @@ type GetDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer from the gateway's copy, which needs no global quorum.
 	Cached bool `protobuf:"varint,1,opt,name=cached,proto3" json:"cached,omitempty"`
-	// Refuse an identity that lacks the read right on "*", instead of omitting
+	// Reject an identity that lacks the read right on "*", instead of omitting
 	// the namespaces that it may not read.
 	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -48,7 +48,7 @@ const (
 	// holder in state, or NOT_HELD.
 	Operation_OPERATION_FORCE_RELEASE Operation = 7
 	// Sent only by gateways: the connection of session_id has closed, so its
-	// waiters are passed over until its next command. Has no response.
+	// waiters are skipped until its next command. Has no response.
 	Operation_OPERATION_DISCONNECT Operation = 8
 	// Renews session_ids[i] at incarnations[i].
 	Operation_OPERATION_RENEW Operation = 9
@@ -1622,7 +1622,7 @@ func (x *ListQuery) GetCandidateLabel() string {
 
 // ListPage is unordered, and may be empty without being the last. An item that
 // exists throughout a listing appears in it exactly once. A page token is
-// refused with FAILED_PRECONDITION after a change of leader or owner.
+// rejected with FAILED_PRECONDITION after a change of leader or owner.
 type ListPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Locks    []*LockState           `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
@@ -1769,7 +1769,7 @@ type SessionState struct {
 	ExpiresInMs uint32                 `protobuf:"varint,4,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
 	LockCount   uint32                 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	WaiterCount uint32                 `protobuf:"varint,6,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
-	// The session's waiters are passed over.
+	// The session's waiters are skipped.
 	Disconnected bool `protobuf:"varint,7,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
 	// A forced release has stopped the session's renewals.
 	Revoked       bool `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`

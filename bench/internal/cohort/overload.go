@@ -16,7 +16,7 @@ import (
 // rate. Completed operations are counted only while the overload lasts.
 const (
 	OverloadGrantLatency        = "overload_grant"
-	OverloadRefusalLatency      = "overload_refusal"
+	OverloadRejectionLatency    = "overload_refusal"
 	OverloadOfferedOperations   = "overload_offered_operations"
 	OverloadCompletedOperations = "overload_completed_operations"
 	OverloadErrors              = "overload_errors"
@@ -27,7 +27,7 @@ const (
 	// maxOutstandingTries bounds one connection's tries in flight. Together the
 	// connections can fill the windows of three gateways several times.
 	maxOutstandingTries = 16384
-	// One in connectionsPerRetrier connections retries refused tries until they succeed.
+	// One in connectionsPerRetrier connections retries rejected tries until they succeed.
 	connectionsPerRetrier = 8
 	sendInterval          = time.Millisecond
 )
@@ -130,7 +130,7 @@ func (l *slot) handleAcquire(grant *client.Grant, err error) {
 		grant.ReleaseAsync(l.onRelease)
 		return
 	case errors.Is(err, client.ErrResourceExhausted):
-		s.measurements.RecordLatency(OverloadRefusalLatency, now.Sub(l.sentAt))
+		s.measurements.RecordLatency(OverloadRejectionLatency, now.Sub(l.sentAt))
 	default:
 		s.measurements.AddCount(OverloadErrors, 1)
 	}

@@ -16,7 +16,7 @@ const Polls = "polls"
 
 const pollersPerConnection = 16
 
-// pollers is a cohort of sessions that poll one held lock, and ignore refusals.
+// pollers is a cohort of sessions that poll one held lock, and ignore rejections.
 type pollers struct {
 	Options
 	pool            *Pool

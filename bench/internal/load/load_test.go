@@ -135,7 +135,7 @@ func TestErrorsAreCountedByCause(t *testing.T) {
 	require.ErrorContains(t, report.Err(), "no request succeeded")
 }
 
-func TestInvalidTrafficIsRefused(t *testing.T) {
+func TestInvalidTrafficIsRejected(t *testing.T) {
 	worker := prepareWorker(t, &fakeService{tokenStep: 1}, 0, 1)
 	traffic := newTestWorkload().Traffic
 	_, err := worker.Run(t.Context(), traffic, time.Now().Add(-time.Second))

@@ -15,7 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// listRequestPaths gives large inputs fewer callers: a gateway refuses requests beyond 2 MiB in flight.
+// listRequestPaths gives large inputs fewer callers: a gateway rejects requests beyond 2 MiB in flight.
 func (s *suite) listRequestPaths() []requestPath {
 	const longName, largeValue, maxLocks = protocol.MaxNameLength, protocol.MaxValueSize, protocol.MaxLocksPerAcquire
 	listedCount, watcherCount := s.scaleCount(10_000), s.scaleCount(4000)

@@ -92,9 +92,9 @@ func runOverload(ctx context.Context, t *trial) error {
 	o.RecordValue("capacity, operations/s", capacity)
 	o.expectAtLeast("offered load without retries and polls / capacity", getCapacityShare(cohort.OverloadOfferedOperations), 2)
 	o.expectAtLeast("goodput / capacity", getCapacityShare(cohort.OverloadCompletedOperations), 0.8)
-	o.RecordValue("refusals", float64(report.CohortLatencies[cohort.OverloadRefusalLatency].Count))
-	o.RecordValue("refusal p50, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P50)
-	o.ExpectAtMost("refusal p99, ms", report.CohortLatencies[cohort.OverloadRefusalLatency].P99, 100)
+	o.RecordValue("rejections", float64(report.CohortLatencies[cohort.OverloadRejectionLatency].Count))
+	o.RecordValue("rejection p50, ms", report.CohortLatencies[cohort.OverloadRejectionLatency].P50)
+	o.ExpectAtMost("rejection p99, ms", report.CohortLatencies[cohort.OverloadRejectionLatency].P99, 100)
 	o.RecordValue("other traffic's p99 during the overload, ms", getLocalP99(measured, baseline, overloadEnd, hotRegion))
 	o.ExpectAtMost("its p99 from 1 to 2 s afterwards, ms",
 		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))

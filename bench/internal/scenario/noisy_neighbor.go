@@ -94,7 +94,7 @@ func (n noisyNeighbor) run(ctx context.Context, t *trial) error {
 	return nil
 }
 
-// runFullGroup lets one identity add state through many namespaces until it is refused,
+// runFullGroup lets one identity add state through many namespaces until it is rejected,
 // beside another identity's traffic. Each replica needs about 2 GiB of memory.
 func runFullGroup(ctx context.Context, t *trial) error {
 	const namespaceCount, maxLockCount, concurrency, fillDuration = 36, 1 << 20, 256, time.Minute
@@ -120,14 +120,14 @@ func runFullGroup(ctx context.Context, t *trial) error {
 	value := client.WithValue(make([]byte, protocol.MaxValueSize))
 	measured, usage, err := t.runMeasuredLoad(ctx, baseline+fillDuration, []string{"--rate=30000"}, func() error {
 		t.sleepUntil(ctx, baseline)
-		refusal := load.RunConcurrently(ctx, maxLockCount, concurrency, func(ctx context.Context, index int) error {
+		rejection := load.RunConcurrently(ctx, maxLockCount, concurrency, func(ctx context.Context, index int) error {
 			_, err := session.TryAcquire(ctx, fmt.Sprint(getNamespace(index), "/", index), value)
 			return err
 		})
-		if !errors.Is(refusal, client.ErrResourceExhausted) {
-			return fmt.Errorf("expected the filling identity to reach its share: %w", refusal)
+		if !errors.Is(rejection, client.ErrResourceExhausted) {
+			return fmt.Errorf("expected the filling identity to reach its share: %w", rejection)
 		}
-		t.logProgress("the filling identity got: %v", refusal)
+		t.logProgress("the filling identity got: %v", rejection)
 		fillEnd = min(time.Since(t.startTime), baseline+fillDuration)
 		_, err := neighbor.AcquireLocks(ctx, cohort.NewLocks(hotRegion+"/neighbor-", 10_000, 0))
 		return err

@@ -101,7 +101,7 @@ func ListScenarios() []Scenario {
 		{Name: "overload", Description: "several times capacity, with retries, pollers and stalled watchers", run: runOverload},
 		{Name: "noisy-neighbor", Description: "another identity floods with each kind of request in turn", run: noisyNeighbor{hotRegion}.run},
 		{Name: "noisy-neighbor-remote", Description: "it floods from another region", run: noisyNeighbor{nearestRegion}.run},
-		{Name: "full-group", Description: "another identity adds state through 36 namespaces until it is refused", run: runFullGroup},
+		{Name: "full-group", Description: "another identity adds state through 36 namespaces until it is rejected", run: runFullGroup},
 	}
 }
 

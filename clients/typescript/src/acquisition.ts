@@ -86,10 +86,10 @@ export class Acquisition implements Dependent, Waiter {
       cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
       handleUnavailable: (error, areSessionsLost) => {
         if (areSessionsLost) this.#wasQueued = false;
-        // Unlike UNAVAILABLE, this refusal means that the last transmission has no effect.
-        const isRefused = error.code === "RESOURCE_EXHAUSTED";
-        if (isRefused) this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
-        if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRefused ? 1 : 0));
+        // Unlike UNAVAILABLE, this rejection means that the last transmission has no effect.
+        const isRejected = error.code === "RESOURCE_EXHAUSTED";
+        if (isRejected) this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
+        if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRejected ? 1 : 0));
       },
     });
   }
@@ -108,7 +108,7 @@ export class Acquisition implements Dependent, Waiter {
       this.#wasQueued = true;
       this.#call.park();
     } else {
-      // LOCKED covers all transmissions. Any other refusal covers only the last, and INVALID_ARGUMENT, which can come
+      // LOCKED covers all transmissions. Any other rejection covers only the last, and INVALID_ARGUMENT, which can come
       // from the owner, only the copy of it that a gateway happened to deliver.
       const mayHaveCopies = this.#call.sendCount > 1 || response.status === Status.INVALID_ARGUMENT;
       this.#abandon(createResponseError(response), response.status !== Status.LOCKED && mayHaveCopies);

@@ -39,14 +39,14 @@ export interface AttachmentOptions {
   onEnd(): void;
 }
 
-/** A session's presence in one namespace. It implements the deadline rules of docs/design/protocol.md. */
+/** A session's state in one namespace. It implements the deadline rules of docs/design/protocol.md. */
 export class Attachment {
   static #lastCommandOfProcessAt = 0;
   readonly id = randomBytes(8).readBigUInt64BE() || 1n;
   /** 0 until a response confirms the attachment. */
   incarnation = 0n;
   endCause: MeridianError | undefined;
-  /** Until this instant, new acquisitions get this refusal locally, so that they do not delay renewals. */
+  /** Until this instant, new acquisitions get this rejection locally, so that they do not delay renewals. */
   throttle: { until: number; cause: MeridianError } | undefined;
   readonly dependents = new Set<Dependent>();
   /** Keyed by acquire ID. */
@@ -54,7 +54,7 @@ export class Attachment {
   /** The cleanups that found the owner unavailable. Only the first retries. */
   readonly deferredCleanups = new Set<Call>();
   /** The cleanups to send again after a successful renewal, which would otherwise keep their locks held. */
-  readonly refusedCleanups = new Set<Call>();
+  readonly rejectedCleanups = new Set<Call>();
   readonly #nonce = randomBytes(8).readBigUInt64BE();
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
   #endsAt = Infinity;
@@ -112,8 +112,8 @@ export class Attachment {
     if (this.checkDeadline() === 0) return;
     this.#extendDeadline(sentAt, validityMs);
     this.#recordNotifications(renewal - 1n, 0n);
-    for (const cleanup of this.refusedCleanups) cleanup.transmit();
-    this.refusedCleanups.clear();
+    for (const cleanup of this.rejectedCleanups) cleanup.transmit();
+    this.rejectedCleanups.clear();
   }
 
   /** Takes a grant, or answers a probe, which has no token. */

@@ -4,7 +4,7 @@ import { createResponseError, type MeridianError } from "./errors.js";
 import { type RequestFields, type Response, Status } from "./wire.js";
 
 /**
- * Exceeds the time in which a gateway answers or refuses a request. A retransmission discards the response to the
+ * Exceeds the time in which a gateway answers or rejects a request. A retransmission discards the response to the
  * earlier copy, so with a shorter timeout no call would finish on a slow link.
  */
 const RESPONSE_TIMEOUT_MS = 12_000;

@@ -2,7 +2,7 @@ import type { Attachment } from "./attachment.js";
 import { createResponseError, type MeridianError } from "./errors.js";
 import { Operation, type RequestFields, Status } from "./wire.js";
 
-/** These refusals have causes that may pass while the attachment lives, such as a gateway's stale directory. */
+/** These rejections have causes that may pass while the attachment lives, such as a gateway's stale directory. */
 const UNEXECUTED_STATUSES = [Status.NOT_FOUND, Status.PERMISSION_DENIED, Status.INVALID_ARGUMENT];
 
 /**
@@ -19,7 +19,7 @@ export function runCleanup(attachment: Attachment, request: RequestFields): Prom
 
     function finishCleanup(error: MeridianError | undefined): void {
       call.finish();
-      attachment.refusedCleanups.delete(call);
+      attachment.rejectedCleanups.delete(call);
       attachment.dependents.delete(dependent);
       if (error) reject(error);
       else resolve();
@@ -37,7 +37,7 @@ export function runCleanup(attachment: Attachment, request: RequestFields): Prom
         } else if (request.operation !== Operation.CLOSE_SESSION && UNEXECUTED_STATUSES.includes(response.status)) {
           reject(createResponseError(response));
           call.park();
-          attachment.refusedCleanups.add(call);
+          attachment.rejectedCleanups.add(call);
         } else if (request.successor) {
           // The lock is still held, but its grant cannot become valid again.
           successorError = createResponseError(response);

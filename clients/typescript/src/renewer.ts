@@ -7,7 +7,7 @@ import { Event, Operation, type Response, Status } from "./wire.js";
 const MAX_SESSIONS_PER_RENEWAL = 8192;
 /** How long a due renewal waits to share a request with others. */
 const BATCH_WINDOW_MS = 2;
-/** Sets the delay after a refused renewal. */
+/** Sets the delay after a rejected renewal. */
 const RETRIES_PER_TTL = 20;
 
 /** Renews a client's attachments in batches, and routes events to them. */

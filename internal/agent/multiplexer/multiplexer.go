@@ -22,7 +22,7 @@ import (
 const (
 	// ownStreamID carries the requests that the multiplexer originates.
 	ownStreamID = 1
-	// ignoredRequestID is for markers and PING.
+	// ignoredRequestID is for selectors and PING.
 	ignoredRequestID = 1
 	// idTag starts an encoded response whose id is not 0.
 	idTag = 1 << 3
@@ -41,7 +41,7 @@ type Multiplexer struct {
 	// streams has the open streams, and those with unacknowledged blocks. It is empty without a connection.
 	streams      map[uint64]*Stream
 	lastStreamID uint64
-	// requestStreamID and responseStreamID are those of the last marker in each direction.
+	// requestStreamID and responseStreamID are those of the last selector in each direction.
 	requestStreamID, responseStreamID uint64
 	output                            []byte
 	closer                            closer
@@ -50,8 +50,8 @@ type Multiplexer struct {
 	totalSize int
 	// costRefilledAt is when the token bucket that all processes share is full again (window.go).
 	costRefilledAt clock.Instant
-	// request and marker are scratch space for decoding and encoding.
-	request, marker meridianv1.Request
+	// request and selector are scratch space for decoding and encoding.
+	request, selector meridianv1.Request
 }
 
 // New returns a multiplexer that has no connection yet.
@@ -143,7 +143,7 @@ func (m *Multiplexer) handleResponse(message, item []byte) error {
 		m.closer.handleResponse(m.now, &response)
 	case stream == nil: // It has been closed.
 	case response.StreamId != 0:
-		stream.handleMarker(&response)
+		stream.handleSelector(&response)
 	default:
 		stream.deliver(item)
 	}
@@ -180,12 +180,12 @@ func (m *Multiplexer) sendOwnRequest(request *meridianv1.Request) {
 
 func (m *Multiplexer) selectStream(id uint64) {
 	if m.requestStreamID != id {
-		m.sendMarker(id, meridianv1.StreamAction_STREAM_ACTION_UNSPECIFIED)
+		m.sendSelector(id, meridianv1.StreamAction_STREAM_ACTION_UNSPECIFIED)
 	}
 }
 
-func (m *Multiplexer) sendMarker(id uint64, action meridianv1.StreamAction) {
-	m.marker.Id, m.marker.Operation = ignoredRequestID, meridianv1.Operation_OPERATION_SELECT_STREAM
-	m.marker.StreamId, m.marker.StreamAction = id, action
-	m.output, m.requestStreamID = protocol.AppendItem(m.output, &m.marker), id
+func (m *Multiplexer) sendSelector(id uint64, action meridianv1.StreamAction) {
+	m.selector.Id, m.selector.Operation = ignoredRequestID, meridianv1.Operation_OPERATION_SELECT_STREAM
+	m.selector.StreamId, m.selector.StreamAction = id, action
+	m.output, m.requestStreamID = protocol.AppendItem(m.output, &m.selector), id
 }

@@ -78,7 +78,7 @@ func (s *Stream) Forward(items []byte) (rest []byte) {
 		if size >= turnSize {
 			return items
 		}
-		// The gateway has the same decoder, so no item can close the shared connection or act as a marker.
+		// The gateway has the same decoder, so no item can close the shared connection or act as a selector.
 		item, err := protocol.DecodeRequest(items, &m.request)
 		switch {
 		case err != nil:
@@ -114,12 +114,12 @@ func (s *Stream) sendRequest(item []byte) {
 	s.countRequest(len(item))
 }
 
-func (s *Stream) handleMarker(marker *meridianv1.Response) {
-	if marker.Status != meridianv1.Status_STATUS_OK {
+func (s *Stream) handleSelector(selector *meridianv1.Response) {
+	if selector.Status != meridianv1.Status_STATUS_OK {
 		s.acknowledgeBlocks(len(s.window.blockSizes), uint64(s.process.unacknowledgedSize)) // The gateway has discarded them.
-		s.Fail(marker.Status, marker.Message)
-	} else if marker.StreamAcknowledged {
-		s.acknowledgeBlocks(1, marker.StreamLocalCost)
+		s.Fail(selector.Status, selector.Message)
+	} else if selector.StreamAcknowledged {
+		s.acknowledgeBlocks(1, selector.StreamLocalCost)
 	}
 	s.removeIfFinished()
 }
@@ -177,7 +177,7 @@ func (s *Stream) failAsUnavailable() {
 }
 
 // Close ends the stream, with the effect of a closed gateway connection: its watches end
-// and its waiters are passed over. It releases no lock.
+// and its waiters are skipped. It releases no lock.
 func (s *Stream) Close() {
 	if s.isClosed {
 		return
@@ -185,7 +185,7 @@ func (s *Stream) Close() {
 	s.isClosed = true
 	if s.isUsed && s.multiplexer.IsConnected() {
 		s.endBlock() // Its acknowledgement has the rest of the stream's cost.
-		s.multiplexer.sendMarker(s.id, meridianv1.StreamAction_STREAM_ACTION_CLOSE)
+		s.multiplexer.sendSelector(s.id, meridianv1.StreamAction_STREAM_ACTION_CLOSE)
 	}
 	s.removeIfFinished()
 	s.hooks.NotifyOutput()

@@ -115,7 +115,7 @@ func (s *Stream) endBlock() {
 	p := s.process
 	s.window.blockSizes = append(s.window.blockSizes, p.requestSize)
 	p.unacknowledgedSize, p.requestSize = p.unacknowledgedSize+p.requestSize, 0
-	s.multiplexer.sendMarker(s.id, meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE)
+	s.multiplexer.sendSelector(s.id, meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE)
 }
 
 // acknowledgeBlocks removes up to count of the stream's blocks from the window.

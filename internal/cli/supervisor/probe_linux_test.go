@@ -68,7 +68,7 @@ func TestDescendantThatProcOmitsEnds(t *testing.T) {
 	}
 }
 
-func TestCommandIsRefusedIfDescendantsCannotBeFound(t *testing.T) {
+func TestCommandIsRejectedIfDescendantsCannotBeFound(t *testing.T) {
 	t.Parallel()
 	namespace := newTestCommand(t, "bash", "-c", `mount -t proc -o hidepid=invisible,subset=pid proc /proc &&
 		setpriv --bounding-set=-all --inh-caps=-all --regid=1 --clear-groups "$0" supervise echo executed`, os.Args[0])

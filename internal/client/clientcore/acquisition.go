@@ -124,13 +124,13 @@ func (a *Acquisition) buildRequest() *meridianv1.Request {
 }
 
 func (a *Acquisition) handleResponse(response *meridianv1.Response) {
-	if a.attachment.cleanupProbe == a {
+	if a.attachment.retryingCleanup == a {
 		a.attachment.resumeCleanups()
 	}
 	switch {
-	case a.isCleanup() && isRefusedUnexecuted(response.Status):
+	case a.isCleanup() && isRejectedUnexecuted(response.Status):
 		a.report(GetResponseError(response))
-		a.attachment.parkRefusedCleanup(a)
+		a.attachment.parkRejectedCleanup(a)
 	case a.phase == phaseReleasing:
 		a.handleReleaseResponse(response)
 	case a.phase == phaseCanceling:
@@ -142,7 +142,7 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 		a.unschedule()
 		a.park()
 	default:
-		// LOCKED covers all transmissions. Any other refusal covers only the last, and
+		// LOCKED covers all transmissions. Any other rejection covers only the last, and
 		// one from the owner only the copy of it that a gateway happened to deliver.
 		mayHaveCopies := a.sendCount > 1 || response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT
 		a.abandon(GetResponseError(response), response.Status != meridianv1.Status_STATUS_LOCKED && mayHaveCopies)

@@ -27,7 +27,7 @@ func TestRetryKeepsAcquireIDAndBacksOff(t *testing.T) {
 	h.NoError(waiter.err)
 }
 
-func TestRefusalIsCanceledOnlyIfOutcomeIsUnknown(t *testing.T) {
+func TestRejectionIsCanceledOnlyIfOutcomeIsUnknown(t *testing.T) {
 	for _, test := range []struct {
 		status                 meridianv1.Status
 		isRetry, expectsCancel bool
@@ -61,10 +61,10 @@ func TestRefusalIsCanceledOnlyIfOutcomeIsUnknown(t *testing.T) {
 	}
 }
 
-func TestRefusalThrottlesOnlyNewAcquisitions(t *testing.T) {
+func TestRejectionThrottlesOnlyNewAcquisitions(t *testing.T) {
 	h := newHarness(t)
-	grant, refused := h.acquireGrant(), h.requestLock()
-	h.deliverResponse(&meridianv1.Response{Id: refused.request.Id, Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, RetryAfterMs: 50})
+	grant, rejected := h.acquireGrant(), h.requestLock()
+	h.deliverResponse(&meridianv1.Response{Id: rejected.request.Id, Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, RetryAfterMs: 50})
 
 	failing, retrying := newResult(), newResult()
 	h.session.Acquire(&Acquisition{Namespace: "orders", Name: "b"}, failing)
@@ -109,7 +109,7 @@ func TestCancelIsRetriedAndIgnoresRacingGrant(t *testing.T) {
 	h.Empty(h.takeRequests())
 }
 
-func TestOneCleanupProbesForAllDuringOutage(t *testing.T) {
+func TestOneCleanupRetriesForAllDuringOutage(t *testing.T) {
 	h := newHarness(t)
 	for range 100 {
 		h.answerRequest(h.requestLock().request, statusUnavailable)
@@ -180,7 +180,7 @@ func TestNotificationGapResendsWaiters(t *testing.T) {
 	}
 }
 
-func TestInvalidInputIsRefusedLocally(t *testing.T) {
+func TestInvalidInputIsRejectedLocally(t *testing.T) {
 	h := newHarness(t)
 	for _, acquisition := range []*Acquisition{
 		{Namespace: "orders"},

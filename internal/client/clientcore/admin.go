@@ -56,6 +56,6 @@ func (a *adminAction) startStep(requestTicket bool, ticket uint64) {
 // mayHaveOtherCopies reports whether a transmission other than the latest can take effect.
 func (a *adminAction) mayHaveOtherCopies() bool { return !a.admin.RequestTicket && a.sendCount > 1 }
 
-func newUnknownOutcomeError(refusal error) error {
-	return fmt.Errorf("%w: the outcome is unknown, because one copy of the request was not answered, and another was refused: %s", ErrUnavailable, refusal.Error())
+func newUnknownOutcomeError(rejection error) error {
+	return fmt.Errorf("%w: the outcome is unknown, because one copy of the request was not answered, and another was rejected: %s", ErrUnavailable, rejection.Error())
 }

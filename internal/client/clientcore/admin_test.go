@@ -25,7 +25,7 @@ func (h *harness) answerWith(request *meridianv1.Request, response *meridianv1.R
 	h.deliverResponse(response)
 }
 
-func TestRefusalOfARepeatedActionIsFinalOnlyWithItsTicket(t *testing.T) {
+func TestRejectionOfARepeatedActionIsFinalOnlyWithItsTicket(t *testing.T) {
 	for response, expected := range map[*meridianv1.Response]error{
 		{Status: meridianv1.Status_STATUS_NOT_FOUND, Admin: &meridianv1.AdminResponse{Ticket: 7}}: ErrNotFound,
 		{Status: meridianv1.Status_STATUS_NOT_FOUND}:                                              ErrUnavailable,

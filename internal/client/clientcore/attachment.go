@@ -14,7 +14,7 @@ import (
 // share one pass over the attachments.
 const expiryMargin = 10 * time.Millisecond
 
-// attachment is a session's presence in one namespace.
+// attachment is a session's state in one namespace.
 type attachment struct {
 	session   *Session
 	namespace string
@@ -37,10 +37,10 @@ type attachment struct {
 	// commands has the unfinished session commands, queued acquisitions included.
 	commands callList
 	grants   callList
-	// cleanupProbe is the one cleanup that retries while the others are parked.
-	cleanupProbe       *Acquisition
-	hasRefusedCleanups bool
-	throttle           throttle
+	// retryingCleanup is the one cleanup that retries while the others are parked.
+	retryingCleanup     *Acquisition
+	hasRejectedCleanups bool
+	throttle            throttle
 	// closure is set once the session is closed.
 	closure *closure
 	isEnded bool

@@ -13,10 +13,10 @@ import (
 
 const (
 	// maxUnfinishedCalls bounds the calls that are in flight, queued or delayed.
-	// Releases, cancels and closes are never refused.
+	// Releases, cancels and closes are never rejected.
 	maxUnfinishedCalls = 1 << 20
 	// responseTimeout is how long a call waits on a working connection. It exceeds
-	// the time in which a gateway answers or refuses any request. A retransmission
+	// the time in which a gateway answers or rejects any request. A retransmission
 	// discards the response to the earlier copy, so with a shorter timeout no call
 	// would finish on a slow link (journal/lossy-links.md).
 	responseTimeout = protocol.ResponseTimeout
@@ -171,7 +171,7 @@ func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
 	case meridianv1.Status_STATUS_UNAVAILABLE, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
 		err, retryAfter := GetResponseError(response), clock.FromMilliseconds(response.RetryAfterMs)
 		if response.Status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
-			c.recordRefusal(call, err, retryAfter)
+			c.recordRejection(call, err, retryAfter)
 		}
 		if handler, ok := call.operation.(sessionLossHandler); ok && response.SessionsLost && !handler.handleSessionLoss(err) {
 			return

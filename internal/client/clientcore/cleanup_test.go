@@ -6,7 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-func TestRefusedReleaseIsSentAgainAfterARenewal(t *testing.T) {
+func TestRejectedReleaseIsSentAgainAfterARenewal(t *testing.T) {
 	h := newHarness(t)
 	released := newResult()
 	h.acquireGrant().Release("", released)
@@ -18,14 +18,14 @@ func TestRefusedReleaseIsSentAgainAfterARenewal(t *testing.T) {
 	h.expectRequest(meridianv1.Operation_OPERATION_RELEASE)
 }
 
-func TestAcquisitionRefusedForItsTTLIsCanceledOnceTheSessionExists(t *testing.T) {
+func TestAcquisitionRejectedForItsTTLIsCanceledOnceTheSessionExists(t *testing.T) {
 	h := newHarness(t)
-	refused := h.requestLock()
-	h.answerRequest(refused.request, meridianv1.Status_STATUS_INVALID_ARGUMENT)
-	h.ErrorIs(refused.err, ErrInvalidArgument)
+	rejected := h.requestLock()
+	h.answerRequest(rejected.request, meridianv1.Status_STATUS_INVALID_ARGUMENT)
+	h.ErrorIs(rejected.err, ErrInvalidArgument)
 	h.answerRequest(h.expectRequest(meridianv1.Operation_OPERATION_CANCEL), meridianv1.Status_STATUS_INVALID_ARGUMENT)
 
 	h.acquireGrant()
 	h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 1)
-	h.Equal(refused.request.AcquireId, h.expectRequest(meridianv1.Operation_OPERATION_CANCEL).AcquireId)
+	h.Equal(rejected.request.AcquireId, h.expectRequest(meridianv1.Operation_OPERATION_CANCEL).AcquireId)
 }

@@ -108,7 +108,7 @@ func (c *closure) buildRequest() *meridianv1.Request {
 }
 
 func (c *closure) handleResponse(response *meridianv1.Response) {
-	// Whatever refused an unconfirmed attachment's commands also refuses its close.
+	// Whatever rejected an unconfirmed attachment's commands also rejects its close.
 	if c.attachment.isConfirmed() {
 		c.reportToGroups(GetResponseError(response))
 	}

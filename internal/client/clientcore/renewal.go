@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// renewalRetriesPerTTL sets the delay after a refused renewal.
+	// renewalRetriesPerTTL sets the delay after a rejected renewal.
 	renewalRetriesPerTTL = 20
 	// minRenewalInterval limits the renewal rate as a deadline approaches.
 	minRenewalInterval = 50 * time.Millisecond
@@ -138,7 +138,7 @@ func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
 		case response.Renewals[i] == 0:
 			c.endAttachment(a, errSessionExpired)
 		default:
-			if a.hasRefusedCleanups {
+			if a.hasRejectedCleanups {
 				a.resumeCleanups()
 			}
 			c.recordNotifications(a, response.Renewals[i]-1, 0)

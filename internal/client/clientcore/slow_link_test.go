@@ -8,7 +8,7 @@ import (
 )
 
 func TestSlowResponseCompletesTheOnlyTransmission(t *testing.T) {
-	// gatewayTimeout is the longest time that a gateway takes to answer or refuse.
+	// gatewayTimeout is the longest time that a gateway takes to answer or reject.
 	const gatewayTimeout = 11 * time.Second
 	h := newHarness(t)
 	read := newResult()
@@ -51,7 +51,7 @@ func TestUnansweredCallIsSentAgainAfterTheResponseTimeout(t *testing.T) {
 	h.Equal(waiter.request.SessionId, retry.SessionId)
 	h.Equal(waiter.request.AcquireId, retry.AcquireId)
 
-	// The refusal does not cover the first transmission.
+	// The rejection does not cover the first transmission.
 	h.answerRequest(retry, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED)
 	h.expectRequest(operationCancel)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// throttle repeats a refusal to an attachment's new acquisitions for a short time.
+// throttle repeats a rejection to an attachment's new acquisitions for a short time.
 // Sending them would cost the gateway about as much as serving them, and would
 // delay the renewals and releases behind them on the connection.
 type throttle struct {
@@ -19,9 +19,9 @@ func (c *call) isAcquiring() bool {
 	return ok && acquisition.phase == phaseAcquiring
 }
 
-// recordRefusal takes RESOURCE_EXHAUSTED, which means that the latest transmission
+// recordRejection takes RESOURCE_EXHAUSTED, which means that the latest transmission
 // of call has no effect.
-func (c *Core) recordRefusal(call *call, cause error, retryAfter time.Duration) {
+func (c *Core) recordRejection(call *call, cause error, retryAfter time.Duration) {
 	if call.sendCount == 1 {
 		call.sendCount = 0
 	}

@@ -10,14 +10,14 @@ import (
 const (
 	// idlePingInterval keeps a connection from reaching the gateway's idle timeout.
 	idlePingInterval = 2 * time.Second
-	// probeDelay is the silence, while a response is expected, that causes a PING.
-	probeDelay = 100 * time.Millisecond
-	// minProbeTimeout is how long that PING may be unanswered before a new connection
+	// pingDelay is the silence, while a response is expected, that causes a PING.
+	pingDelay = 100 * time.Millisecond
+	// minPingTimeout is how long that PING may be unanswered before a new connection
 	// is dialed. A gateway that has answered one slowly is busy: for busyDuration,
-	// it gets twice that delay, up to maxProbeTimeout.
-	minProbeTimeout = 150 * time.Millisecond
-	maxProbeTimeout = 2 * time.Second
-	busyDuration    = 5 * time.Second
+	// it gets twice that delay, up to maxPingTimeout.
+	minPingTimeout = 150 * time.Millisecond
+	maxPingTimeout = 2 * time.Second
+	busyDuration   = 5 * time.Second
 	// disconnectTimeout is the further silence after which the connection is
 	// closed although no new one has answered.
 	disconnectTimeout = 4 * time.Second
@@ -28,7 +28,7 @@ type livenessState uint8
 const (
 	livenessIdle     livenessState = iota // No response is expected.
 	livenessAwaiting                      // A response is expected.
-	livenessProbing                       // A PING was sent because none came.
+	livenessPinging                       // A PING was sent because none came.
 	livenessSuspect                       // That PING is overdue.
 )
 
@@ -39,11 +39,11 @@ type liveness struct {
 	// deadline ends state, unless that is livenessIdle.
 	deadline   clock.Instant
 	lastSentAt clock.Instant
-	// probedAt is when the state last became livenessProbing.
-	probedAt clock.Instant
-	// busyProbeTimeout replaces minProbeTimeout until busyUntil.
-	busyProbeTimeout time.Duration
-	busyUntil        clock.Instant
+	// pingedAt is when the state last became livenessPinging.
+	pingedAt clock.Instant
+	// busyPingTimeout replaces minPingTimeout until busyUntil.
+	busyPingTimeout time.Duration
+	busyUntil       clock.Instant
 	// cancelDial, if set, ends the search for this connection's replacement.
 	cancelDial func()
 }
@@ -51,23 +51,23 @@ type liveness struct {
 func (l *liveness) recordSend(now clock.Instant) {
 	l.lastSentAt = now
 	if l.state == livenessIdle {
-		l.state, l.deadline = livenessAwaiting, now.Add(probeDelay)
+		l.state, l.deadline = livenessAwaiting, now.Add(pingDelay)
 	}
 }
 
 func (l *liveness) recordReceive(now clock.Instant, isResponseExpected bool) {
-	if l.state >= livenessProbing {
-		l.finishProbe(now)
+	if l.state >= livenessPinging {
+		l.finishPing(now)
 	}
 	l.state = livenessIdle
 	if isResponseExpected {
-		l.state, l.deadline = livenessAwaiting, now.Add(probeDelay)
+		l.state, l.deadline = livenessAwaiting, now.Add(pingDelay)
 	}
 }
 
-func (l *liveness) finishProbe(now clock.Instant) {
-	if timeout := 2 * now.Sub(l.probedAt); timeout > minProbeTimeout {
-		l.busyProbeTimeout, l.busyUntil = min(timeout, maxProbeTimeout), now.Add(busyDuration)
+func (l *liveness) finishPing(now clock.Instant) {
+	if timeout := 2 * now.Sub(l.pingedAt); timeout > minPingTimeout {
+		l.busyPingTimeout, l.busyUntil = min(timeout, maxPingTimeout), now.Add(busyDuration)
 	}
 	if l.cancelDial != nil {
 		l.cancelDial()
@@ -75,10 +75,10 @@ func (l *liveness) finishProbe(now clock.Instant) {
 	}
 }
 
-func (l *liveness) startProbe(now clock.Instant) {
-	l.state, l.probedAt, l.deadline = livenessProbing, now, now.Add(minProbeTimeout)
+func (l *liveness) startPing(now clock.Instant) {
+	l.state, l.pingedAt, l.deadline = livenessPinging, now, now.Add(minPingTimeout)
 	if now < l.busyUntil {
-		l.deadline = now.Add(l.busyProbeTimeout)
+		l.deadline = now.Add(l.busyPingTimeout)
 	}
 }
 
@@ -105,9 +105,9 @@ func (l *Link) CheckLiveness() {
 	switch health.state {
 	case livenessIdle:
 	case livenessAwaiting:
-		health.startProbe(now)
+		health.startPing(now)
 		l.core.SendPing()
-	case livenessProbing:
+	case livenessPinging:
 		health.state, health.deadline = livenessSuspect, now.Add(disconnectTimeout)
 		l.startDialing()
 	case livenessSuspect:

@@ -48,7 +48,7 @@ func (n *Node) LeaderChangeCount() uint64 { return n.election.leaderChangeCount 
 
 // StartElectionTimer schedules the first campaigns of a member that has just become
 // active, after those of betterCandidateCount others. They wait for no timeout: where
-// there is a leader, its followers refuse the pre-vote. They are repeated for one
+// there is a leader, its followers reject the pre-vote. They are repeated for one
 // timeout, because the other members may become active later.
 func (n *Node) StartElectionTimer(betterCandidateCount int) {
 	now := n.environment.Now()
@@ -127,7 +127,7 @@ func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (was
 		return true
 	}
 	if now.Sub(n.election.lastLeaderContactAt) > timeout*3/4 {
-		// A follower that remembers a leader refuses every vote.
+		// A follower that remembers a leader rejects every vote.
 		_ = n.raw.ForgetLeader()
 	}
 	if n.IsCampaignDue(now) && !isWriting {

@@ -14,7 +14,7 @@ package recovery
 // majority is the exception: the majority that learns the number includes its node.
 //
 // A Raft message names the incarnations of both ends, and is dropped unless both are
-// the latest. That refuses a replaced process that still runs.
+// the latest. That rejects a replaced process that still runs.
 
 import (
 	"maps"

@@ -8,7 +8,7 @@ package recovery
 //
 //   - A vote that the member cast before its start, in a term after T, went to a
 //     candidate without the entry. That candidate also needs a vote from Q, whose
-//     members had the entry before they left T, and therefore refuse.
+//     members had the entry before they left T, and therefore reject.
 //   - So no term after T had a leader before the start, and the member acknowledged
 //     only entries up to term T. Each of them either precedes the rejoin entry, and
 //     is on Q, or can never commit.

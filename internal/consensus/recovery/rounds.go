@@ -62,13 +62,13 @@ func getReportedPosition(local Local) raftlog.Position {
 
 // ListAwaitedNodes returns the nodes whose silence delays this member's recovery.
 func (m *Machine) ListAwaitedNodes(local Local) []string {
-	if nodes := m.listSilentMembers(local); len(nodes) > 0 || m.hasConfiguredMajority() {
+	if nodes := m.listUnresponsiveMembers(local); len(nodes) > 0 || m.hasConfiguredMajority() {
 		return nodes
 	}
-	return m.listSilentConfiguredNodes()
+	return m.listUnresponsiveConfiguredNodes()
 }
 
-func (m *Machine) listSilentConfiguredNodes() []string {
+func (m *Machine) listUnresponsiveConfiguredNodes() []string {
 	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), m.HasHeardFrom)
 }
 
@@ -81,11 +81,11 @@ func (m *Machine) HasHeardFrom(node string) bool {
 // hasConfiguredMajority is a condition for starting an unproven history. The membership
 // on a restored disk may be obsolete, and the silent nodes may run as the current one.
 func (m *Machine) hasConfiguredMajority() bool {
-	return 2*len(m.listSilentConfiguredNodes()) < len(m.options.ListConfiguredNodes())
+	return 2*len(m.listUnresponsiveConfiguredNodes()) < len(m.options.ListConfiguredNodes())
 }
 
-// listSilentMembers returns the other members that have not answered the current round.
-func (m *Machine) listSilentMembers(local Local) []string {
+// listUnresponsiveMembers returns the other members that have not answered the current round.
+func (m *Machine) listUnresponsiveMembers(local Local) []string {
 	var nodes []string
 	for _, member := range m.getNewestMembership(local).Members {
 		if member.Node != m.options.Node && !m.hasReplied(member.Node) && !slices.Contains(nodes, member.Node) {
@@ -104,7 +104,7 @@ func (m *Machine) knowsMembership(local Local) bool {
 // the floor, as a restart would: the entry that set it may have been unsynced and
 // lost since, and would then block every election.
 func (m *Machine) completeRound(local Local, now clock.Instant) {
-	if !m.knowsMembership(local) || len(m.listSilentMembers(local)) > 0 { // Guard ALL_REPLIES
+	if !m.knowsMembership(local) || len(m.listUnresponsiveMembers(local)) > 0 { // Guard ALL_REPLIES
 		return
 	}
 	term, floor := m.summarizeReplies(local)

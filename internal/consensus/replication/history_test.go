@@ -214,7 +214,7 @@ func TestDiskOfAnEarlierInitializationStopsItsNode(t *testing.T) {
 }
 
 // The first process receives nothing while the second runs, and then resumes.
-func TestSupersededProcessIsRefusedUntilItHasRecovered(t *testing.T) {
+func TestSupersededProcessIsRejectedUntilItHasRecovered(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	node, firstProcess := followers[0], followers[0].member
 	node.rebootMember(node.fs)

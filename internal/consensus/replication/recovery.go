@@ -102,7 +102,7 @@ func (m *Member) activate(action recovery.Activate) {
 func (m *Member) deactivate(action recovery.Deactivate) {
 	if action.IsSuperseded {
 		m.counters.nameConflicts++
-		m.environment.Logger().Error("a later process has used this node's name, so the group refuses this one until it has recovered; only one may run")
+		m.environment.Logger().Error("a later process has used this node's name, so the group rejects this one until it has recovered; only one may run")
 	} else {
 		m.environment.Logger().Info("the leader is in another timeline, so this member recovers again")
 	}

@@ -12,7 +12,7 @@ type Budget uint8
 const (
 	// RequestBudget has max_requests_per_second for requests without priority.
 	RequestBudget Budget = iota
-	// PriorityBudget has the same rate for renewals, releases and the like. See Overdraft.
+	// PriorityBudget has the same rate for renewals, releases and the like. See PriorityDeficit.
 	PriorityBudget
 	budgetCount
 )

@@ -23,8 +23,8 @@ func (g *group) admitSegment(kind peerpb.BatchKind, segment protocol.Segment, co
 func (g *group) admitRun(kind peerpb.BatchKind, meter *flowcontrol.Meter, segment protocol.Segment, cost, requestCount int) {
 	run := flowcontrol.Run{Segment: segment, Cost: protocol.SegmentHeaderSize + cost, RequestCount: requestCount}
 	switch {
-	case g.isRefused(kind):
-		g.router.refuseSegment(segment, g.describeUnreachable)
+	case g.isRejected(kind):
+		g.router.rejectSegment(segment, g.describeUnreachable)
 	case g.flow.Admit(kind, &run, meter):
 		g.appendRun(kind, &run)
 	case !g.flow.Enqueue(kind, run, false):
@@ -37,7 +37,7 @@ func (g *group) admitRun(kind peerpb.BatchKind, meter *flowcontrol.Meter, segmen
 func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
 	rejected, describeFailure := run.Segment, g.getOverloadDescriber(kind)
 	run.Items, run.Cost, run.RequestCount = g.router.overload.priorityItems[:0], protocol.SegmentHeaderSize, 0
-	g.router.admitOrRefuse(rejected, func(request *meridianv1.Request, item []byte) bool {
+	g.router.admitOrReject(rejected, func(request *meridianv1.Request, item []byte) bool {
 		if kind != peerpb.BatchKind_BATCH_KIND_WRITE || !protocol.HasPriority(request.Operation) {
 			return false
 		}
@@ -46,7 +46,7 @@ func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
 	}, describeFailure)
 	g.router.overload.priorityItems = run.Items
 	if run.RequestCount > 0 && !g.flow.Enqueue(kind, run, true) {
-		g.router.refuseSegment(run.Segment, describeFailure)
+		g.router.rejectSegment(run.Segment, describeFailure)
 	}
 }
 
@@ -101,6 +101,6 @@ func (g *group) checkBacklogs() {
 
 func (g *group) expireBacklog(kind peerpb.BatchKind, now clock.Instant, describeFailure func(namespace string) *meridianv1.Response) {
 	for _, run := range g.flow.RemoveExpiredRuns(kind, now) {
-		g.router.refuseSegment(run.Segment, describeFailure)
+		g.router.rejectSegment(run.Segment, describeFailure)
 	}
 }

@@ -33,7 +33,7 @@ type ConnectionOptions struct {
 	// Deliver receives response items, which are valid only during the call. A
 	// request that was sent to two leaders may be answered twice.
 	Deliver func(items []byte)
-	// Admit returns a new Response to refuse a valid request, or nil. It runs
+	// Admit returns a new Response to reject a valid request, or nil. It runs
 	// inside Submission.AddFrame, and must not retain any part of request. connection
 	// is this one, or one of its streams.
 	Admit func(connection *Connection, request *meridianv1.Request) *meridianv1.Response
@@ -107,7 +107,7 @@ func (c *Connection) TakeLocalCost() int {
 	return int(c.localCost.Swap(0))
 }
 
-// Disconnect ends the watches of connection, and tells the owners to pass over
+// Disconnect ends the watches of connection, and tells the owners to skip
 // its waiters. Deliver is not called again.
 func (r *Router) Disconnect(connection *Connection) {
 	for _, stream := range connection.removeAllStreams() {
@@ -142,8 +142,8 @@ func (r *Router) sendResync(isAffected func(namespace string) bool) {
 	}
 }
 
-// screenRequest returns the response to a request that is not to be routed, or nil.
-func (c *Connection) screenRequest(request *meridianv1.Request, itemSize int) *meridianv1.Response {
+// checkRequest returns the response to a request that is not to be routed, or nil.
+func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *meridianv1.Response {
 	err := protocol.ValidateRequest(request)
 	if err == nil {
 		err = cmp.Or(protocol.ValidateRequestFields(request), validatePadding(request, itemSize))

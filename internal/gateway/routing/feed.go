@@ -156,7 +156,7 @@ func (t *watchTable) handleFeedFailure(feed *feed, failure *meridianv1.Response)
 		t.endFeed(feed, failure)
 	case now.Sub(feed.answeredAt) >= protocol.WatchSubscriptionTTL:
 		t.endFeed(feed, newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
-			"namespace %q has refused reads for %s: %s", feed.namespace, protocol.WatchSubscriptionTTL, failure.Message))
+			"namespace %q has rejected reads for %s: %s", feed.namespace, protocol.WatchSubscriptionTTL, failure.Message))
 	default:
 		t.router.follower.Refresh()
 		feed.refreshAt = now.Add(readRetryInterval)

@@ -217,9 +217,9 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER:
 		g.clearLeader()
 	case batch.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE:
-		g.refuseBatch(batch, g.describeRejectedWrite)
+		g.rejectBatch(batch, g.describeRejectedWrite)
 	default:
-		g.refuseBatch(batch, g.describeOverload)
+		g.rejectBatch(batch, g.describeOverload)
 	}
 }
 
@@ -230,7 +230,7 @@ func (g *group) finishBatch(batch *batch) {
 	batch.message = nil
 }
 
-func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string) *meridianv1.Response) {
+func (g *group) rejectBatch(batch *batch, describeFailure func(namespace string) *meridianv1.Response) {
 	segments := batch.message.Segments
 	g.finishBatch(batch)
 	for len(segments) > 0 {
@@ -238,29 +238,29 @@ func (g *group) refuseBatch(batch *batch, describeFailure func(namespace string)
 		if err != nil {
 			panic(fmt.Sprintf("a batch for group %q cannot be decoded: %v", g.name, err))
 		}
-		g.router.refuseSegment(segment, describeFailure)
+		g.router.rejectSegment(segment, describeFailure)
 		segments = rest
 	}
 }
 
-// refuseAllBatches answers every pending request, and later ones, with UNAVAILABLE.
-func (g *group) refuseAllBatches() {
+// rejectAllBatches answers every pending request, and later ones, with UNAVAILABLE.
+func (g *group) rejectAllBatches() {
 	g.leader, g.silentLeader, g.isUnreachable = "", "", true
-	g.refusePendingRequests()
+	g.rejectPendingRequests()
 }
 
-// refusePendingRequests answers the requests of the kinds that isRefused selects
+// rejectPendingRequests answers the requests of the kinds that isRejected selects
 // with UNAVAILABLE.
-func (g *group) refusePendingRequests() {
+func (g *group) rejectPendingRequests() {
 	for kind := range flowcontrol.KindCount {
-		if g.isRefused(kind) {
+		if g.isRejected(kind) {
 			g.sealBatch(kind)
 			g.expireBacklog(kind, clock.Never, g.describeUnreachable)
 		}
 	}
 	for _, batch := range g.batches {
-		if batch.message != nil && g.isRefused(batch.message.Kind) {
-			g.refuseBatch(batch, g.describeUnreachable)
+		if batch.message != nil && g.isRejected(batch.message.Kind) {
+			g.rejectBatch(batch, g.describeUnreachable)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type leaderState struct {
 	isUnreachable bool
 	// silentLeader is the last leader of an unreachable group, until it has been
 	// silent for the request timeout. It still gets renewals: two losses of one packet can
-	// cause such a silence, and a refusal would discard the response that follows.
+	// cause such a silence, and a rejection would discard the response that follows.
 	silentLeader string
 	heardAt      clock.Instant
 	queriedAt    clock.Instant
@@ -50,7 +50,7 @@ func (g *group) getRecipient(kind peerpb.BatchKind) string {
 	return g.leader
 }
 
-func (g *group) isRefused(kind peerpb.BatchKind) bool {
+func (g *group) isRejected(kind peerpb.BatchKind) bool {
 	return g.isUnreachable && g.getRecipient(kind) == ""
 }
 
@@ -112,11 +112,11 @@ func (g *group) checkLeader() {
 	if !g.isUnreachable && silence >= timeout {
 		environment.Logger().Warn("group is unreachable or has no leader", "group", g.name, "owner_region", g.region, "silence", silence)
 		g.leader, g.silentLeader, g.isUnreachable = "", g.leader, true
-		g.refusePendingRequests()
+		g.rejectPendingRequests()
 		g.router.watches.refreshSubscriptions(g.ownsNamespace)
 	}
 	if g.silentLeader != "" && silence >= flowcontrol.RequestTimeout {
-		g.refuseAllBatches()
+		g.rejectAllBatches()
 	}
 	switch {
 	case g.isUnreachable:

@@ -25,7 +25,7 @@ func (g *group) checkBatches() {
 		queue := &g.queues[kind]
 		isOvertaken := queue.highestAnsweredID > batch.lastIDAtSend
 		if batch.backlogDelay+age >= flowcontrol.RequestTimeout || isOvertaken && batch.requestCount == 0 {
-			g.refuseBatch(batch, g.describeUnreachable)
+			g.rejectBatch(batch, g.describeUnreachable)
 			continue
 		}
 		if kind != peerpb.BatchKind_BATCH_KIND_RENEW { // Renewals use another connection, and no link window.

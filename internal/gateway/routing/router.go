@@ -3,7 +3,7 @@
 // fans out watches, and relays admin requests.
 //
 // The router keeps state per batch and none per request. It copies request and
-// response bytes without decoding them, unless it has to refuse a request.
+// response bytes without decoding them, unless it has to reject a request.
 package routing
 
 import (
@@ -56,8 +56,8 @@ type Router struct {
 	sharing  flowcontrol.SharingTracker
 	overload overloadScratch
 	work     localWork
-	// refusals is scratch space for response items.
-	refusals []byte
+	// rejections is scratch space for response items.
+	rejections []byte
 }
 
 // NewRouter returns a router that has no directory yet.

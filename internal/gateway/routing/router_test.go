@@ -106,7 +106,7 @@ func TestRejectedBatchWaitsForANewQuery(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, listIDs(f.decodeBatches(f.takeBatches())))
 }
 
-func TestUnreachableGroupIsRefusedAndRecovers(t *testing.T) {
+func TestUnreachableGroupIsRejectedAndRecovers(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
 	delete(f.leaders, "west-1")
@@ -129,12 +129,12 @@ func TestUnreachableGroupIsRefusedAndRecovers(t *testing.T) {
 	require.Equal(t, []string{"west-2"}, listRecipients(f.takeBatches()))
 }
 
-func TestOverloadRefusesAcquiresFirst(t *testing.T) {
+func TestOverloadRejectsAcquiresFirst(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
 	client.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, floodSize)...)
-	refusalCount := len(client.takeResponses())
-	require.Positive(t, refusalCount)
+	rejectionCount := len(client.takeResponses())
+	require.Positive(t, rejectionCount)
 
 	release := newAcquire("east")
 	release.Operation, release.Token = meridianv1.Operation_OPERATION_RELEASE, 1
@@ -149,7 +149,7 @@ func TestOverloadRefusesAcquiresFirst(t *testing.T) {
 			f.sendOutcome(batch, peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED)
 		}
 	}
-	require.Equal(t, floodSize+3, forwardedCount+refusalCount)
+	require.Equal(t, floodSize+3, forwardedCount+rejectionCount)
 
 	client.send(newAcquire("east"))
 	require.Empty(t, client.takeResponses())

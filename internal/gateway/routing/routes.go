@@ -44,9 +44,9 @@ func (r *Router) forward(namespace string, kind peerpb.BatchKind, segment protoc
 	case route.group != nil:
 		route.group.admitSegment(kind, segment, cost, requestCount)
 	case isKnown && (isQueueFull || !r.needsConfirmation(namespace)):
-		r.refuseSegment(segment, r.describeMissingOwner)
+		r.rejectSegment(segment, r.describeMissingOwner)
 	case isQueueFull:
-		r.refuseSegment(segment, describeUnroutedOverflow)
+		r.rejectSegment(segment, describeUnroutedOverflow)
 	default:
 		segment.Items = slices.Clone(segment.Items)
 		r.unrouted = append(r.unrouted, unroutedRun{namespace, kind, segment, cost, requestCount, r.environment.Now()})
@@ -75,7 +75,7 @@ func (r *Router) expireUnrouted() {
 			break
 		}
 		r.unroutedSize -= len(run.segment.Items)
-		r.refuseSegment(run.segment, describeFailure)
+		r.rejectSegment(run.segment, describeFailure)
 		expiredCount++
 	}
 	r.unrouted = slices.Delete(r.unrouted, 0, expiredCount)
@@ -169,7 +169,7 @@ func (r *Router) updateGroups(entries []*meridianv1.Group) {
 	}
 	for _, previous := range r.groups {
 		if !slices.Contains(groups, previous) {
-			previous.refuseAllBatches()
+			previous.rejectAllBatches()
 		}
 	}
 	r.groups = groups

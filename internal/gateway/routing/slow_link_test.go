@@ -28,7 +28,7 @@ func newRemoteRelease() *meridianv1.Request {
 // takeRequestIDs removes the sent batches, and returns the IDs of their requests.
 func (f *fixture) takeRequestIDs() []uint64 { return listIDs(f.decodeBatches(f.takeBatches())) }
 
-func TestDelayedBatchIsSentOnceAndFinallyRefused(t *testing.T) {
+func TestDelayedBatchIsSentOnceAndFinallyRejected(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
 	client.send(newAcquire("west"))

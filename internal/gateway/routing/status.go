@@ -13,7 +13,7 @@ type counters struct {
 	unavailableCount    uint64
 }
 
-func (c *counters) countRefusal(status meridianv1.Status) {
+func (c *counters) countRejection(status meridianv1.Status) {
 	switch status {
 	case meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
 		c.overloadedCount++

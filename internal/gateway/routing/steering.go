@@ -29,7 +29,7 @@ func (c *Connection) describeHost(host *meridianv1.Host) {
 
 func (r *Router) describeRoutes() (routes steering.Routes) {
 	var localCount, ledCount float32
-	routes.Local.HasSilentGroup = len(r.groups) == 0
+	routes.Local.HasUnresponsiveGroup = len(r.groups) == 0
 	for _, g := range r.groups {
 		reachability := &routes.Remote
 		if g.isLocal() {
@@ -37,7 +37,7 @@ func (r *Router) describeRoutes() (routes steering.Routes) {
 			localCount++
 		}
 		if r.now.Sub(g.heardAt) >= peerdelay.SilenceTimeout {
-			reachability.HasSilentGroup = true
+			reachability.HasUnresponsiveGroup = true
 		} else if g.term != 0 { // Until the first answer, heardAt is when the group was added.
 			reachability.LeaderCount++
 		}

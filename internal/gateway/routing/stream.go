@@ -3,7 +3,7 @@ package routing
 // A host agent carries the connections of many processes as streams of one connection.
 // Each stream is a Connection, so it has its own request IDs, watches, waiters and share
 // of the flow control, and no request or response is rewritten. In both directions, a
-// marker assigns the items that follow it to a stream.
+// selector assigns the items that follow it to a stream.
 
 import (
 	"cmp"
@@ -21,8 +21,8 @@ const maxRetainedDeliverySize = 64 << 10
 // streamSet holds the streams of one connection, their carrier.
 type streamSet struct {
 	// The first three fields belong to the goroutine that reads the carrier.
-	isInUse, endsWithMarker bool
-	selected                *Connection
+	isInUse, endsWithSelector bool
+	selected                  *Connection
 	// delivery is scratch space of the router's thread.
 	delivery []byte
 
@@ -37,10 +37,10 @@ func (s *Submission) selectStream(carrier *Connection, item []byte) error {
 	if err := cmp.Or(protocol.ValidateRequest(request), protocol.ValidateRequestFields(request)); err != nil {
 		return err
 	}
-	if carrier.streams.endsWithMarker { // Otherwise the previous request's rate limit covers this marker.
+	if carrier.streams.endsWithSelector { // Otherwise the previous request's rate limit covers this selector.
 		carrier.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
 	}
-	carrier.streams.isInUse, carrier.streams.endsWithMarker, carrier.streams.selected = true, true, nil
+	carrier.streams.isInUse, carrier.streams.endsWithSelector, carrier.streams.selected = true, true, nil
 	if request.StreamAction == meridianv1.StreamAction_STREAM_ACTION_CLOSE {
 		if stream := carrier.removeStream(request.StreamId); stream != nil {
 			s.AddAdmittedRequest(stream, request, item)
@@ -50,16 +50,16 @@ func (s *Submission) selectStream(carrier *Connection, item []byte) error {
 	stream, err := carrier.openStream(request.StreamId)
 	switch {
 	case err != nil:
-		s.appendMarker(&meridianv1.Response{StreamId: request.StreamId, Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, Message: err.Error()})
+		s.appendSelector(&meridianv1.Response{StreamId: request.StreamId, Status: meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, Message: err.Error()})
 	case request.StreamAction == meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE:
-		s.appendMarker(&meridianv1.Response{StreamId: request.StreamId, StreamAcknowledged: true, StreamLocalCost: uint64(stream.localCost.Swap(0))})
+		s.appendSelector(&meridianv1.Response{StreamId: request.StreamId, StreamAcknowledged: true, StreamLocalCost: uint64(stream.localCost.Swap(0))})
 	}
 	carrier.streams.selected = stream
 	return nil
 }
 
-func (s *Submission) appendMarker(marker *meridianv1.Response) {
-	s.responses, s.responseStreamID = protocol.AppendItem(s.responses, marker), marker.StreamId
+func (s *Submission) appendSelector(selector *meridianv1.Response) {
+	s.responses, s.responseStreamID = protocol.AppendItem(s.responses, selector), selector.StreamId
 }
 
 // openStream returns the stream id of c, which it creates if necessary.
@@ -76,10 +76,10 @@ func (c *Connection) openStream(id uint64) (*Connection, error) {
 		return nil, errors.New("the connection is closed")
 	}
 	stream := &Connection{options: c.options, router: c.router, carrier: c, streamID: id}
-	marker := protocol.AppendItem(nil, &meridianv1.Response{StreamId: id})
+	selector := protocol.AppendItem(nil, &meridianv1.Response{StreamId: id})
 	stream.options.Deliver = func(items []byte) {
-		// One call, so that no response of the reader's goroutine separates marker from items.
-		set.delivery = append(append(set.delivery[:0], marker...), items...)
+		// One call, so that no response of the reader's goroutine separates selector from items.
+		set.delivery = append(append(set.delivery[:0], selector...), items...)
 		c.options.Deliver(set.delivery)
 		if cap(set.delivery) > maxRetainedDeliverySize {
 			set.delivery = nil

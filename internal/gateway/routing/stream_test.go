@@ -9,7 +9,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-func newMarker(streamID uint64, action meridianv1.StreamAction) *meridianv1.Request {
+func newSelector(streamID uint64, action meridianv1.StreamAction) *meridianv1.Request {
 	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_SELECT_STREAM, StreamId: streamID, StreamAction: action}
 }
 
@@ -25,16 +25,16 @@ func TestStreamsCountAsConnectionsAndEndWithTheirCarrier(t *testing.T) {
 		return nil
 	}
 	for id := range uint64(3) {
-		client.send(newMarker(id+1, 0), newWaitingAcquire("orders", id+1))
+		client.send(newSelector(id+1, 0), newWaitingAcquire("orders", id+1))
 	}
 	require.EqualValues(t, 3, client.requireResponse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "max_connections").StreamId)
 	require.Len(t, f.router.connections, 2)
 
-	client.send(newMarker(1, meridianv1.StreamAction_STREAM_ACTION_CLOSE))
+	client.send(newSelector(1, meridianv1.StreamAction_STREAM_ACTION_CLOSE))
 	require.Len(t, f.router.connections, 1)
 	require.Equal(t, 1, streamCount)
 
-	client.send(newMarker(2, 0), &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING}, newMarker(2, meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE))
+	client.send(newSelector(2, 0), &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING}, newSelector(2, meridianv1.StreamAction_STREAM_ACTION_ACKNOWLEDGE))
 	responses := client.takeResponses()
 	require.Len(t, responses, 3)
 	require.EqualValues(t, 2, responses[0].StreamId)

@@ -43,12 +43,12 @@ type Submission struct {
 	sessionUpdates []sessionUpdate
 	request        meridianv1.Request
 	responses      []byte
-	// responseStreamID is that of the last marker in responses, or 0.
+	// responseStreamID is that of the last selector in responses, or 0.
 	responseStreamID uint64
 }
 
 // AddFrame splits the payload of a client's frame into runs. It returns the
-// response items for pings and for invalid or refused requests, which are valid
+// response items for pings and for invalid or rejected requests, which are valid
 // until the next call. After an error the connection must be closed; the
 // requests before the malformed one have been added.
 func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses []byte, err error) {
@@ -67,7 +67,7 @@ func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses [
 		case !connection.streams.isInUse:
 			s.addRequest(connection, item)
 		case connection.streams.selected != nil:
-			connection.streams.endsWithMarker = false
+			connection.streams.endsWithSelector = false
 			s.addRequest(connection.streams.selected, item)
 		default: // The stream was rejected or closed.
 			connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
@@ -78,12 +78,12 @@ func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses [
 
 // addRequest routes or answers s.request, which is encoded as item.
 func (s *Submission) addRequest(connection *Connection, item []byte) {
-	if response := connection.screenRequest(&s.request, len(item)); response == nil {
+	if response := connection.checkRequest(&s.request, len(item)); response == nil {
 		s.AddAdmittedRequest(connection, &s.request, item)
 	} else if response != Deferred {
 		connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
 		if connection.streamID != s.responseStreamID {
-			s.appendMarker(&meridianv1.Response{StreamId: connection.streamID})
+			s.appendSelector(&meridianv1.Response{StreamId: connection.streamID})
 		}
 		response.Id = s.request.Id
 		s.responses = protocol.AppendItem(s.responses, response)

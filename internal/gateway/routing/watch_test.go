@@ -112,7 +112,7 @@ func TestWatchEndsWhenItCannotBeRefreshed(t *testing.T) {
 	f.respondFor(protocol.WatchSubscriptionTTL-time.Second, overloaded)
 	client.requireStaleness(true)
 	f.respondFor(2*time.Second, overloaded)
-	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "has refused reads")
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "has rejected reads")
 
 	client = f.connectWatcher()
 	clear(f.leaders)

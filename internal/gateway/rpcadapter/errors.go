@@ -37,18 +37,18 @@ var codesByStatus = map[meridianv1.Status]connect.Code{
 	meridianv1.Status_STATUS_FAILED_PRECONDITION: connect.CodeFailedPrecondition,
 }
 
-func convertRefusal(refusal *meridianv1.Response) error {
-	message := cmp.Or(refusal.Message, clientcore.GetResponseError(refusal).Error())
-	err := connect.NewError(cmp.Or(codesByStatus[refusal.Status], connect.CodeUnknown), errors.New(message))
-	err.Meta().Set(statusKey, refusal.Status.String())
-	if refusal.RetryAfterMs > 0 {
-		err.Meta().Set(retryAfterKey, strconv.Itoa(int(refusal.RetryAfterMs)))
+func convertRejection(rejection *meridianv1.Response) error {
+	message := cmp.Or(rejection.Message, clientcore.GetResponseError(rejection).Error())
+	err := connect.NewError(cmp.Or(codesByStatus[rejection.Status], connect.CodeUnknown), errors.New(message))
+	err.Meta().Set(statusKey, rejection.Status.String())
+	if rejection.RetryAfterMs > 0 {
+		err.Meta().Set(retryAfterKey, strconv.Itoa(int(rejection.RetryAfterMs)))
 	}
 	return err
 }
 
 func newStatusError(status meridianv1.Status, format string, arguments ...any) error {
-	return convertRefusal(&meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)})
+	return convertRejection(&meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)})
 }
 
 func newArgumentError(format string, arguments ...any) error {
@@ -68,8 +68,8 @@ func convertGatewayError(err error) error {
 
 // getStatus returns the status that err stems from, or STATUS_OK if there is none.
 func getStatus(err error) meridianv1.Status {
-	if refusal, ok := errors.AsType[*connect.Error](err); ok {
-		return meridianv1.Status(meridianv1.Status_value[refusal.Meta().Get(statusKey)])
+	if rejection, ok := errors.AsType[*connect.Error](err); ok {
+		return meridianv1.Status(meridianv1.Status_value[rejection.Meta().Get(statusKey)])
 	}
 	return meridianv1.Status_STATUS_OK
 }

@@ -56,11 +56,11 @@ func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) 
 	return response, err
 }
 
-// waitForRetry returns nil when the refused request should be sent again, and
+// waitForRetry returns nil when the rejected request should be sent again, and
 // otherwise the error for the caller.
-func waitForRetry(ctx context.Context, refusal *meridianv1.Response, attemptIndex int) error {
-	if refusal.Status != meridianv1.Status_STATUS_RETRY || attemptIndex+1 >= maxAttempts {
-		return convertRefusal(refusal)
+func waitForRetry(ctx context.Context, rejection *meridianv1.Response, attemptIndex int) error {
+	if rejection.Status != meridianv1.Status_STATUS_RETRY || attemptIndex+1 >= maxAttempts {
+		return convertRejection(rejection)
 	}
 	select {
 	case <-time.After(time.Duration(attemptIndex) * retryDelayStep):

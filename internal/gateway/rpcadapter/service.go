@@ -29,7 +29,7 @@ type Service struct {
 // identity is what the callers with one name share.
 type identity struct {
 	// sessions carries session commands and renewals. It outlives the callers'
-	// network connections, because closing it makes owners pass over all the
+	// network connections, because closing it makes owners skip all the
 	// waiters of its sessions, and because a grant is announced on the connection
 	// that the session used last.
 	sessions     *connection
@@ -82,7 +82,7 @@ func (s *Service) ensureIdentity(name string) (*identity, error) {
 	return s.identities[name], nil
 }
 
-// Close fails the calls in progress, and makes owners pass over their waiters.
+// Close fails the calls in progress, and makes owners skip their waiters.
 func (s *Service) Close() { s.cancel() }
 
 // BindContext returns a context in which the Service acts for c.

@@ -26,11 +26,11 @@ func (*Service) WatchLock(ctx context.Context, call *meridianv1.WatchRequest, se
 	}
 	w := watch{connection: getCaller(ctx).queries, sendState: sendState, hasHeartbeats: call.Heartbeats}
 	for ; ; w.attemptIndex++ {
-		refusal, err := w.followSubscription(ctx, request)
+		rejection, err := w.followSubscription(ctx, request)
 		if err != nil {
 			return err
 		}
-		if err := waitForRetry(ctx, refusal, w.attemptIndex); err != nil {
+		if err := waitForRetry(ctx, rejection, w.attemptIndex); err != nil {
 			return err
 		}
 	}
@@ -42,7 +42,7 @@ type watch struct {
 	hasHeartbeats bool
 	// latest is the state with the highest revision so far, or nil.
 	latest *meridianv1.LockState
-	// attemptIndex counts the refusals since the last state.
+	// attemptIndex counts the rejections since the last state.
 	attemptIndex int
 }
 

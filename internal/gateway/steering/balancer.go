@@ -34,8 +34,8 @@ type Routes struct {
 type Reachability struct {
 	// LeaderCount counts the groups whose leader has answered.
 	LeaderCount uint32
-	// HasSilentGroup is also set while the gateway has no directory.
-	HasSilentGroup bool
+	// HasUnresponsiveGroup is also set while the gateway has no directory.
+	HasUnresponsiveGroup bool
 }
 
 // Balancer is one gateway's part in steering. Except for IsDegraded, its methods must run on

@@ -120,16 +120,16 @@ func (b *Balancer) compareReachability(report *peerpb.GatewayReport) int {
 // isMissingLeader is false for a group that is silent for all gateways.
 func (b *Balancer) isMissingLeader() bool {
 	local, remote := b.routes.Local, b.routes.Remote
-	if !local.HasSilentGroup && !remote.HasSilentGroup {
+	if !local.HasUnresponsiveGroup && !remote.HasUnresponsiveGroup {
 		return false
 	}
 	gatewayCount := 1 + b.countReports(func(string, *peerpb.GatewayReport) bool { return true })
 	// A minority cannot tell. Its clients stay unless they find a gateway that is not degraded.
-	isIsolated := 2*gatewayCount <= b.meter.PeerCount()+1 && (local.HasSilentGroup || local.LeaderCount+remote.LeaderCount == 0)
-	missesLocalLeader := local.HasSilentGroup &&
+	isIsolated := 2*gatewayCount <= b.meter.PeerCount()+1 && (local.HasUnresponsiveGroup || local.LeaderCount+remote.LeaderCount == 0)
+	missesLocalLeader := local.HasUnresponsiveGroup &&
 		b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return report.LocalLeaderCount > local.LeaderCount }) > 0
 	// Most requests are local, so a remote group does not justify more than doubling a gateway's load.
-	missesRemoteLeader := remote.HasSilentGroup &&
+	missesRemoteLeader := remote.HasUnresponsiveGroup &&
 		2*b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return b.compareReachability(report) > 0 }) >= gatewayCount
 	return isIsolated || missesLocalLeader || missesRemoteLeader
 }

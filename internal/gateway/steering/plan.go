@@ -115,15 +115,15 @@ func (p *plan) evacuateClients() {
 	if p.health.isStopping && len(p.targets) == 0 {
 		return // The end of the connection starts the same search.
 	}
-	silentPeers := slices.DeleteFunc(p.meter.ListSilentPeers(p.now), func(name string) bool { return p.peers[name].clientAddress == "" })
+	unresponsivePeers := slices.DeleteFunc(p.meter.ListUnresponsivePeers(p.now), func(name string) bool { return p.peers[name].clientAddress == "" })
 	needsSearch := func(c *Client) bool {
-		return len(p.targets)+len(silentPeers) == 0 || !c.isDirect || c.redirectCount%2 == 1
+		return len(p.targets)+len(unresponsivePeers) == 0 || !c.isDirect || c.redirectCount%2 == 1
 	}
 	hosts := slices.Concat(splitLargeHosts(p.clients.groupByHost(p.now, func(c *Client) bool { return !needsSearch(c) }), p.maxHostLoad))
 	slices.SortStableFunc(hosts, func(a, b *host) int { return cmp.Compare(b.load, a.load) })
 	for _, h := range hosts {
 		if first := h.clients[0]; len(p.targets) == 0 { // The silence may be this gateway's own fault.
-			guess := silentPeers[(first.hostHash+uint64(first.redirectCount/2))%uint64(len(silentPeers))]
+			guess := unresponsivePeers[(first.hostHash+uint64(first.redirectCount/2))%uint64(len(unresponsivePeers))]
 			p.moves.addMove(h.clients, p.peers[guess].clientAddress)
 			continue
 		}

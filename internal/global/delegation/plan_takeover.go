@@ -38,21 +38,21 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 		p.addCommand(&Command_Expire{&ExpireCommand{Lease: newTarget(), Renewing: p.renewing, LapseCount: p.countLapse(group)}})
 	case p.state.mayReinstateLease(group, lease) && p.isRenewedDespiteRevocation(id, lease):
 		p.addCommand(&Command_ReinstateLease{newTarget()})
-	case !lease.Revoked && p.hasLapsed(group, lease) && p.state.isLeaseUsed(id):
+	case !lease.Revoked && p.havePromisesExpired(group, lease) && p.state.isLeaseUsed(id):
 		p.addCommand(&Command_Revoke{newTarget()})
-	case lease.PreviousTerms != nil && p.havePreviousTermsLapsed(id, lease):
+	case lease.PreviousTerms != nil && p.havePreviousPromisesExpired(id, lease):
 		p.addCommand(&Command_RetireTerms{newTarget()})
 	}
 }
 
-// hasLapsed decides when to revoke. It needs the same acceptors as the proof of
+// havePromisesExpired decides when to revoke. It needs the same acceptors as the proof of
 // expiry, because a revoked lease cannot be renewed until that proof exists.
-func (p *planner) hasLapsed(group *meridianv1.Group, lease *meridianv1.Lease) bool {
+func (p *planner) havePromisesExpired(group *meridianv1.Group, lease *meridianv1.Lease) bool {
 	if lease.Policy == policyPinned {
 		return group.Destroyed
 	}
 	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
-		return p.reports.isLapsed(sender, LeaseID{group.Name, lease.Policy}, protocol.LeaseEpoch(lease.Epoch), p.now) || p.isAcceptorAttested(sender)
+		return p.reports.isPromiseExpired(sender, LeaseID{group.Name, lease.Policy}, protocol.LeaseEpoch(lease.Epoch), p.now) || p.isAcceptorAttested(sender)
 	})
 }
 
@@ -85,10 +85,10 @@ func (p *planner) hasProofOfExpiry(id LeaseID, lease *meridianv1.Lease) bool {
 	})
 }
 
-// havePreviousTermsLapsed reports whether every renewal quorum of the previous
+// havePreviousPromisesExpired reports whether every renewal quorum of the previous
 // terms contains an acceptor that has left the previous epoch and outlasted its
 // promises to it. Guard RETIRE_LAPSED.
-func (p *planner) havePreviousTermsLapsed(id LeaseID, lease *meridianv1.Lease) bool {
+func (p *planner) havePreviousPromisesExpired(id LeaseID, lease *meridianv1.Lease) bool {
 	return quorum.IntersectsEveryQuorum(lease.PreviousTerms, func(sender quorum.AcceptorID) bool {
 		return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousLapsed() || p.isAcceptorAttested(sender)
 	})

@@ -151,8 +151,8 @@ func (t *transition) applyRecoveryReport(report *peerpb.RecoveryReport) *Rejecti
 	return nil
 }
 
-// excuseDestroyedGroups counts an attestation as the report of the groups that it covers.
-func (t *transition) excuseDestroyedGroups(request *meridianv1.AttestDestroyed) (found bool) {
+// excludeDestroyedGroups counts an attestation as the report of the groups that it covers.
+func (t *transition) excludeDestroyedGroups(request *meridianv1.AttestDestroyed) (found bool) {
 	for _, group := range t.Directory.Recovery.GetGroups() {
 		if group.Name == request.Group || group.Region == request.Region {
 			group.Reported, found = true, true

@@ -14,9 +14,9 @@ import (
 const (
 	// ReportInterval is the longest time between an acceptor's reports.
 	ReportInterval = acceptor.ReportInterval
-	// maxLapseReportAge bounds the age of a report that triggers a revocation.
+	// maxExpiryReportAge bounds the age of a report that triggers a revocation.
 	// The acceptor may have acknowledged a renewal since it sent an older one.
-	maxLapseReportAge = 4 * ReportInterval
+	maxExpiryReportAge = 4 * ReportInterval
 	// maxRenewalReportAge bounds the age of a report that counts a lease as
 	// renewing. It outlasts a latency spike of 2 s.
 	maxRenewalReportAge = 10 * ReportInterval
@@ -89,8 +89,8 @@ func (r *ReportTable) hasConfirmed(sender quorum.AcceptorID, id LeaseID, epoch p
 		reported.GetLapsed() // Guard CONFIRM_LAPSED.
 }
 
-func (r *ReportTable) isLapsed(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch, now clock.Instant) bool {
-	return r.findPromise(sender, id, epoch).GetLapsed() && now.Sub(r.reports[sender].receivedAt) <= maxLapseReportAge
+func (r *ReportTable) isPromiseExpired(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch, now clock.Instant) bool {
+	return r.findPromise(sender, id, epoch).GetLapsed() && now.Sub(r.reports[sender].receivedAt) <= maxExpiryReportAge
 }
 
 // getRenewingUntil returns until when the report of sender counts the lease as

@@ -104,7 +104,7 @@ func (t *transition) reinstateVoter(node string) *Rejection {
 }
 
 func (t *transition) attestDestroyed(request *meridianv1.AttestDestroyed) *Rejection {
-	found := t.excuseDestroyedGroups(request)
+	found := t.excludeDestroyedGroups(request)
 	for _, voter := range slices.Concat(t.FormerVoters, t.Directory.Voters) {
 		if voter.Node == request.Voter || voter.Region == request.Region {
 			voter.Destroyed, found = true, true

@@ -105,7 +105,7 @@ func (f *fixture) sendReport() *peerpb.PromiseReport {
 func TestPromiseOutlastsTheLeaseByTheDrift(t *testing.T) {
 	f := newFixture()
 	require.True(t, f.renewLease(func(envelope *peerpb.Envelope) { envelope.GetLeaseRequest().Probe = true }))
-	require.True(t, f.sendReport().Lapsed, "a probe made a promise")
+	require.True(t, f.sendReport().Lapsed, "a dry run made a promise")
 	require.True(t, f.renewLease())
 	f.changeDirectory(func() { f.getLease().Epoch++ })
 	f.advanceClock(promiseDuration - 1)

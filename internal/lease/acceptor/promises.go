@@ -122,7 +122,7 @@ func (p *Promises) isRetired() bool {
 }
 
 // Acknowledge returns the leases of request that the acceptor acknowledges, and
-// promises them unless request is a probe. The caller has checked that the sender
+// promises them unless request is a dry run. The caller has checked that the sender
 // is a replica of request.Group.
 func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) (grants []*peerpb.LeaseGrant) {
 	group := directory.FindGroup(p.directory, request.Group)

@@ -51,7 +51,7 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 				"stop it and empty its data directory; a group must also be removed and added again")
 		case member.IsVoting(), member.State == MemberDestroyed:
 		case member.State == MemberUnreachable:
-			b.reportSilentNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
+			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
 		case len(member.AwaitedNodes) > 0 && consensus.Leader == "":
 			b.addWarning(SeverityCritical, "recovery_blocked", member.Node,
 				fmt.Sprintf("%s %s cannot vote until it hears from %s", role, member.Node, strings.Join(member.AwaitedNodes, ", ")),
@@ -64,7 +64,7 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 	}
 }
 
-func (b *builder) reportSilentNode(node, region, action string) {
+func (b *builder) reportUnresponsiveNode(node, region, action string) {
 	if b.isReachable[region] {
 		b.addWarning(SeverityWarning, "node_unreachable", node, fmt.Sprintf("node %s does not answer", node), action)
 		return
@@ -81,7 +81,7 @@ func (b *builder) checkGateways() {
 			b.addWarning(SeverityWarning, "gateway_degraded", node.Node,
 				fmt.Sprintf("gateway %s sends its clients to the other gateways: %s", node.Node, cause), "check its machine's load and network")
 		} else if status == nil && slices.Equal(node.Roles, []meridianv1.Role{meridianv1.Role_ROLE_GATEWAY}) {
-			b.reportSilentNode(node.Node, node.Region, "restart it, or delete it from the configuration file")
+			b.reportUnresponsiveNode(node.Node, node.Region, "restart it, or delete it from the configuration file")
 		}
 	}
 }

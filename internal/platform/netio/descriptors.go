@@ -55,8 +55,8 @@ func LimitListener(listener net.Listener, logger *slog.Logger) net.Listener {
 
 type limitedListener struct {
 	net.Listener
-	logger       *slog.Logger
-	refusedCount atomic.Uint64
+	logger        *slog.Logger
+	rejectedCount atomic.Uint64
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -69,9 +69,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return conn, nil
 		}
 		_ = conn.Close()
-		// Anyone who can reach the port can cause a refusal, so only powers of two are logged.
-		if count := l.refusedCount.Add(1); count&(count-1) == 0 {
-			l.logger.Warn("cannot accept a client connection", "listen_address", l.Addr(), "refused_count", count, "error", err)
+		// Anyone who can reach the port can cause a rejection, so only powers of two are logged.
+		if count := l.rejectedCount.Add(1); count&(count-1) == 0 {
+			l.logger.Warn("cannot accept a client connection", "listen_address", l.Addr(), "rejected_count", count, "error", err)
 		}
 	}
 }

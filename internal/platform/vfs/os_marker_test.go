@@ -57,7 +57,7 @@ func TestObsoleteMarkersDoNotAccumulate(t *testing.T) {
 	require.Len(t, paths, 2, "expected one marker and its link")
 }
 
-func TestMarkerDirectoryThatOthersCanWriteToIsRefused(t *testing.T) {
+func TestMarkerDirectoryThatOthersCanWriteToIsRejected(t *testing.T) {
 	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
 	path, err := prepareMarkerDirectory()
 	require.NoError(t, err)

@@ -205,7 +205,7 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 		if !isSweepDue && !s.isUrgent {
 			return false
 		}
-		r.removeMembers(s, s.listSilentMembers(now), now)
+		r.removeMembers(s, s.listUnresponsiveMembers(now), now)
 		table := findTable(s.key.namespace)
 		if table == nil || len(s.members) == 0 && now >= s.retainedUntil {
 			r.removeMembers(s, slices.Clone(s.members), now)

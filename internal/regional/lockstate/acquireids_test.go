@@ -76,7 +76,7 @@ func TestOnlyTheLeastRecentIDRangeIsEvicted(t *testing.T) {
 	require.Equal(t, statusOK, f.cycleSingleUse(scatteredID))
 }
 
-func TestFullGroupRefusesOnlyCancellationsOfUnusedIDs(t *testing.T) {
+func TestFullGroupRejectsOnlyCancellationsOfUnusedIDs(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, statusOK, f.cycleSingleUse(7))
 	f.state.capacity.maxSize = f.state.capacity.size

@@ -84,6 +84,6 @@ func (t *Table) applySessionCommand(c *call) {
 	}
 	t.finishEarlyProbe(index, c)
 	if !isRenewed {
-		c.refuseExpired()
+		c.rejectExpired()
 	}
 }

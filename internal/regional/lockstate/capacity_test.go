@@ -17,8 +17,8 @@ import (
 
 const testGroupSize = 1 << 20
 
-// acquireUntilRefused uses identity as the session ID too.
-func (f *fixture) acquireUntilRefused(identity protocol.IdentityID) (grantCount int) {
+// acquireUntilRejected uses identity as the session ID too.
+func (f *fixture) acquireUntilRejected(identity protocol.IdentityID) (grantCount int) {
 	for f.identity = identity; ; grantCount++ {
 		require.LessOrEqual(f.t, grantCount, testGroupSize/protocol.MaxValueSize)
 		request := buildAcquire(uint64(identity), false, fmt.Sprint(identity, "-", grantCount))
@@ -32,7 +32,7 @@ func (f *fixture) acquireUntilRefused(identity protocol.IdentityID) (grantCount 
 func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	f := newFixture(t)
 	f.state.capacity.maxSize = testGroupSize
-	firstCount := f.acquireUntilRefused(1)
+	firstCount := f.acquireUntilRejected(1)
 	require.InDelta(t, testGroupSize/4*3, f.state.capacity.size, 2*protocol.MaxValueSize)
 	for _, response := range []*meridianv1.Response{f.response, f.acquire(1000, "from a new session")} {
 		require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, response.Status)
@@ -42,9 +42,9 @@ func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	require.Equal(t, "1", described.LargestIdentityName)
 	require.GreaterOrEqual(t, described.LargestIdentityBytes, described.IdentityShareBytes)
 
-	require.InDelta(t, firstCount/4, f.acquireUntilRefused(2), 2)
+	require.InDelta(t, firstCount/4, f.acquireUntilRejected(2), 2)
 	identity := protocol.IdentityID(3)
-	for f.acquireUntilRefused(identity) > 0 {
+	for f.acquireUntilRejected(identity) > 0 {
 		identity++
 	}
 	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.response.Status)
@@ -54,20 +54,20 @@ func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	f.identity = 1
 	f.releaseHolder("1-0")
 	f.releaseHolder("1-1")
-	require.Positive(t, f.acquireUntilRefused(identity))
+	require.Positive(t, f.acquireUntilRejected(identity))
 }
 
 // A replica of release 0.1.0 applies the same log, so it must reject the same requests.
 func TestVersion2ReservesTheLastQuarterForLightIdentities(t *testing.T) {
 	f := newFixture(t)
 	f.state.version, f.state.capacity.maxSize = 2, testGroupSize
-	f.acquireUntilRefused(1)
+	f.acquireUntilRejected(1)
 	for _, response := range []*meridianv1.Response{f.response, f.acquire(1000, "from a new session")} {
 		require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, response.Status)
 		require.Contains(t, response.Message, "the identity's sessions")
 	}
 	identity := protocol.IdentityID(2)
-	for ; f.acquireUntilRefused(identity) > 0; identity++ {
+	for ; f.acquireUntilRejected(identity) > 0; identity++ {
 		require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.response.Status)
 	}
 	require.Greater(t, int(identity), 16)
@@ -86,7 +86,7 @@ func TestShareCoversAllNamespacesFromVersion3(t *testing.T) {
 		}
 		view.Index++
 		f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: view}})
-		f.acquireUntilRefused(1)
+		f.acquireUntilRejected(1)
 		var items []byte
 		for index, namespace := range slices.Repeat(view.Namespaces, 2) {
 			request := buildAcquire(1, false, fmt.Sprint(index))
@@ -121,7 +121,7 @@ func TestSizeBoundsTheSnapshotAndSurvivesARestore(t *testing.T) {
 func TestImportThatExceedsTheGroupSizeIsDropped(t *testing.T) {
 	source, destination := newFixture(t), newFixture(t)
 	source.state.capacity.maxSize, destination.state.capacity.maxSize = testGroupSize, testGroupSize/2
-	source.acquireUntilRefused(1)
+	source.acquireUntilRejected(1)
 	records := encodeChanges(t, source.getTable().Capture(), &TableCapture{})
 	chunk := &peerpb.ImportChunk{Namespace: "arriving", MoveId: 2, Data: records, Final: true}
 	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})

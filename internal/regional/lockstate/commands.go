@@ -33,7 +33,7 @@ func (c *command) refuse(status meridianv1.Status, format string, values ...any)
 	c.response = meridianv1.Response{Id: c.request.Id, Status: status, Message: fmt.Sprintf(format, values...)}
 }
 
-func (c *command) refuseExpired() {
+func (c *command) rejectExpired() {
 	c.refuse(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", c.request.SessionId, c.request.Namespace)
 }
 
@@ -74,16 +74,16 @@ func (t *rules) executeCommand(c *command, index sessionSlot) {
 		t.acquireLocks(c, index)
 	case meridianv1.Operation_OPERATION_RELEASE:
 		t.releaseLocks(c, index)
-		c.response.Redundant = len(t.unsettledLocks) == 0
+		c.response.Redundant = len(t.pendingLocks) == 0
 	case meridianv1.Operation_OPERATION_CANCEL:
 		t.cancelAcquisition(c, index)
-		c.response.Redundant = len(t.unsettledLocks) == 0
+		c.response.Redundant = len(t.pendingLocks) == 0
 	case meridianv1.Operation_OPERATION_PROCLAIM:
 		t.replaceValue(c, index)
 	case meridianv1.Operation_OPERATION_CLOSE_SESSION:
 		t.closeSession(index)
 	}
-	t.settleLocks()
+	t.grantNextWaiters()
 }
 
 // resolveSession finds or attaches the request's session. It returns 0 after
@@ -96,7 +96,7 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 		if isAttaching {
 			return t.attachSession(c)
 		}
-		c.refuseExpired()
+		c.rejectExpired()
 		return 0
 	}
 	record := t.sessions.get(index)
@@ -105,7 +105,7 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 	case record.identity != c.identity:
 		c.refuse(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", request.SessionId)
 	case !isSameAttachment || record.hasEnded || record.isRevoked && request.Operation != meridianv1.Operation_OPERATION_CLOSE_SESSION:
-		c.refuseExpired()
+		c.rejectExpired()
 	default:
 		return index
 	}
@@ -162,7 +162,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 	case c.request.ExistingOnly, c.request.SingleUse && t.isUsedID(sessionIndex, acquireID):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait && slices.ContainsFunc(c.lockSlots, t.isTentative):
-		c.refuseTentative()
+		c.rejectTentative()
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
 		if c.request.SingleUse && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {

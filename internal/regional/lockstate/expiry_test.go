@@ -52,7 +52,7 @@ func TestMassExpiryHandsOnContendedLocksFirstAndSkipsEndedWaiters(t *testing.T) 
 	require.Equal(t, 1, f.getTable().sessions.getCount())
 }
 
-func TestWaiterThatIgnoresAProbeIsPassedOver(t *testing.T) {
+func TestWaiterThatIgnoresAProbeIsSkipped(t *testing.T) {
 	f := newFixture(t)
 	f.acquire(1, "a")
 	f.advanceClock(testTTL)
@@ -91,7 +91,7 @@ func TestExpiryHandsOnElectionsFirst(t *testing.T) {
 	require.EqualValues(t, 3, f.getLock("election").SessionId)
 }
 
-func TestDisconnectedWaiterIsPassedOver(t *testing.T) {
+func TestDisconnectedWaiterIsSkipped(t *testing.T) {
 	f := newFixture(t)
 	f.acquire(1, "a")
 	incarnation := f.acquire(2, "a").Incarnation

@@ -1,7 +1,7 @@
 package lockstate
 
 // A probe asks a waiter to send its acquisition again. One that stays silent is
-// disconnected: it is passed over, and queues again if it is alive. The leader probes
+// disconnected: it is skipped, and queues again if it is alive. The leader probes
 //   - the waiter that gets a tentative grant (tentative.go), if possible beforehand (probe_early.go);
 //   - the waiters behind it, so that the dead ones time out together, and a busy queue
 //     waits for one round of probes and not for one per grant;

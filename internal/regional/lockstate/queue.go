@@ -29,7 +29,7 @@ func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] 
 	return iterateList(first, func(index waiterSlot) waiterSlot { return waiters.get(index).queueLinks.next })
 }
 
-// releaseLock must be followed by settleLocks.
+// releaseLock must be followed by grantNextWaiters.
 func (t *rules) releaseLock(index lockSlot) {
 	if record := t.locks.get(index); record.holder == 0 || record.token > t.revision {
 		// The next token of the lock would not exceed this one.
@@ -38,7 +38,7 @@ func (t *rules) releaseLock(index lockSlot) {
 	t.advanceRevision()
 	t.removeTentativeWaiter(index)
 	t.clearHolder(index)
-	t.unsettledLocks = append(t.unsettledLocks, index)
+	t.pendingLocks = append(t.pendingLocks, index)
 }
 
 // appendAcquisition appends every waiter of the acquisition that index is part of.
@@ -56,18 +56,18 @@ func (t *rules) appendAcquisition(waiters []waiterSlot, index waiterSlot) []wait
 }
 
 // dropAcquisition removes the acquisition that the waiter index is part of. It
-// must be followed by settleLocks.
+// must be followed by grantNextWaiters.
 func (t *rules) dropAcquisition(index waiterSlot) {
 	for _, sibling := range t.appendAcquisition(make([]waiterSlot, 0, 1), index) {
-		t.unsettledLocks = append(t.unsettledLocks, t.waiters.get(sibling).lock)
+		t.pendingLocks = append(t.pendingLocks, t.waiters.get(sibling).lock)
 		t.deleteWaiter(sibling)
 	}
 }
 
-// settleLocks restores the invariant of each lock that lost a holder or waiter.
-func (t *rules) settleLocks() {
-	for i := 0; i < len(t.unsettledLocks); i++ { //nolint:intrange // The loop appends to the slice.
-		index := t.unsettledLocks[i]
+// grantNextWaiters restores the invariant of each lock that lost a holder or waiter.
+func (t *rules) grantNextWaiters() {
+	for i := 0; i < len(t.pendingLocks); i++ { //nolint:intrange // The loop appends to the slice.
+		index := t.pendingLocks[i]
 		switch record := t.locks.get(index); {
 		case record.name.size == 0 || record.holder != 0:
 			// Deleted or granted since it was queued here.
@@ -80,7 +80,7 @@ func (t *rules) settleLocks() {
 			t.grantIfFirst(record.waiters)
 		}
 	}
-	t.unsettledLocks = t.unsettledLocks[:0]
+	t.pendingLocks = t.pendingLocks[:0]
 }
 
 func (t *rules) isEligible(waiterIndex waiterSlot) bool {

@@ -12,7 +12,7 @@ func (t *Table) answerRead(c *call) {
 		t.renewSessions(c)
 	case meridianv1.Operation_OPERATION_GET:
 		if index := t.findLock(request.Name); t.isTentative(index) {
-			c.refuseTentative()
+			c.rejectTentative()
 		} else {
 			c.response.State = t.describeSlot(index, request.Name, c.Region)
 		}

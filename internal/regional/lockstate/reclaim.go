@@ -67,7 +67,7 @@ func (t *rules) reclaimSessions(isUrgent bool, budget int) int {
 func (t *rules) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int) int {
 	for list := t.sessions.edit(sessionIndex).getLockList(isUrgent); *list != 0 && budget > 0; budget-- {
 		t.releaseLock(*list)
-		t.settleLocks()
+		t.grantNextWaiters()
 	}
 	return budget
 }
@@ -87,7 +87,7 @@ func (t *rules) reclaimWaiters(sessionIndex sessionSlot) int {
 			t.dropAcquisition(index)
 		}
 	}
-	t.settleLocks()
+	t.grantNextWaiters()
 	return len(indexes)
 }
 
@@ -98,5 +98,5 @@ func (t *rules) reclaimNames(names []string) {
 			t.releaseLock(index)
 		}
 	}
-	t.settleLocks()
+	t.grantNextWaiters()
 }

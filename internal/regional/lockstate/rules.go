@@ -22,8 +22,8 @@ type rules struct {
 	tentative                         tentativeWaiters
 
 	// These are empty between commands.
-	unsettledLocks []lockSlot
-	grantEvents    []grantEvent
+	pendingLocks []lockSlot
+	grantEvents  []grantEvent
 
 	onSessionEnd func(sessionSlot)
 }

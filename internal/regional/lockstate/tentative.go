@@ -77,9 +77,9 @@ func (t *rules) withdrawTentativeGrants(sessionIndex sessionSlot) {
 	for _, index := range t.takeTentativeGrants(sessionIndex) {
 		t.releaseLock(index)
 	}
-	t.settleLocks()
+	t.grantNextWaiters()
 }
 
-func (c *command) refuseTentative() {
+func (c *command) rejectTentative() {
 	c.refuse(meridianv1.Status_STATUS_RETRY, "the lock is being granted to a waiter")
 }

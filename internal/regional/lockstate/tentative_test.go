@@ -62,7 +62,7 @@ func TestNextLeaderWithdrawsATentativeGrant(t *testing.T) {
 	require.False(t, f.getLock("a").Held)
 }
 
-func TestSlowWaiterIsPassedOverOnlyOnce(t *testing.T) {
+func TestSlowWaiterIsSkippedOnlyOnce(t *testing.T) {
 	f := newTentativeGrant(t, 3)
 	f.repeatAcquire(3)
 	f.apply(f.advanceClock(probeTimeout)...)

@@ -43,7 +43,7 @@ func TestSingleUseStartsAtTheUpgradeEntry(t *testing.T) {
 	require.Equal(t, statusNotHeld, f.cycleSingleUse(7))
 }
 
-func TestEntryOfAnotherVersionIsRefused(t *testing.T) {
+func TestEntryOfAnotherVersionIsRejected(t *testing.T) {
 	for _, test := range []struct {
 		stateVersion uint32
 		entry        *statepb.Entry

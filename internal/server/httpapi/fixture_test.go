@@ -214,8 +214,8 @@ func (c *caller) startWait(ctx context.Context, session string, acquireID uint64
 
 func requireStatus(t testing.TB, err error, code connect.Code, status meridianv1.Status) {
 	t.Helper()
-	refusal, ok := errors.AsType[*connect.Error](err)
+	rejection, ok := errors.AsType[*connect.Error](err)
 	require.True(t, ok, "expected %s, got %v", status, err)
-	require.Equal(t, code, refusal.Code(), err)
-	require.Equal(t, status.String(), refusal.Meta().Get("Meridian-Status"), err)
+	require.Equal(t, code, rejection.Code(), err)
+	require.Equal(t, status.String(), rejection.Meta().Get("Meridian-Status"), err)
 }

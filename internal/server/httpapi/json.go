@@ -15,7 +15,7 @@ import (
 
 var jsonFormat = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
 
-// jsonCodec is the connect.Codec with that name. Unlike the default, it refuses
+// jsonCodec is the connect.Codec with that name. Unlike the default, it rejects
 // a misspelled field, and writes fields such as "held": false.
 type jsonCodec string
 
@@ -30,7 +30,7 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 }
 
 // rejectForms explains the content type that curl sends by default, which
-// Connect would refuse with an empty response.
+// Connect would reject with an empty response.
 func (s *Server) rejectForms(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if contentType := request.Header.Get("Content-Type"); contentType == "application/x-www-form-urlencoded" {
@@ -77,7 +77,7 @@ func serveStream[Message proto.Message](s *Server, writer http.ResponseWriter, r
 	})
 	if !hasStarted {
 		s.writeError(writer, request, err)
-	} else if refusal, ok := errors.AsType[*connect.Error](err); ok {
-		_ = encoder.Encode(map[string]string{"code": refusal.Code().String(), "message": refusal.Message()})
+	} else if rejection, ok := errors.AsType[*connect.Error](err); ok {
+		_ = encoder.Encode(map[string]string{"code": rejection.Code().String(), "message": rejection.Message()})
 	}
 }

@@ -47,7 +47,7 @@ func TestPageShowsRatesAndLatency(t *testing.T) {
 	})
 }
 
-func TestRequestsFromOtherSitesAreRefused(t *testing.T) {
+func TestRequestsFromOtherSitesAreRejected(t *testing.T) {
 	t.Parallel()
 	browser := startCluster(t, func(c *config.Config) { c.TLS, c.Access, c.Limits = config.TLS{}, nil, nil }).connect("", 0)
 	const call, body = servicePath + "OpenSession", `{"namespace": "orders"}`

@@ -21,7 +21,7 @@ func (s *sessionSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	return size, s.remote, err
 }
 
-// WriteTo treats an error, such as a firewall's refusal, as a lost datagram. It would end a handshake.
+// WriteTo treats an error, such as a firewall's rejection, as a lost datagram. It would end a handshake.
 func (s *sessionSocket) WriteTo(records []byte, _ net.Addr) (int, error) {
 	var buffer [MaxSize]byte
 	_, _ = s.endpoint.socket.WriteToUDP(append(binary.BigEndian.AppendUint64(buffer[:0], s.id), records...), s.remote)

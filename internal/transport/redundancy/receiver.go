@@ -20,7 +20,7 @@ const (
 // receiver merges one lane's envelopes from TCP with their copies.
 //
 // Invariant: it delivers each sequence of a window at most once. If isOrdered is set, an
-// envelope waits for the earlier ones that the sender still copies, because an owner refuses
+// envelope waits for the earlier ones that the sender still copies, because an owner rejects
 // a command that a later one of its session has overtaken. That takes milliseconds unless
 // all copies are lost, and then the wait ends after maxReorderDelay.
 type receiver struct {

@@ -170,13 +170,13 @@ func (w *Workload) newRandom(name string) *rand.Rand {
 
 // GetMinCounts returns the history.Options.MinCounts of a run that must have
 // minGrantCount grants, some successes of every operation, and every scenario.
-// Each of callerKinds must have been granted and refused locks, and have read them.
+// Each of callerKinds must have been granted and rejected locks, and have read them.
 func GetMinCounts(minGrantCount int, callerKinds []string) map[string]int {
 	counts := map[string]int{
 		history.FormatCountName(history.Acquire, history.OK):           minGrantCount,
 		history.FormatCountName(history.LedgerWrite, history.Rejected): 1,
 		history.FormatCountName(livenessScenario, history.OK):          1,
-		history.CountCheckedRefusals:                                   1,
+		history.CountCheckedRejections:                                 1,
 	}
 	for _, kind := range []history.Kind{history.Release, history.Proclaim, history.Get, history.Validate, history.List, history.Watch, history.LedgerWrite} {
 		counts[history.FormatCountName(kind, history.OK)] = max(minGrantCount/50, 1)

@@ -9,7 +9,7 @@ runs init. A release either initializes or serves, and it initializes only volum
 {{- end }}
 {{- range include "meridian.nodes" . | fromJsonArray }}
 {{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .name) }}
-{{- fail (printf "initialize (%q) is refused, because the volume claim data-%s exists. %s" $.Values.initialize .name $advice) }}
+{{- fail (printf "initialize (%q) is rejected, because the volume claim data-%s exists. %s" $.Values.initialize .name $advice) }}
 {{- end }}
 {{- if or (eq $.Values.initialize "cluster") .group .additional_groups }}
 ---

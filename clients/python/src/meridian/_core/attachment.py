@@ -1,4 +1,4 @@
-"""A session's presence in one namespace."""
+"""A session's state in one namespace."""
 
 import asyncio
 import math

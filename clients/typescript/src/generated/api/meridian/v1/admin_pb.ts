@@ -179,7 +179,7 @@ export type GetDirectory = Message<"meridian.v1.GetDirectory"> & {
   cached: boolean;
 
   /**
-   * Refuse an identity that lacks the read right on "*", instead of omitting
+   * Reject an identity that lacks the read right on "*", instead of omitting
    * the namespaces that it may not read.
    *
    * @generated from field: bool complete = 2;

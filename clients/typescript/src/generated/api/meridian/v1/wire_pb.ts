@@ -742,7 +742,7 @@ export const ListQuerySchema: GenMessage<ListQuery> = /*@__PURE__*/
 /**
  * ListPage is unordered, and may be empty without being the last. An item that
  * exists throughout a listing appears in it exactly once. A page token is
- * refused with FAILED_PRECONDITION after a change of leader or owner.
+ * rejected with FAILED_PRECONDITION after a change of leader or owner.
  *
  * @generated from message meridian.v1.ListPage
  */
@@ -846,7 +846,7 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
   waiterCount: number;
 
   /**
-   * The session's waiters are passed over.
+   * The session's waiters are skipped.
    *
    * @generated from field: bool disconnected = 7;
    */
@@ -932,7 +932,7 @@ export enum Operation {
 
   /**
    * Sent only by gateways: the connection of session_id has closed, so its
-   * waiters are passed over until its next command. Has no response.
+   * waiters are skipped until its next command. Has no response.
    *
    * @generated from enum value: OPERATION_DISCONNECT = 8;
    */

@@ -18,7 +18,7 @@ import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
 
 /**
- * A session's presence in one namespace. It implements the sections Attachments and Deadlines of
+ * A session's state in one namespace. It implements the sections Attachments and Deadlines of
  * docs/design/protocol.md.
  */
 final class Attachment {

@@ -23,18 +23,18 @@ func TestOnlyUnneededPriorityRequestsAreLimited(t *testing.T) {
 		success: attachingClose,
 	} {
 		identity, now := NewController(testConfig, true).GetIdentity("worker"), time.Now().Add(time.Hour)
-		countAdmitted := func(connection *Overdraft, request *meridianv1.Request, response *meridianv1.Response) (count int) {
+		countAdmitted := func(connection *PriorityDeficit, request *meridianv1.Request, response *meridianv1.Response) (count int) {
 			for range requestCount {
 				quota := identity.OpenQuota(PriorityBudget, now)
 				err := connection.Admit(&quota, request)
 				if quota.Close(); err == nil {
-					connection.settleResponses(identity.OpenQuota(PriorityBudget, now), protocol.AppendItem(nil, response))
+					connection.applyRefunds(identity.OpenQuota(PriorityBudget, now), protocol.AppendItem(nil, response))
 					count++
 				}
 			}
 			return count
 		}
-		var flooding, other Overdraft
+		var flooding, other PriorityDeficit
 		require.Equal(t, requestCount, countAdmitted(&flooding, release, success))
 		require.InDelta(t, rate+maxDeficit+reservePerSecond, countAdmitted(&flooding, request, response), rate+1, response)
 		now = now.Add(time.Second)

@@ -17,31 +17,31 @@ const (
 	reservePerSecond = 8
 )
 
-// Overdraft lets one connection of a rate-limited identity renew and release what it
+// PriorityDeficit lets one connection of a rate-limited identity renew and release what it
 // really holds. A gateway cannot tell in advance whether such a request is needed. So it
 // admits the request beyond the PriorityBudget, and refunds it if the response shows
 // that it was. Only the others remain charged. It is safe for concurrent use.
-type Overdraft struct {
-	// hasLoans spares a connection within its budget the mutex and the decoding of responses.
-	hasLoans atomic.Bool
+type PriorityDeficit struct {
+	// hasPendingRefunds spares a connection within its budget the mutex and the decoding of responses.
+	hasPendingRefunds atomic.Bool
 
 	mutex sync.Mutex
-	// loans maps a request ID to the element of reserveCounts that it uses, or to nil.
-	loans          map[uint64]*int
+	// pendingRefunds maps a request ID to the element of reserveCounts that it uses, or to nil.
+	pendingRefunds map[uint64]*int
 	reserveCounts  struct{ renewals, commands int }
 	reserveResetAt time.Duration
 }
 
 // Admit charges a request with priority to quota, which is for the PriorityBudget, or returns an error.
-func (o *Overdraft) Admit(quota *Quota, request *meridianv1.Request) error {
+func (d *PriorityDeficit) Admit(quota *Quota, request *meridianv1.Request) error {
 	if quota.consumeWithDeficit(0) {
 		return nil
 	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	var reserveCount *int
 	if !quota.consumeWithDeficit(maxDeficit) {
-		if reserveCount = o.getReserveCount(request.Operation, quota.now); *reserveCount >= reservePerSecond {
+		if reserveCount = d.getReserveCount(request.Operation, quota.now); *reserveCount >= reservePerSecond {
 			return quota.describeLimit()
 		}
 		*reserveCount++
@@ -49,47 +49,47 @@ func (o *Overdraft) Admit(quota *Quota, request *meridianv1.Request) error {
 	if request.Attach != nil {
 		return nil // It could create the session that it then closes, without limit.
 	}
-	if o.loans == nil || len(o.loans) > 2*maxDeficit { // Only lost responses leave that many.
-		o.loans = map[uint64]*int{}
+	if d.pendingRefunds == nil || len(d.pendingRefunds) > 2*maxDeficit { // Only lost responses leave that many.
+		d.pendingRefunds = map[uint64]*int{}
 	}
-	o.loans[request.Id] = reserveCount
-	o.hasLoans.Store(true)
+	d.pendingRefunds[request.Id] = reserveCount
+	d.hasPendingRefunds.Store(true)
 	return nil
 }
 
-func (o *Overdraft) getReserveCount(operation meridianv1.Operation, now time.Duration) *int {
-	if now >= o.reserveResetAt {
-		o.reserveCounts.renewals, o.reserveCounts.commands, o.reserveResetAt = 0, 0, now+time.Second
+func (d *PriorityDeficit) getReserveCount(operation meridianv1.Operation, now time.Duration) *int {
+	if now >= d.reserveResetAt {
+		d.reserveCounts.renewals, d.reserveCounts.commands, d.reserveResetAt = 0, 0, now+time.Second
 	}
 	if protocol.IsLogged(operation) {
-		return &o.reserveCounts.commands
+		return &d.reserveCounts.commands
 	}
-	return &o.reserveCounts.renewals
+	return &d.reserveCounts.renewals
 }
 
-// SettleResponses must be called with the response items that the connection is sent.
-func (o *Overdraft) SettleResponses(identity *Identity, items []byte) {
-	if o.hasLoans.Load() {
-		o.settleResponses(identity.OpenQuota(PriorityBudget, time.Now()), items)
+// ApplyRefunds must be called with the response items that the connection is sent.
+func (d *PriorityDeficit) ApplyRefunds(identity *Identity, items []byte) {
+	if d.hasPendingRefunds.Load() {
+		d.applyRefunds(identity.OpenQuota(PriorityBudget, time.Now()), items)
 	}
 }
 
-func (o *Overdraft) settleResponses(quota Quota, items []byte) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+func (d *PriorityDeficit) applyRefunds(quota Quota, items []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for message, rest, err := protocol.CutItem(items); err == nil; message, rest, err = protocol.CutItem(rest) {
 		var response meridianv1.Response
 		_ = response.UnmarshalVTUnsafe(message) // A node has encoded it.
-		switch reserveCount, isLoan := o.loans[response.Id]; {
-		case !isLoan || !mayHaveBeenNeeded(&response):
+		switch reserveCount, isPending := d.pendingRefunds[response.Id]; {
+		case !isPending || !mayHaveBeenNeeded(&response):
 		case reserveCount != nil:
 			*reserveCount--
 		default:
 			quota.usedCount--
 		}
-		delete(o.loans, response.Id)
+		delete(d.pendingRefunds, response.Id)
 	}
-	o.hasLoans.Store(len(o.loans) > 0)
+	d.hasPendingRefunds.Store(len(d.pendingRefunds) > 0)
 	quota.Close()
 }
 

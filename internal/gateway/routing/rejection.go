@@ -20,13 +20,13 @@ func newFailure(status meridianv1.Status, format string, arguments ...any) *meri
 	return failure
 }
 
-// refuseSegment answers each request in segment with the failure for its namespace.
-func (r *Router) refuseSegment(segment protocol.Segment, describeFailure func(namespace string) *meridianv1.Response) {
-	r.admitOrRefuse(segment, func(*meridianv1.Request, []byte) bool { return false }, describeFailure)
+// rejectSegment answers each request in segment with the failure for its namespace.
+func (r *Router) rejectSegment(segment protocol.Segment, describeFailure func(namespace string) *meridianv1.Response) {
+	r.admitOrReject(segment, func(*meridianv1.Request, []byte) bool { return false }, describeFailure)
 }
 
-// admitOrRefuse is refuseSegment for the requests for which admit returns false.
-func (r *Router) admitOrRefuse(
+// admitOrReject is rejectSegment for the requests for which admit returns false.
+func (r *Router) admitOrReject(
 	segment protocol.Segment, admit func(request *meridianv1.Request, item []byte) bool, describeFailure func(namespace string) *meridianv1.Response,
 ) {
 	var (
@@ -34,7 +34,7 @@ func (r *Router) admitOrRefuse(
 		failure   *meridianv1.Response
 		cost      int
 	)
-	r.refusals = r.refusals[:0]
+	r.rejections = r.rejections[:0]
 	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
 		cost += flowcontrol.GetLocalCost(len(item), 1)
 		if admit(request, item) || request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
@@ -44,16 +44,16 @@ func (r *Router) admitOrRefuse(
 			namespace, failure = request.Namespace, describeFailure(request.Namespace)
 		}
 		failure.Id = request.Id
-		r.refusals = protocol.AppendItem(r.refusals, failure)
-		r.counters.countRefusal(failure.Status)
+		r.rejections = protocol.AppendItem(r.rejections, failure)
+		r.counters.countRejection(failure.Status)
 	})
 	if connection := r.connections[segment.Connection]; connection != nil && r.isShared() {
 		connection.addLocalCost(cost)
 	}
 	if r.overload.defersRejections {
-		r.overload.rejections = append(r.overload.rejections, r.refusals...)
+		r.overload.rejections = append(r.overload.rejections, r.rejections...)
 	} else {
-		r.deliver(segment.Connection, r.refusals)
+		r.deliver(segment.Connection, r.rejections)
 	}
 }
 
