@@ -46,3 +46,14 @@ The old code hid an off-by-one: a replica whose snapshot ended at the leader's l
 The repetition was wrongly blamed for the writes of late renewals too. In the synchronized phase of `renewals --scale 0.1`, on three cores and with one run each,
 the release logged 4.5 MB, reporting once 3.5 MB, and sharing one segment header among a connection's logged renewals 3.2 MB. The rest is one report and one logged
 renewal for each late attachment. Only the second option above would remove that.
+
+## A budget for repetitions
+
+Reporting once was a regression for a replica that is elected right after its restart. In the test with two killed leaders, the second
+one was elected again 130 ms after its start. It replayed a report that was about 4 s old, and regranted the lock 3.6 s late, against a limit of 3 s.
+
+| Option | Assessment |
+|---|---|
+| A restarted replica delays its campaign | It may be the only one with every entry, so the time without a leader grows. Not built. |
+| Store the wall clock with a report | Safety would depend on wall clocks. Not built. |
+| **Repeat up to 1,024 reports per second in each group** | Chosen. About 10 KB/s at most in one namespace. Only a mass death keeps the longer delay. |

@@ -6,7 +6,7 @@ package lockstate
 //
 //   - The start of a term marks every session. One that was unmarked counts as renewed then.
 //   - A silence report marks the sessions that have missed a renewal, and has the time since
-//     the last one. It is repeated only for replicas that have restarted or lagged.
+//     the last one. It is repeated within a budget, and for replicas that have restarted or lagged.
 //
 // Invariant: if a replica has applied every committed entry and has a session marked, no
 // acknowledged renewal of that session was sent after its renewedAt.
@@ -41,7 +41,25 @@ const (
 	compactReportVersion = 4
 	// A table reports maxReportsPerTick sessions at a time, so that a wave of them delays no other command for long.
 	maxReportsPerTick = 4096
+	// A group repeats the reports of up to maxRepeatsPerInterval sessions in each repeatInterval.
+	repeatInterval        = time.Second
+	maxRepeatsPerInterval = 1024
 )
+
+// repeatBudget limits the periodic repetition of silence reports. A replica that is elected
+// right after its restart has only its log, so it prolongs a session by the age of the last report.
+type repeatBudget struct {
+	refillTime     clock.Instant
+	remainingCount int
+}
+
+func (b *repeatBudget) takeReport(now clock.Instant) bool {
+	if now >= b.refillTime {
+		b.refillTime, b.remainingCount = now.Add(repeatInterval), maxRepeatsPerInterval
+	}
+	b.remainingCount--
+	return b.remainingCount >= 0
+}
 
 // getReportDelay returns how long a session with ttl is silent before it is reported.
 func getReportDelay(ttl time.Duration) time.Duration {

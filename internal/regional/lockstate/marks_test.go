@@ -63,7 +63,21 @@ func TestRestartedReplicaKeepsTheExpiryOfASilentSession(t *testing.T) {
 	follower.requireExpiryAfterElection(leader.context.Drift.Stretch(testTTL) - testTTL/2 - time.Second)
 }
 
-func TestMassDeathLogsEachSessionOnceInSmallEntries(t *testing.T) {
+func TestReplayedLogProlongsASilentSessionByOneRepeatInterval(t *testing.T) {
+	leader := newFixture(t)
+	restarted := leader.newFollower()
+	leader.acquire(1, "a")
+	const silence = testTTL * 9 / 10
+	for range silence / scanInterval {
+		leader.advanceClock(scanInterval)
+	}
+	restarted.catchUpWith(leader)
+	restarted.apply(restarted.state.StartLeading(restarted.context.Now))
+	require.Empty(t, restarted.advanceClock(leader.context.Drift.Stretch(testTTL)-silence-1))
+	require.Len(t, restarted.advanceClock(repeatInterval+1), 1)
+}
+
+func TestMassDeathRepeatsFewReportsAndUsesSmallEntries(t *testing.T) {
 	const sessionCount, maxBytesPerSession = 3 * maxReportsPerTick, 11
 	f := newFixture(t)
 	for id := range uint64(sessionCount) {
@@ -73,10 +87,12 @@ func TestMassDeathLogsEachSessionOnceInSmallEntries(t *testing.T) {
 	for range testTTL / scanInterval {
 		require.Empty(t, f.advanceClock(scanInterval))
 	}
-	require.Len(t, f.entries[firstIndex:], sessionCount/maxReportsPerTick)
+	byteCount := 0
 	for _, entry := range f.entries[firstIndex:] {
 		require.Less(t, len(entry), maxBytesPerSession*maxReportsPerTick)
+		byteCount += len(entry)
 	}
+	require.Less(t, byteCount, maxBytesPerSession*(sessionCount+maxRepeatsPerInterval*int(testTTL/repeatInterval)))
 }
 
 func TestSilenceReportShortensNoAcknowledgedRenewal(t *testing.T) {

@@ -149,7 +149,7 @@ func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
 //
 // A renewal does not update checkTimes, which is only a lower bound on each
 // session's next timeout. The scan reads 8 bytes for most sessions.
-func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context, version uint32) []*statepb.Command {
+func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context, version uint32, repeats *repeatBudget) []*statepb.Command {
 	if t.IsFrozen() {
 		return commands
 	}
@@ -172,7 +172,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			if t.checkUnexpiredSession(index, context) && (record.waiterCount > 0 || record.firstTentativeToken != 0) && !record.isDisconnected {
 				silent = append(silent, index)
 			}
-			if version >= markVersion && t.checkRenewalOverdue(index, context.Now) {
+			if version >= markVersion && t.checkRenewalOverdue(index, context.Now, repeats) {
 				overdue = append(overdue, index)
 			}
 			if version >= tentativeGrantVersion && t.checkBecameStale(index, context.Now) {
@@ -224,17 +224,20 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	return context.Now >= silenceTime
 }
 
-// checkRenewalOverdue reports whether a session has missed a renewal that has not been reported,
+// checkRenewalOverdue reports whether a session has missed a renewal and is due for a silence report,
 // and schedules the next check for that.
-func (t *Table) checkRenewalOverdue(index sessionSlot, now clock.Instant) bool {
+func (t *Table) checkRenewalOverdue(index sessionSlot, now clock.Instant, repeats *repeatBudget) bool {
 	known, delay := &t.presences[index], getReportDelay(t.getTTL(index))
-	reportTime := known.renewedAt.Add(delay)
-	isOverdue := now >= reportTime
-	if isOverdue {
-		reportTime = now.Add(delay) // It may be renewed now, and then be silent again.
+	if reportTime := known.renewedAt.Add(delay); now < reportTime {
+		t.scheduleRoundedCheck(index, reportTime, now)
+		return false
 	}
-	t.scheduleRoundedCheck(index, reportTime, now)
-	return isOverdue && !known.isReported
+	mayRepeat := repeats.takeReport(now)
+	if mayRepeat {
+		delay = min(delay, repeatInterval)
+	}
+	t.scheduleRoundedCheck(index, now.Add(delay), now) // It may also be renewed now, and then be silent again.
+	return mayRepeat || !known.isReported
 }
 
 // scheduleRoundedCheck uses the last regular scan before checkTime, unless that has passed.

@@ -33,6 +33,7 @@ type State struct {
 	// firstAppliedIndex is the first entry after the snapshot that the state was loaded from.
 	firstAppliedIndex uint64
 	mayNeedReclaim    bool
+	reportRepeats     repeatBudget
 	worklist          *worklist
 	window            [prefetchWindow]decodedRequest
 	prefetchSum       uint32
