@@ -75,6 +75,9 @@ func (r *rehearsal) runSteps(steps []rehearsalStep) error {
 }
 
 func (r *rehearsal) upgradeNodes() {
+	if !r.hasPreviousRelease() {
+		r.t.Skipf("the checkout lacks the commit %s", previousRelease)
+	}
 	r.waitUntilHealthy()
 	require.NoError(r.t, installBinary(r.currentBinary, r.getInstalledBinary()))
 	// This order leaves every group with members of both releases for most of the upgrade.

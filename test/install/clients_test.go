@@ -17,7 +17,7 @@ func TestPythonClientInstallsFromGit(t *testing.T) {
 	drivertest.RequireTools(t, "python")
 	s := &shell{t: t, directory: t.TempDir()}
 	s.runProgram("python3", "-m", "venv", ".")
-	s.runProgram("bin/pip", "install", "--quiet", "git+file://"+getRepositoryPath(t, ".")+"#subdirectory=clients/python")
+	s.runProgram("bin/pip", "install", "--quiet", "git+"+getRepositoryURL(t)+"#subdirectory=clients/python")
 	s.requireGrant("bin/python", getRepositoryPath(t, "test/install/testdata/consumer.py"))
 }
 
@@ -25,11 +25,19 @@ func TestJavaClientBuildsFromGit(t *testing.T) {
 	t.Parallel()
 	drivertest.RequireTools(t, "java")
 	s := &shell{t: t, directory: t.TempDir(), environment: []string{"MAVEN_OPTS=-XX:TieredStopAtLevel=1 " + os.Getenv("MAVEN_OPTS")}}
-	s.runProgram("git", "clone", "--quiet", "--depth=1", "file://"+getRepositoryPath(t, "."), "checkout")
+	s.runProgram("git", "clone", "--quiet", "--depth=1", getRepositoryURL(t), "checkout")
 	s.runProgram("mvn", "--quiet", "--batch-mode", "--file=checkout/clients/java", "-Dmaven.test.skip", "package",
 		"dependency:copy-dependencies", "-DincludeScope=runtime", "-DoutputDirectory="+s.directory)
 	s.runProgram("sh", "-c", "cp checkout/clients/java/target/*.jar . && rm -rf checkout")
 	s.requireGrant("java", "-cp", "*", getRepositoryPath(t, "test/install/testdata/Consumer.java"))
+}
+
+// getRepositoryURL skips t in a source archive.
+func getRepositoryURL(t *testing.T) string {
+	if _, err := os.Stat(getRepositoryPath(t, ".git")); os.IsNotExist(err) {
+		t.Skip("the sources are not in a git repository")
+	}
+	return "file://" + getRepositoryPath(t, ".")
 }
 
 // requireGrant runs a program that prints the token of the lock in its last argument.
