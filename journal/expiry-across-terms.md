@@ -56,4 +56,5 @@ one was elected again 130 ms after its start. It replayed a report that was abou
 |---|---|
 | A restarted replica delays its campaign | It may be the only one with every entry, so the time without a leader grows. Not built. |
 | Store the wall clock with a report | Safety would depend on wall clocks. Not built. |
-| **Repeat up to 1,024 reports per second in each group** | Chosen. About 10 KB/s at most in one namespace. Only a mass death keeps the longer delay. |
+| Repeat up to 1,024 reports every second | Each such election adds up to 1 s plus the restart. The worst of six runs was 2.3 s late. |
+| **Repeat up to 512 reports every 0.5 s in each group** | Chosen. Eight runs were 0.4 to 1.1 s late. About 10 KB/s at most in one namespace. Only a mass death keeps the longer delay. |

@@ -42,8 +42,8 @@ const (
 	// A table reports maxReportsPerTick sessions at a time, so that a wave of them delays no other command for long.
 	maxReportsPerTick = 4096
 	// A group repeats the reports of up to maxRepeatsPerInterval sessions in each repeatInterval.
-	repeatInterval        = time.Second
-	maxRepeatsPerInterval = 1024
+	repeatInterval        = 500 * time.Millisecond
+	maxRepeatsPerInterval = 512
 )
 
 // repeatBudget limits the periodic repetition of silence reports. A replica that is elected
