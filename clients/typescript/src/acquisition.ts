@@ -88,7 +88,8 @@ export class Acquisition implements Dependent, Waiter {
         if (areSessionsLost) this.#wasQueued = false;
         // Unlike UNAVAILABLE, this rejection means that the last transmission has no effect.
         const isRejected = error.code === "RESOURCE_EXHAUSTED";
-        if (isRejected) this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
+        if (isRejected)
+          this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
         if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRejected ? 1 : 0));
       },
     });

@@ -12,8 +12,8 @@ import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
 
 /**
- * What both kinds of watch share: the section Watches of docs/design/protocol.md. The methods of {@link
- * Watch} take the mutex.
+ * What both kinds of watch share: the section Watches of docs/design/protocol.md. The methods of
+ * {@link Watch} take the mutex.
  */
 public abstract class WatchCall<T> extends Call implements Watch<T> {
   private static final long INTERRUPTION_TIMEOUT_MS = 2000;
