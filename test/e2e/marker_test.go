@@ -27,7 +27,7 @@ func TestRestartedMajorityKeepsItsLocksWithoutAnOperator(t *testing.T) {
 	}
 }
 
-func TestSecondProcessWithANodeNameIsRefused(t *testing.T) {
+func TestSecondProcessWithANodeNameIsRejected(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	load := c.startLoad(usEast, usEast)
 	node, copyDirectory := c.getNode("us-east-1"), t.TempDir()

@@ -66,11 +66,11 @@ func (t *Table) applySessionCommand(c *call) {
 		return
 	}
 	if isNew {
-		t.resetPresence(index, t.getFirstCheckTime(c.Now, t.getTTL(index)))
+		t.resetLiveness(index, t.getFirstCheckTime(c.Now, t.getTTL(index)))
 	}
 	c.response.ValidityMs = min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)
-	t.presences[index].withdrawalTime = 0
-	isRenewed := t.renewPresence(index, c)
+	t.liveness[index].withdrawalTime = 0
+	isRenewed := t.renewLiveness(index, c)
 	// isRenewed is local knowledge, so it replaces only the response.
 	t.executeCommand(&c.command, index)
 	if c.request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {

@@ -6,7 +6,7 @@ import (
 )
 
 // A record's size is an upper bound on its bytes in a snapshot. It depends only
-// on the record's content, so a restored replica refuses the same requests.
+// on the record's content, so a restored replica rejects the same requests.
 const (
 	sessionOverhead = 112
 	lockOverhead    = 48
@@ -99,22 +99,22 @@ func (t *store) getWaiterSize(record *waiter) int {
 	return 2*t.getFreeLockSize(t.locks.get(record.lock)) + countBytes(t.cells.pages, record.value) + countBytes(t.cells.pages, record.allNames)
 }
 
-// checkCapacity refuses the request if the table may not grow or issue a token.
+// checkCapacity rejects the request if the table may not grow or issue a token.
 //
-// RESOURCE_EXHAUSTED promises no effect. A refused attach records no request ID, so a
+// RESOURCE_EXHAUSTED promises no effect. A rejected attach records no request ID, so a
 // delayed duplicate of it could still succeed, and it gets UNAVAILABLE.
 func (t *rules) checkCapacity(c *command) bool {
 	switch size, maxSize := t.capacity.size, t.capacity.maxSize; {
 	case t.isOutOfTokens():
-		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
+		c.reject(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
 			c.request.Namespace, t.namespace.Epoch)
 	case size >= maxSize:
-		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE, "the group of namespace %s has reached its limit of %d bytes of sessions, locks and waiters",
+		c.reject(meridianv1.Status_STATUS_UNAVAILABLE, "the group of namespace %s has reached its limit of %d bytes of sessions, locks and waiters",
 			c.request.Namespace, maxSize)
 	case c.version >= groupShareVersion:
 		return size < t.capacity.getIdentityShare() || t.checkIdentityShare(c)
 	case size >= maxSize/4*3 && t.sizesByIdentity[c.identity] >= maxSize/reserveShareDivisor:
-		c.refuse(meridianv1.Status_STATUS_UNAVAILABLE,
+		c.reject(meridianv1.Status_STATUS_UNAVAILABLE,
 			"the identity's sessions, locks and waiters in namespace %s (%d bytes) must be below %d bytes while its group is over 75%% full",
 			c.request.Namespace, t.sizesByIdentity[c.identity], maxSize/reserveShareDivisor)
 	default:
@@ -132,7 +132,7 @@ func (t *rules) checkIdentityShare(c *command) bool {
 		limit, status = share+share/shareFactor, meridianv1.Status_STATUS_UNAVAILABLE
 	}
 	if size >= limit {
-		c.refuse(status, "the identity's sessions, locks and waiters in the group of namespace %s (%d bytes) have reached its share (%d bytes, %d times the free space)",
+		c.reject(status, "the identity's sessions, locks and waiters in the group of namespace %s (%d bytes) have reached its share (%d bytes, %d times the free space)",
 			c.request.Namespace, size, share, shareFactor)
 	}
 	return size < limit

@@ -29,12 +29,12 @@ type command struct {
 	lockSlots []lockSlot
 }
 
-func (c *command) refuse(status meridianv1.Status, format string, values ...any) {
+func (c *command) reject(status meridianv1.Status, format string, values ...any) {
 	c.response = meridianv1.Response{Id: c.request.Id, Status: status, Message: fmt.Sprintf(format, values...)}
 }
 
 func (c *command) rejectExpired() {
-	c.refuse(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", c.request.SessionId, c.request.Namespace)
+	c.reject(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", c.request.SessionId, c.request.Namespace)
 }
 
 func (c *command) listNames() []string {
@@ -53,7 +53,7 @@ func (t *rules) admitCommand(c *command, connection protocol.ConnectionID) (inde
 	}
 	request, owner := c.request, t.sessions.edit(index)
 	if request.Id <= owner.lastRequestID {
-		c.refuse(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
+		c.reject(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", request.Id, owner.lastRequestID)
 		c.response.LastRequestId = owner.lastRequestID
 		return 0, false
 	}
@@ -87,7 +87,7 @@ func (t *rules) executeCommand(c *command, index sessionSlot) {
 }
 
 // resolveSession finds or attaches the request's session. It returns 0 after
-// refusing the request.
+// rejecting the request.
 func (t *rules) resolveSession(c *command) sessionSlot {
 	request := c.request
 	isAttaching := request.Incarnation == 0 && request.Attach != nil
@@ -103,7 +103,7 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 	isSameAttachment := record.incarnation == request.Incarnation || isAttaching && record.nonce == request.Attach.Nonce
 	switch {
 	case record.identity != c.identity:
-		c.refuse(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", request.SessionId)
+		c.reject(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", request.SessionId)
 	case !isSameAttachment || record.hasEnded || record.isRevoked && request.Operation != meridianv1.Operation_OPERATION_CLOSE_SESSION:
 		c.rejectExpired()
 	default:
@@ -115,7 +115,7 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 func (t *rules) attachSession(c *command) sessionSlot {
 	attach := c.request.Attach
 	if attach.TtlMs > c.maxTTLMilliseconds {
-		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
+		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
 			clock.FromMilliseconds(attach.TtlMs), clock.FromMilliseconds(c.maxTTLMilliseconds), c.request.Namespace)
 		return 0
 	}
@@ -158,7 +158,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 	case queuedCount == len(names):
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:
-		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
+		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", acquireID)
 	case c.request.ExistingOnly, c.request.SingleUse && t.isUsedID(sessionIndex, acquireID):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !isFree && !c.request.Wait && slices.ContainsFunc(c.lockSlots, t.isTentative):
@@ -170,7 +170,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		}
 	case int(owner.lockCount+owner.waiterCount)+len(names) > protocol.MaxLocksPerSession,
 		!isFree && int(owner.waiterCount)+len(names) > protocol.MaxWaitersPerSession:
-		c.refuse(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",
+		c.reject(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",
 			owner.lockCount, protocol.MaxLocksPerSession, owner.waiterCount, protocol.MaxWaitersPerSession, c.request.Namespace)
 	case t.checkCapacity(c):
 		t.startAcquisition(c, sessionIndex, isFree)
@@ -238,7 +238,7 @@ func (t *rules) releaseLocks(c *command, sessionIndex sessionSlot) {
 			continue
 		}
 		if label := c.request.Successor; label != "" && !t.promoteSuccessor(index, label) {
-			c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", label, name)
+			c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", label, name)
 			return
 		}
 		t.releaseLock(index)
@@ -288,7 +288,7 @@ func (t *rules) answerSuperseded(c *command, held *lock) (isSuperseded bool) {
 		return false
 	}
 	if !bytes.Equal(appendBytes(nil, t.cells.pages, held.value), request.Value) {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"the call may be a delayed copy: its sequence (%d) must exceed the grant's last, %d", request.ValueSequence, held.valueSequence)
 	}
 	return true

@@ -117,7 +117,7 @@ func TestLeaseBoundsValidityAndTTL(t *testing.T) {
 	require.Nil(t, f.getLock("a"))
 }
 
-func TestExhaustedSequenceRefusesUntilTheNextEpoch(t *testing.T) {
+func TestExhaustedSequenceRejectsUntilTheNextEpoch(t *testing.T) {
 	f := newFixture(t)
 	token := f.acquire(1, "a").Token
 	f.getTable().revision += protocol.MaxSequence - sequenceReserve
@@ -160,7 +160,7 @@ func TestNoFieldExemptsADuplicateFromTheOrderingRule(t *testing.T) {
 	f.write(acquire)
 	cancel := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 1, Name: "a", AcquireId: acquire.Id}
 	f.write(cancel)
-	refusal := f.write(acquire)
+	rejection := f.write(acquire)
 	require.False(t, f.getLock("a").Held)
-	require.Equal(t, cancel.Id, refusal.LastRequestId)
+	require.Equal(t, cancel.Id, rejection.LastRequestId)
 }

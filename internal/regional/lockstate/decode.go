@@ -144,7 +144,7 @@ func (t *Table) loadSession(encoded *statepb.Session) error {
 	index := t.findSession(encoded.Id)
 	if index == 0 {
 		index = t.createSession(encoded.Id, protocol.IdentityID(encoded.Identity), string(encoded.Label))
-		t.resetPresence(index, 0)
+		t.resetLiveness(index, 0)
 	}
 	record := t.sessions.edit(index)
 	record.nonce, record.incarnation, record.ttlMilliseconds = encoded.Nonce, encoded.Incarnation, encoded.TtlMs

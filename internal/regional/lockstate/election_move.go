@@ -29,9 +29,9 @@ func (t *Table) moveElection(c *call) {
 	case !move.GetRevoke() || t.locks.get(index).isRevoked:
 		t.planElectionMove(c, index)
 	case c.version < grantRevocationVersion:
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a revocation needs format version %d, but the group has version %d", grantRevocationVersion, c.version)
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a revocation needs format version %d, but the group has version %d", grantRevocationVersion, c.version)
 	case !c.isLogged:
-		// The planner sees it first, so that a refused revocation leaves the grant alone.
+		// The planner sees it first, so that a rejected revocation leaves the grant alone.
 		if t.planElectionMove(c, index); c.response.Status == meridianv1.Status_STATUS_OK {
 			c.deferToLog()
 		}
@@ -45,11 +45,11 @@ func (t *Table) moveElection(c *call) {
 func (t *Table) planElectionMove(c *call, index lockSlot) {
 	revokeAt := clock.Never
 	if record := t.locks.get(index); record.isRevoked {
-		revokeAt = t.presences[record.holder].validatedAt.Add(c.Drift.Stretch(t.getTTL(record.holder)))
+		revokeAt = t.liveness[record.holder].validatedAt.Add(c.Drift.Stretch(t.getTTL(record.holder)))
 	}
 	if err := c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request, revokeAt); errors.Is(err, electionset.ErrRecovering) {
-		c.refuse(meridianv1.Status_STATUS_RETRY, "%s", err)
+		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
 	} else if err != nil {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)
 	}
 }

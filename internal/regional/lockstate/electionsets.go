@@ -15,7 +15,7 @@ func (t *Table) pollElectionSet(c *call) {
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
 	reply, err := c.electionSets.AnswerPoll(c.Now, plannerView{t, c.Context}, sender, c.request)
 	if err != nil {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)
 	}
 	c.response.ElectionSet = reply
 }

@@ -68,7 +68,7 @@ func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
 // endFreeze gives every session a full TTL, since none could renew meanwhile.
 func (t *Table) endFreeze(now clock.Instant) {
 	t.freezeState = freezeState{}
-	t.renewAllPresences(now)
+	t.renewAllLiveness(now)
 }
 
 func (t *Table) encodeStart() *statepb.TableStart {

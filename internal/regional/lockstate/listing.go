@@ -25,7 +25,7 @@ func (t *Table) listRecords(c *call) {
 	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
 	start, err := strconv.ParseUint(position, 10, 31)
 	if !isInScope || err != nil {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"page_token %q is not from this listing at the current leader of namespace %s; start again", query.GetPageToken(), t.namespace.Name)
 		return
 	}

@@ -72,9 +72,9 @@ func (s *State) StartLeading(now clock.Instant) *statepb.Command {
 	s.markAllSessions(now)
 	for _, table := range s.tables {
 		table.watchers = nil
-		for index := range table.presences {
+		for index := range table.liveness {
 			table.cancelExpiry(sessionSlot(index))
-			known := &table.presences[index]
+			known := &table.liveness[index]
 			known.isInherited, known.hasProbedWaiters, known.probeDeadline = true, false, 0
 			known.validatedAt = now
 			known.isReported = false
@@ -91,8 +91,8 @@ func (s *State) StartLeading(now clock.Instant) *statepb.Command {
 func (s *State) RepeatSilenceReports(now clock.Instant) {
 	count := 0
 	for _, table := range s.tables {
-		for index := range table.presences {
-			if known := &table.presences[index]; known.isReported {
+		for index := range table.liveness {
+			if known := &table.liveness[index]; known.isReported {
 				known.isReported, count = false, count+1
 				table.scheduleCheck(sessionSlot(index), getReportTime(count, now))
 			}
@@ -118,8 +118,8 @@ func (s *State) applyTermEvent(event statepb.TermEvent, now clock.Instant) {
 
 func (s *State) markAllSessions(now clock.Instant) {
 	for _, table := range s.tables {
-		for index := range table.presences {
-			if known := &table.presences[index]; !known.isMarked {
+		for index := range table.liveness {
+			if known := &table.liveness[index]; !known.isMarked {
 				known.renewedAt, known.isMarked = now, s.version >= markVersion
 			}
 		}
@@ -129,7 +129,7 @@ func (s *State) markAllSessions(now clock.Instant) {
 // needsLoggedRenewal reports whether the RENEW of c would extend a session that another
 // replica may have marked.
 func (t *Table) needsLoggedRenewal(index sessionSlot, c *call) bool {
-	known := &t.presences[index]
+	known := &t.liveness[index]
 	return !c.isLogged && !known.isExpiring && (known.isMarked || known.isInherited)
 }
 
@@ -144,9 +144,9 @@ func (t *Table) buildSilenceReport(indexes []sessionSlot, context *Context, vers
 		report.Sessions.Incarnations = nil
 	}
 	for _, index := range indexes {
-		t.presences[index].isMarked = true
-		t.presences[index].isReported = true
-		report.SilenceMs = append(report.SilenceMs, clock.ToMilliseconds(context.Now.Sub(t.presences[index].renewedAt)))
+		t.liveness[index].isMarked = true
+		t.liveness[index].isReported = true
+		report.SilenceMs = append(report.SilenceMs, clock.ToMilliseconds(context.Now.Sub(t.liveness[index].renewedAt)))
 	}
 	return &statepb.Command{Kind: &statepb.Command_ReportSilence{ReportSilence: report}}
 }
@@ -161,7 +161,7 @@ func (s *State) applySilenceReport(report *statepb.SilenceReport, now clock.Inst
 		if index == 0 {
 			continue
 		}
-		known := &table.presences[index]
+		known := &table.liveness[index]
 		if position >= len(report.SilenceMs) || known.renewalIndex > report.AppliedIndex {
 			continue
 		}
@@ -177,7 +177,7 @@ func (s *State) applySilenceReport(report *statepb.SilenceReport, now clock.Inst
 // since then while this one ran slow. That uses up the whole allowance for drift. For an
 // inherited session it may count from an earlier instant, so nothing is certain.
 func (t *Table) getCertainValidity(index sessionSlot, now clock.Instant) time.Duration {
-	known := &t.presences[index]
+	known := &t.liveness[index]
 	if known.isExpiring || known.isInherited {
 		return 0
 	}

@@ -45,7 +45,7 @@ func (t *Table) sendNotifications(context *Context) {
 
 // sendEvent addresses context.event to a session, and sends it if this replica leads and has a route.
 func (t *Table) sendEvent(index sessionSlot, context *Context) {
-	if route := t.presences[index].route; context.Output != nil && route.Gateway != 0 {
+	if route := t.liveness[index].route; context.Output != nil && route.Gateway != 0 {
 		record := t.sessions.get(index)
 		context.event.SessionId, context.event.Incarnation = record.id, record.incarnation
 		context.Output.SendResponse(route, &context.event)

@@ -65,7 +65,7 @@ func prefetchRecords(requests []decodedRequest) (sum uint32) {
 		}
 		if target.session != 0 {
 			record := target.table.sessions.get(target.session)
-			sum += uint32(record.id) + record.waiterCount + uint32(target.table.presences[target.session].route.Gateway)
+			sum += uint32(record.id) + record.waiterCount + uint32(target.table.liveness[target.session].route.Gateway)
 			if target.lock == 0 {
 				target.neighbors = links[lock]{record.otherLocks, record.otherLocks}
 			}

@@ -77,11 +77,11 @@ func (t *Table) answerPrefixPoll(c *call) {
 	}
 }
 
-// ensurePrefix returns nil if it has refused c. The limit does not give RESOURCE_EXHAUSTED, which
+// ensurePrefix returns nil if it has rejected c. The limit does not give RESOURCE_EXHAUSTED, which
 // a running watch would retry forever.
 func (t *Table) ensurePrefix(c *call) *watchedPrefix {
 	if c.request.PrefixPoll == nil {
-		c.refuse(meridianv1.Status_STATUS_RETRY, "the group has not yet upgraded from format version %d", c.version)
+		c.reject(meridianv1.Status_STATUS_RETRY, "the group has not yet upgraded from format version %d", c.version)
 		return nil
 	}
 	t.ensureWatchers()
@@ -96,7 +96,7 @@ func (t *Table) ensurePrefix(c *call) *watchedPrefix {
 	}
 	// The limit applies to an existing prefix too, because the poll removes it from its previous reader's count.
 	if otherCount >= protocol.MaxPrefixesPerIdentity {
-		c.refuse(meridianv1.Status_STATUS_FAILED_PRECONDITION, protocol.PrefixLimitFormat, protocol.MaxPrefixesPerIdentity, t.namespace.Name)
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, protocol.PrefixLimitFormat, protocol.MaxPrefixesPerIdentity, t.namespace.Name)
 		return nil
 	}
 	if watched == nil {

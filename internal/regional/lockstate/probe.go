@@ -33,7 +33,7 @@ const (
 // probeWaiter sends an event that earlier clients answer with a renewal. notificationCount
 // is 0 unless the waiter has a tentative grant.
 func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Context) {
-	if known := &t.presences[key.session]; known.probeDeadline != 0 && known.earlyAcquireID == key.acquireID {
+	if known := &t.liveness[key.session]; known.probeDeadline != 0 && known.earlyAcquireID == key.acquireID {
 		known.earlyNotificationCount = notificationCount
 		return // Another transmission would supersede the answer that is on its way.
 	}
@@ -43,7 +43,7 @@ func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Co
 }
 
 func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
-	if known := &t.presences[index]; known.probeDeadline == 0 {
+	if known := &t.liveness[index]; known.probeDeadline == 0 {
 		known.probeDeadline, known.earlyAcquireID, known.earlyNotificationCount = now.Add(probeTimeout), 0, 0
 		t.scheduleCheck(index, known.probeDeadline)
 	}
@@ -52,7 +52,7 @@ func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 // canProbe also accepts a session that has no route, as after a move. Its gateway has asked
 // for a renewal, which answers the probe, so a client that stays silent is not alive.
 func (t *Table) canProbe(waiterIndex waiterSlot) bool {
-	return t.presences[t.waiters.get(waiterIndex).session].probeDeadline == 0 && t.isEligible(waiterIndex)
+	return t.liveness[t.waiters.get(waiterIndex).session].probeDeadline == 0 && t.isEligible(waiterIndex)
 }
 
 func (t *Table) probeNextWaiters(lockIndex lockSlot, context *Context) {
@@ -72,7 +72,7 @@ func (t *Table) probeWaiters(holder sessionSlot, context *Context) {
 	for lockIndex := range t.iterateHeldLocks(t.sessions.get(holder).urgentLocks) {
 		for waiterIndex := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
 			key := t.waiters.get(waiterIndex).waiterKey
-			known := &t.presences[key.session]
+			known := &t.liveness[key.session]
 			known.earliestStaleTime = max(known.earliestStaleTime, context.Now.Add(probeLeadTime+staleTimeout))
 			if (t.sessions.get(key.session).isStale || context.Now.Sub(known.renewedAt) >= staleTimeout) && t.canProbe(waiterIndex) {
 				t.probeWaiter(key, 0, context)
@@ -83,7 +83,7 @@ func (t *Table) probeWaiters(holder sessionSlot, context *Context) {
 
 // checkBecameStale reports whether a waiting session must be logged as stale.
 func (t *Table) checkBecameStale(index sessionSlot, now clock.Instant) bool {
-	record, known := t.sessions.get(index), &t.presences[index]
+	record, known := t.sessions.get(index), &t.liveness[index]
 	if record.waiterCount == 0 || record.isStale {
 		return false
 	}
@@ -91,10 +91,10 @@ func (t *Table) checkBecameStale(index sessionSlot, now clock.Instant) bool {
 	return now >= max(known.renewedAt.Add(staleTimeout), known.earliestStaleTime)
 }
 
-// disconnectSilentSession also asks for a renewal, whose answer tells a client that
+// disconnectUnresponsiveSession also asks for a renewal, whose answer tells a client that
 // was only slow to send its acquisitions again.
-func (t *Table) disconnectSilentSession(index sessionSlot, context *Context) {
-	if known := &t.presences[index]; known.probeDeadline != 0 {
+func (t *Table) disconnectUnresponsiveSession(index sessionSlot, context *Context) {
+	if known := &t.liveness[index]; known.probeDeadline != 0 {
 		known.earliestStaleTime, known.retestDeadline = clock.Never, clock.Never
 	}
 	t.markDisconnected(index)
@@ -107,7 +107,7 @@ func (t *Table) disconnectSilentSession(index sessionSlot, context *Context) {
 // is back after a missed probe, to distinguish a pause from a round trip above probeTimeout.
 // With such a round trip it would starve, so its session never becomes stale.
 func (t *Table) retestClient(index sessionSlot, c *call) {
-	switch known := &t.presences[index]; {
+	switch known := &t.liveness[index]; {
 	case known.retestDeadline == clock.Never:
 		known.retestDeadline, known.retestAcquireID = c.Now.Add(probeTimeout), c.getAcquireID()
 		c.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: known.retestAcquireID}

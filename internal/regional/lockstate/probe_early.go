@@ -33,7 +33,7 @@ func (s *State) ProbeSuccessors(getContext func() *Context, batch *peerpb.Batch)
 				key := t.waiters.get(successor).waiterKey
 				t.probeWaiter(key, 0, getContext())
 				t.probeNextWaiters(key.lock, getContext())
-				known := &t.presences[key.session]
+				known := &t.liveness[key.session]
 				known.earlyAcquireID, answering, hasProbed = key.acquireID, known.route.Gateway, true
 			} else {
 				hasOtherRequest = true
@@ -73,7 +73,7 @@ func (s *State) findStaleSuccessor(item []byte) (*Table, waiterSlot) {
 // finishEarlyProbe delivers the grant's notification count once its ACQUIRE is answered with
 // the token. Until then the client must see a gap, because the early probe may be lost.
 func (t *Table) finishEarlyProbe(index sessionSlot, c *call) {
-	if known := &t.presences[index]; known.earlyNotificationCount != 0 && c.response.Token != 0 && c.getAcquireID() == known.earlyAcquireID {
+	if known := &t.liveness[index]; known.earlyNotificationCount != 0 && c.response.Token != 0 && c.getAcquireID() == known.earlyAcquireID {
 		c.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: noAcquireID, NotificationCount: known.earlyNotificationCount}
 		known.earlyNotificationCount = 0
 		t.sendEvent(index, c.Context)

@@ -33,7 +33,7 @@ func (t *Table) answerRead(c *call) {
 	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
 		t.moveElection(c)
 	default:
-		c.refuse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "operation %s is not a read", request.Operation)
+		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "operation %s is not a read", request.Operation)
 	}
 }
 
@@ -44,7 +44,7 @@ func (t *Table) validateToken(c *call) {
 		return
 	}
 	if record := t.locks.get(index); !record.isRevoked {
-		t.presences[record.holder].validatedAt = c.Now
+		t.liveness[record.holder].validatedAt = c.Now
 		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.holder, c.Now)), c.leaseMilliseconds)
 	}
 }

@@ -67,7 +67,7 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		return nil, fmt.Errorf("lock state snapshot has no header, or ends in %d bytes that are not a record", len(d.pending))
 	}
 	for _, table := range s.tables {
-		table.renewAllPresences(now)
+		table.renewAllLiveness(now)
 		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 	}
 	s.recountCapacity()

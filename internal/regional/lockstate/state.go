@@ -120,7 +120,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 			s.electionSets.RecordSessionEnd(context.Now, table.namespace.Name, table.sessions.get(index).id)
 		}, (*Table).cancelExpiry)
 	case *statepb.Command_Disconnect:
-		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectSilentSession(index, context) }, func(*Table, sessionSlot) {})
+		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectUnresponsiveSession(index, context) }, func(*Table, sessionSlot) {})
 	case *statepb.Command_ReportSilence:
 		s.applySilenceReport(kind.ReportSilence, context.Now)
 	case *statepb.Command_SetStale:
@@ -227,7 +227,7 @@ func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
 	if c.leaseMilliseconds == 0 && c.Output != nil {
 		// Another region may own the namespace by now. Only the response is replaced:
 		// the lease is local knowledge, so skipping execute would make replicas diverge.
-		c.refuse(c.NoLeaseStatus, "region %s has no delegation lease for namespace %s", c.Region, c.request.Namespace)
+		c.reject(c.NoLeaseStatus, "region %s has no delegation lease for namespace %s", c.Region, c.request.Namespace)
 	}
 	c.sendResponse()
 	table.sendNotifications(c.Context)

@@ -8,13 +8,13 @@ import (
 )
 
 // Table is one namespace at one replica: its replicated state, and this replica's
-// tracking of clients and time. The tracking (presence.go, feed.go) affects only
+// tracking of clients and time. The tracking (liveness.go, feed.go) affects only
 // responses, and the commands that a leader proposes.
 type Table struct {
 	rules
 
-	// presences and checkTimes are indexed by session slot.
-	presences  []presence
+	// liveness and checkTimes are indexed by session slot.
+	liveness   []sessionLiveness
 	checkTimes []clock.Instant
 	// Invariant: nextScanTime <= every element of checkTimes.
 	nextScanTime clock.Instant

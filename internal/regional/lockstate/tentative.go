@@ -81,5 +81,5 @@ func (t *rules) withdrawTentativeGrants(sessionIndex sessionSlot) {
 }
 
 func (c *command) rejectTentative() {
-	c.refuse(meridianv1.Status_STATUS_RETRY, "the lock is being granted to a waiter")
+	c.reject(meridianv1.Status_STATUS_RETRY, "the lock is being granted to a waiter")
 }

@@ -16,9 +16,9 @@ const scanInterval = 250 * time.Millisecond
 // Renewals that are more frequent than maxNeededRenewalsPerTTL are reported as redundant.
 const maxNeededRenewalsPerTTL = 20
 
-// presence is what one replica knows about a session's client. It is not
+// sessionLiveness is what one replica knows about a session's client. It is not
 // replicated, and affects only responses and what the leader proposes.
-type presence struct {
+type sessionLiveness struct {
 	// renewedAt is no earlier than the send time of any request that extended
 	// the client's deadline. On a follower, that holds only if isMarked is set.
 	renewedAt clock.Instant
@@ -51,21 +51,21 @@ type presence struct {
 	retestAcquireID uint64
 }
 
-func (p *presence) recordRenewal(now clock.Instant) {
+func (p *sessionLiveness) recordRenewal(now clock.Instant) {
 	p.renewedAt, p.isReported, p.hasProbedWaiters, p.probeDeadline = now, false, false, 0
 }
 
-func (t *Table) resetPresence(index sessionSlot, firstCheckTime clock.Instant) {
-	for int(index) >= len(t.presences) {
-		t.presences, t.checkTimes = append(t.presences, presence{}), append(t.checkTimes, clock.Never)
+func (t *Table) resetLiveness(index sessionSlot, firstCheckTime clock.Instant) {
+	for int(index) >= len(t.liveness) {
+		t.liveness, t.checkTimes = append(t.liveness, sessionLiveness{}), append(t.checkTimes, clock.Never)
 	}
-	t.presences[index] = presence{}
+	t.liveness[index] = sessionLiveness{}
 	t.scheduleCheck(index, firstCheckTime)
 }
 
-// renewPresence reports whether the client may be told that it is renewed.
-func (t *Table) renewPresence(index sessionSlot, c *call) bool {
-	known := &t.presences[index]
+// renewLiveness reports whether the client may be told that it is renewed.
+func (t *Table) renewLiveness(index sessionSlot, c *call) bool {
+	known := &t.liveness[index]
 	known.recordRenewal(c.Now)
 	// A renewal that precedes the last command may be from a gateway that the client has left.
 	if c.request.Id >= t.sessions.get(index).lastRequestID || known.route.Gateway == 0 {
@@ -77,11 +77,11 @@ func (t *Table) renewPresence(index sessionSlot, c *call) bool {
 	return !known.isExpiring
 }
 
-// renewAllPresences gives every session a full TTL. It is for a replica that may
+// renewAllLiveness gives every session a full TTL. It is for a replica that may
 // have missed renewals that another leader acknowledged.
-func (t *Table) renewAllPresences(now clock.Instant) {
-	for i := range t.presences {
-		known := &t.presences[i]
+func (t *Table) renewAllLiveness(now clock.Instant) {
+	for i := range t.liveness {
+		known := &t.liveness[i]
 		known.recordRenewal(now)
 		known.validatedAt = now
 		known.isInherited = known.isInherited || known.isMarked
@@ -90,7 +90,7 @@ func (t *Table) renewAllPresences(now clock.Instant) {
 
 // cancelExpiry is for a session whose proposed expiry cannot take effect any more.
 func (t *Table) cancelExpiry(index sessionSlot) {
-	t.presences[index].isExpiring = false
+	t.liveness[index].isExpiring = false
 	t.scheduleCheck(index, 0)
 }
 
@@ -120,8 +120,8 @@ func (t *Table) renewSessions(c *call) {
 			c.deferToLog()
 			return
 		}
-		wasRecent := c.Now.Sub(t.presences[index].renewedAt) < t.getTTL(index)/maxNeededRenewalsPerTTL
-		if record := t.sessions.get(index); record.identity == c.identity && !record.isRevoked && t.renewPresence(index, c) {
+		wasRecent := c.Now.Sub(t.liveness[index].renewedAt) < t.getTTL(index)/maxNeededRenewalsPerTTL
+		if record := t.sessions.get(index); record.identity == c.identity && !record.isRevoked && t.renewLiveness(index, c) {
 			c.response.Redundant = c.response.Redundant && wasRecent
 			c.response.Renewals[i] = record.notificationCount + 1
 		}
@@ -133,12 +133,12 @@ func (t *Table) getTTL(index sessionSlot) time.Duration {
 }
 
 func (t *Table) getExpiryTime(index sessionSlot, drift clock.Drift) clock.Instant {
-	return t.presences[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
+	return t.liveness[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
 }
 
 // getSilenceTime returns when a session's waiters stop being eligible, unless it is renewed.
 func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
-	known := &t.presences[index]
+	known := &t.liveness[index]
 	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
 }
 
@@ -162,7 +162,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			continue
 		}
 		index := sessionSlot(i)
-		record, known := t.sessions.get(index), &t.presences[index]
+		record, known := t.sessions.get(index), &t.liveness[index]
 		t.checkTimes[index] = clock.Never
 		switch {
 		case record.id == 0 || record.hasEnded:
@@ -207,13 +207,13 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
 		nextCheckTime = probeTime
-	} else if known := &t.presences[index]; !known.hasProbedWaiters {
+	} else if known := &t.liveness[index]; !known.hasProbedWaiters {
 		known.hasProbedWaiters = true
 		t.probeWaiters(index, context)
 	}
 	if t.sessions.get(index).firstTentativeToken != 0 {
 		t.startProbeTimeout(index, context.Now) // A renewal or a new term has stopped it.
-		known := &t.presences[index]
+		known := &t.liveness[index]
 		known.withdrawalTime = cmp.Or(known.withdrawalTime, context.Now.Add(withdrawalTimeout))
 	}
 	silenceTime := t.getSilenceTime(index)
@@ -227,7 +227,7 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 // checkRenewalOverdue reports whether a session has missed a renewal and is due for a silence report,
 // and schedules the next check for that.
 func (t *Table) checkRenewalOverdue(index sessionSlot, now clock.Instant, repeats *repeatBudget) bool {
-	known, delay := &t.presences[index], getReportDelay(t.getTTL(index))
+	known, delay := &t.liveness[index], getReportDelay(t.getTTL(index))
 	if reportTime := known.renewedAt.Add(delay); now < reportTime {
 		t.scheduleRoundedCheck(index, reportTime, now)
 		return false
