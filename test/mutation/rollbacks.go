@@ -3,7 +3,7 @@ package main
 // A name in upper case is a guard of spec/recovery.pml or spec/history.pml.
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
-		{"MARKER_TERM", "consensus/replication/marker.go", " && state.Term == writtenTerm", ""},
+		{"MARKER_TERM", "consensus/replication/marker.go", "state.Term == writtenTerm", "(state.Term == writtenTerm || true)"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},

@@ -2,6 +2,7 @@ package raftadapter
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -200,5 +201,18 @@ func TestMemberCastsNoVoteInAnAdoptedTerm(t *testing.T) {
 			n.syncOnce()
 			require.Equal(t, term == adoptedTerm, n.takeSent(MessageVoteResponse)[0].Reject)
 		}
+	}
+}
+
+func TestAbandonCampaignDemotesALeaderOnlyAfterAPause(t *testing.T) {
+	for pause, expectedLeading := range map[time.Duration]bool{0: true, 3 * testTimeout: false} {
+		n := startNode(1)
+		n.winElection(t)
+		n.syncOnce()
+		n.advanceTime(10 * testTimeout)
+		n.now = n.now.Add(pause)
+		n.AbandonCampaign()
+		n.runWithoutSync()
+		require.Equal(t, expectedLeading, n.Role() == RoleLeader, "after a pause of %v", pause)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
@@ -310,6 +311,17 @@ func TestImageOfAnEarlierInitializationDoesNotPassTheMarker(t *testing.T) {
 	leader = g.waitForLeader()
 	require.Equal(t, "kept", leader.state)
 	require.False(t, leader.member.IsHistoryProven())
+}
+
+// Two initializations can reach the same term, vote and log position.
+func TestMarkerThatDiffersOnlyInItsLineageIsNotReached(t *testing.T) {
+	_, leader, _ := startGroup(t)
+	leader.commit("first")
+	leader.commit("second")
+	marker := proto.CloneOf(leader.member.marker.value)
+	require.True(t, leader.member.hasReachedMarker(marker))
+	marker.Lineage++
+	require.False(t, leader.member.hasReachedMarker(marker))
 }
 
 func TestMarkerFollowsEverySync(t *testing.T) {
