@@ -152,3 +152,19 @@ against 3 ms when idle. An acquire passes a gateway's tunnel four times, so that
 Writing on the caller's goroutine saves a wake-up for a blocking call, whose caller would wait anyway. An asynchronous caller has other work, and with
 thousands of clients it waited for each socket in turn. Those methods now leave the write to the connection's writer. Delayed acknowledgements
 had been requested only on the inline path, and are now requested before every write.
+
+## The final series
+
+The finished code (325f700) against 578a659, alternately, for 12 s each; [the manual](../docs/performance/performance-cluster.md#local-acquire-latency) has the table.
+The median p99 fell from 417 to 92 ms with three replicas, from 711 to 87 ms with five, and from 67 to 55 ms through agents. The target of about 45 ms was missed.
+
+That is worse than the 45 ms of the run of 68 s above. Two things differed, and no run separates them. A simulator batch kept 240 cores of the same
+cluster busy, which was a mistake: its machines may have shared hosts with the servers. And a leader handover or a gateway's ejection fell inside these short runs.
+Steering needs 2 to 4 s of evidence, which is a quarter of a 12 s run and therefore its p99. The next series should use runs of a minute on an otherwise idle cluster.
+
+The fault run aimed packet loss and delay at the node that led at its start. Leadership had already moved, so both hit a follower, and those two results
+were discarded. A fault plan must look the leader up when the fault begins.
+
+The whole peak ran on 999 machines, in a cluster made by `init`. The local p99 was 74 ms over 105 s with a mass expiry, and 50 ms over 65 s with loss on one link
+and a region cut off. The first run's tail is from its first five seconds. A third run, without faults, was lost to a wrong start time, so there is no figure for an
+undisturbed peak. The checker compared 629,254 and 399,824 grants of shared locks, at clock tolerances of 9.7 and 6.8 ms, and found no violation.
