@@ -74,7 +74,11 @@ of them has. That was 3 of 300 `random-rollbacks` seeds. Ignoring the newer memb
 A group that shrinks from two voters to one, and reboots before the directory has recorded that, has only half of its recorded voters. Unless it can be taken over, it waits until an
 operator adds the removed member again. That was 2 of about 10,000 `random` seeds. Accepting half would be unsafe if a lost history had grown to three instead.
 
-One case gives two holders. A group of five shrank to three. Then the voters, one remaining replica and the two removed ones were restored to before that, while the other
+One case gave two holders. A group of five shrank to three. Then the voters, one remaining replica and the two removed ones were restored to before that, while the other
 two served a `pinned` namespace behind a split. To the restored side this equals a power failure with two machines down. It was 1 of about 1,700 seeds that combine long splits with
 restores in both tiers. The check against the voters' configuration file covers it only once the removed nodes are deleted from that file. Surviving groups could also report the
 memberships that they know, but that does not help if they were restored too.
+
+So a contradicted log now sets `Recovery.rolled_back`, and each report then needs every configured replica. A power failure contradicts nothing, and still needs only majorities.
+`restored-removed-members` fails in 20 of 20 seeds without that rule. It fails in 12 if a later round drops the flag. It fails in 8 if groups still measure the wait themselves: the restored
+side's measurement has run out when the split heals. The cost is that one stopped replica of any group delays such a recovery. A rollback that no group reveals remains open.

@@ -44,13 +44,28 @@ func (l *leader) proposeTermStart() bool {
 // together with a replica, only their configuration file shows that the group has grown since.
 // The previous release names no nodes.
 func (l *leader) isConfiguredMajority(group string, nodes []string) bool {
-	configured := l.environment.Config().ListReplicas(group)
-	silent := slices.DeleteFunc(slices.Clone(configured), func(node string) bool { return slices.Contains(nodes, node) })
-	return len(nodes) == 0 || len(silent) == 0 || 2*len(silent) < len(configured)
+	silentCount := l.countSilentReplicas(group, nodes)
+	return len(nodes) == 0 || silentCount == 0 || 2*silentCount < len(l.environment.Config().ListReplicas(group))
+}
+
+// countSilentReplicas returns the number of configured replicas of group that nodes omits.
+func (l *leader) countSilentReplicas(group string, nodes []string) int {
+	configured := slices.Clone(l.environment.Config().ListReplicas(group))
+	return len(slices.DeleteFunc(configured, func(node string) bool { return slices.Contains(nodes, node) }))
+}
+
+// hasReportQuorum reports whether the responding nodes of report can answer for its group. After
+// a rollback, lost entries may have shrunk the group, so any silent replica may still serve.
+func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
+	group, nodes := report.Group.GetName(), report.RespondingNodes
+	if l.Directory().GetRecovery().GetRolledBack() && report.Contradicted == nil && len(nodes) > 0 {
+		return l.countSilentReplicas(group, nodes) == 0
+	}
+	return l.isConfiguredMajority(group, nodes)
 }
 
 func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {
-	if !report.Group.GetIntact() && !l.isConfiguredMajority(report.Group.GetName(), report.RespondingNodes) {
+	if !report.Group.GetIntact() && !l.hasReportQuorum(report) {
 		return
 	}
 	report = &peerpb.RecoveryReport{Group: report.Group, Recovery: report.Recovery, Contradicted: report.Contradicted}

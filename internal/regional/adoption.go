@@ -5,6 +5,7 @@ package regional
 
 import (
 	"cmp"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
@@ -78,6 +79,9 @@ func (r *Replica) refreshRecoveryFence(now clock.Instant) {
 	switch recovery := r.state.View().Recovery; {
 	case recovery == nil || recovery.Verifying || !r.mayReportRecovery():
 		r.recoveryFence = recoveryFence{}
+	case recovery.RolledBack:
+		// Silent replicas may serve until the report, so the global leader counts the whole wait.
+		r.recoveryFence = recoveryFence{}
 	case recovery.Id != r.recoveryFence.recoveryID:
 		r.recoveryFence = recoveryFence{recovery.Id, cmp.Or(r.fence.since, now)}
 	}
@@ -100,13 +104,21 @@ func (r *Replica) reportRecovery() {
 	}
 }
 
+// listReportedNodes returns the responding nodes of a report. After a rollback of the global log, it
+// omits the voters that have not joined this leader's term: they may serve under another membership.
+func (r *Replica) listReportedNodes() []string {
+	return slices.DeleteFunc(r.member.ListRespondingNodes(), func(node string) bool {
+		return r.state.View().Recovery.GetRolledBack() && slices.Contains(r.member.ListVoters(), node) && !r.member.HasAcknowledgedTerm(node)
+	})
+}
+
 func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 	adoption, now := &r.leadership.adoption, r.environment.Now()
 	if now.Sub(adoption.reportedAt) < reportInterval {
 		return
 	}
 	r.member.QuerySilentNodes()
-	adoption.reportedAt, report.RespondingNodes = now, r.member.ListRespondingNodes()
+	adoption.reportedAt, report.RespondingNodes = now, r.listReportedNodes()
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered()}
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {

@@ -4,6 +4,9 @@ package main
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MARKER_TERM", "consensus/replication/marker.go", "state.Term == writtenTerm", "(state.Term == writtenTerm || true)"},
+		{"every-replica-after-rollback", "global/recovery.go", "l.countSilentReplicas(group, nodes) == 0", "l.isConfiguredMajority(group, nodes)"},
+		{"rollback-flag-in-next-round", "global/delegation/recovery.go", "t.Directory.Recovery.GetRolledBack()", "false"},
+		{"whole-wait-after-rollback", "regional/adoption.go", "case recovery.RolledBack:", "case false:"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},

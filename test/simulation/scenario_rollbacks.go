@@ -15,6 +15,7 @@ var directedRollbacks = []Scenario{
 	{"restored-founder-and-config", (*simulation).runRestoredFounderAndConfig},
 	{"restored-founder-and-voter-reboot", (*simulation).runRestoredFounderAndVoterReboot},
 	{"restored-founder-and-voters", (*simulation).runRestoredFounderAndVoters},
+	{"restored-removed-members", (*simulation).runRestoredRemovedMembers},
 	{"group-from-earlier-global-log", (*simulation).runGroupFromEarlierGlobalLog},
 	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
 	{"single-attestation", (*simulation).runSingleAttestation},
@@ -68,6 +69,17 @@ func (s *simulation) runSecondClusterRollback() {
 	s.holdLock("a", scriptDuration)
 }
 
+// removeMembers returns once none of nodes is a member of g.
+func (s *simulation) removeMembers(g *group, nodes []*node) {
+	for _, n := range nodes {
+		s.waitForCondition("the member is removed", func() bool {
+			s.removeMember(g, n)
+			s.runFor(time.Second)
+			return !g.isMember(n)
+		})
+	}
+}
+
 // growFromOneReplica reduces group a to one replica, and adds two. It returns the
 // founder's configuration, and an image from before the growth.
 func (s *simulation) growFromOneReplica() (*config.Config, clusterImage) {
@@ -76,13 +88,7 @@ func (s *simulation) growFromOneReplica() (*config.Config, clusterImage) {
 	s.startScript()
 	g, founding := s.groups[0], *s.config
 	founding.Nodes = slices.DeleteFunc(slices.Clone(founding.Nodes), func(n config.Node) bool { return n.Name == "a1" || n.Name == "a2" })
-	for _, n := range g.nodes[1:] {
-		s.waitForCondition("the member is removed", func() bool {
-			s.removeMember(g, n)
-			s.runFor(time.Second)
-			return !g.isMember(n)
-		})
-	}
+	s.removeMembers(g, g.nodes[1:])
 	s.runFor(scriptDuration)
 	image := s.saveClusterImage()
 	for _, n := range g.nodes[1:] {
@@ -102,9 +108,9 @@ func (s *simulation) restoreIsolatedFounder(image clusterImage) (cuts []*rule) {
 	return s.separateNodes(newNodeSet(g.nodes[0]), newNodeSet(slices.Concat(g.nodes[1:], s.listGateways("a"))...), allKinds)
 }
 
-func (s *simulation) addContendersFor(region string, duration time.Duration) {
+func (s *simulation) addRemoteContendersFor(duration time.Duration) {
 	for endsAt := s.now + duration; s.now < endsAt; s.runFor(10 * exchangeTime) {
-		s.addContender(region)
+		s.addContender("b")
 	}
 }
 
@@ -114,7 +120,7 @@ func (s *simulation) runRestoredFounder() {
 	_, image := s.growFromOneReplica()
 	held := s.holdLock("a", scriptDuration)
 	cuts := s.restoreIsolatedFounder(image)
-	s.addContendersFor("b", 3*scriptDuration)
+	s.addRemoteContendersFor(3 * scriptDuration)
 	s.removeRules(cuts...)
 	s.waitUntil(s.checkMembersVote)
 	s.runFor(2 * scriptDuration)
@@ -135,7 +141,7 @@ func (s *simulation) runRestoredFounderAndConfig() {
 	obsoleteView := s.dropMessages(allNodes, newNodeSet(g.nodes[0]), allKinds)
 	s.runFor(2 * scriptDuration)
 	s.removeRules(obsoleteView)
-	s.addContendersFor("b", 4*scriptDuration)
+	s.addRemoteContendersFor(4 * scriptDuration)
 	s.requireHeld(held)
 	if s.getScriptNamespace().TableId != tableID {
 		s.failCheck(checkHandover, "the table of %s was dropped during %s", scriptNamespace, held)
@@ -165,7 +171,34 @@ func (s *simulation) runGlobalRecoveryWithRestoredFounder(restartVoters func(clu
 	s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
 	restartVoters(image)
 	s.runFor(s.getRecoveryTime())
-	s.addContendersFor("b", 4*scriptDuration)
+	s.addRemoteContendersFor(4 * scriptDuration)
+}
+
+// runRestoredRemovedMembers shrinks group a from five replicas to three. It restores the voters, one
+// member and both removed nodes to before that, while the other two members serve behind a partition.
+func (s *simulation) runRestoredRemovedMembers() {
+	s.configureScript(5, 1, 1)
+	s.policies, s.needsWallClocks = []string{"pinned"}, true
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.removeMembers(g, g.nodes[1:3])
+	s.transferLeadership(g, g.nodes[3])
+	s.runFor(4 * scriptDuration)
+	s.holdLock("a", scriptDuration)
+	running := slices.Concat(g.nodes[3:], s.listGateways("a"))
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(running, n) })
+	cuts := s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
+	s.rollBackDisks(slices.Concat(g.nodes[:3], s.global.nodes), image, true)
+	if s.random.drawBool(0.5) { // The next round must keep Recovery.RolledBack.
+		s.runFor(4 * scriptDuration)
+		s.rebootNodes(s.global.nodes...)
+	}
+	s.runFor(s.getRecoveryTime())
+	s.addRemoteContendersFor(4 * scriptDuration)
+	s.removeRules(cuts...)
+	s.addRemoteContendersFor(2 * scriptDuration)
+	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
+	s.holdLock("b", scriptDuration)
 }
 
 func (s *simulation) startThreeGroupScript() {

@@ -70,7 +70,9 @@ func (b *builder) checkRecovery() {
 		return
 	}
 	severity, cause := SeverityCritical, "the global log may have been rolled back, because a majority of the voters rebooted or were restored"
-	if b.isNewCluster() {
+	if b.directory.Recovery.RolledBack {
+		cause = "the global log was rolled back"
+	} else if b.isNewCluster() {
 		severity, cause = SeverityWarning, "the cluster is newly initialized"
 	}
 	var awaitedGroups []string
@@ -84,6 +86,11 @@ func (b *builder) checkRecovery() {
 	if len(awaitedGroups) > 0 {
 		progress = "it waits for a report from these groups: " + strings.Join(awaitedGroups, ", ")
 		action = "start or reconnect those groups; if one is destroyed, " + attestationAdvice
+		if b.directory.Recovery.RolledBack {
+			progress = "it waits for every configured replica of these groups: " + strings.Join(awaitedGroups, ", ")
+			action = "start or reconnect those replicas; delete the [[node]] table of a destroyed one from the voters' configuration file, and reload; " +
+				"if a whole group is destroyed, " + attestationAdvice
+		}
 	} else if b.report.RecoveryRemainingMs > 0 {
 		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"
 	}
