@@ -82,3 +82,13 @@ memberships that they know, but that does not help if they were restored too.
 So a contradicted log now sets `Recovery.rolled_back`, and each report then needs every configured replica. A power failure contradicts nothing, and still needs only majorities.
 `restored-removed-members` fails in 20 of 20 seeds without that rule. It fails in 12 if a later round drops the flag. It fails in 8 if groups still measure the wait themselves: the restored
 side's measurement has run out when the split heals. The cost is that one stopped replica of any group delays such a recovery. A rollback that no group reveals remains open.
+
+## A wait that began behind a partition
+
+A group reports how long it has been fenced, with the nodes that respond to it, and the global leader ignores the age until those are a configured majority.
+The age was measured from the start of the fence, but the nodes were listed at the time of the report. So two restored replicas of a group that had grown to five
+accumulated age behind a partition, and the first reply of a third node ended the wait at once, while the other side's grants were still valid.
+A review suspected this, and `restored-founders-after-healing` then showed two holders. No random scenario had reached it.
+
+The fence now keeps the nodes that had responded at its start. If they are too few, the global leader counts the whole wait itself. The alternative, a global leader that
+remembers when it last ignored an age, would forget that at an election. Evidence about an interval must be collected at its start.

@@ -4,7 +4,6 @@ package regional
 // the recovery of the global log (delegation/recovery.go).
 
 import (
-	"cmp"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -72,7 +71,7 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 // recoveryFence has the instant since which the group has served no table that a fencing round drops.
 type recoveryFence struct {
 	recoveryID uint64
-	since      clock.Instant
+	fenceStart
 }
 
 func (r *Replica) refreshRecoveryFence(now clock.Instant) {
@@ -83,7 +82,10 @@ func (r *Replica) refreshRecoveryFence(now clock.Instant) {
 		// Silent replicas may serve until the report, so the global leader counts the whole wait.
 		r.recoveryFence = recoveryFence{}
 	case recovery.Id != r.recoveryFence.recoveryID:
-		r.recoveryFence = recoveryFence{recovery.Id, cmp.Or(r.fence.since, now)}
+		r.recoveryFence = recoveryFence{recovery.Id, r.fence.fenceStart}
+		if r.fence.since == 0 {
+			r.recoveryFence.fenceStart = fenceStart{now, r.member.ListRespondingNodes()}
+		}
 	}
 }
 
@@ -92,7 +94,7 @@ func (r *Replica) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence
 		return nil
 	}
 	return &peerpb.RecoveryFence{
-		RecoveryId: r.recoveryFence.recoveryID, AgeMs: r.toClientMilliseconds(now.Sub(r.recoveryFence.since)), RespondingNodes: r.member.ListRespondingNodes(),
+		RecoveryId: r.recoveryFence.recoveryID, AgeMs: r.toClientMilliseconds(now.Sub(r.recoveryFence.since)), RespondingNodes: r.recoveryFence.respondingNodes,
 	}
 }
 

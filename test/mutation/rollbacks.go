@@ -6,6 +6,7 @@ func init() {
 		{"MARKER_TERM", "consensus/replication/marker.go", "state.Term == writtenTerm", "(state.Term == writtenTerm || true)"},
 		{"every-replica-after-rollback", "global/recovery.go", "l.countSilentReplicas(group, nodes) == 0", "l.isConfiguredMajority(group, nodes)"},
 		{"rollback-flag-in-next-round", "global/delegation/recovery.go", "t.Directory.Recovery.GetRolledBack()", "false"},
+		{"nodes-at-fence-start", "regional/adoption.go", "r.recoveryFence.respondingNodes", "r.member.ListRespondingNodes()"},
 		{"whole-wait-after-rollback", "regional/adoption.go", "case recovery.RolledBack:", "case false:"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
@@ -35,7 +36,7 @@ func init() {
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
 		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recoveryID", ""},
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},
-		{"fence-after-verification", "regional/adoption.go", "cmp.Or(r.fence.since, now)", "cmp.Or(r.fence.since, 1)"},
+		{"fence-after-verification", "regional/adoption.go", "fenceStart{now, ", "fenceStart{1, "},
 		{"rejected-marker", "consensus/replication/marker.go", "m.marker.storeValue()", ""},
 		{"wait-per-history", "regional/history.go", "case key != r.fence.key:", "case r.fence.since == 0:"},
 		{"RECORD_CONFIRMED", "regional/history.go", "!r.directory.IsConfirmedSince(r.fence.since)", "false"},
