@@ -1,0 +1,54 @@
+# Loopback figures against 578a659
+
+## Problem
+
+At 578a659 the acquire p99 of `hot-peak` was 83 to 128 ms, against 10 to 18 ms at 2c1a8f9. Since then, asynchronous calls [stopped writing inline](steering.md#asynchronous-calls).
+Steering, the early probe of waiters and a new flow controller were also added to the same path, and any of them could have cost latency.
+
+Each series below alternated the two builds on one otherwise idle 32-vCPU virtual machine, each build with its own generator. **Host wait** is the time for which
+the virtual CPUs together waited for their host during a run, as measured by the host. [The manual](../docs/performance/performance.md#method) has the commands.
+
+## The hot region's peak
+
+No run had a failed request, a lost grant, a Raft election or a safety violation. A run takes about 50 s with its setup.
+
+| Series | Build | Host wait, s | p50, ms | p99, ms | Generator's lag p99, ms | Region's cores | New connections |
+|---|---|---|---|---|---|---|---|
+| A | 578a659 | 83 | 9.4 | 54 | 45 | 8.2 | 0 |
+| A | 325f700 | 588 | 15 | 4,043 | 4,461 | 7.4 | 1,352 |
+| A | 578a659 | 298 | 21 | 1,388 | 1,068 | 7.4 | 40 |
+| A | 325f700 | 246 | 37 | 483 | 135 | 7.4 | 1,216 |
+| A | 578a659 | 315 | 51 | 881 | 513 | 7.0 | 0 |
+| A | 325f700 | 272 | 54 | 769 | 340 | 7.5 | 2,095 |
+| B | 578a659 | 117 | 11 | 42 | 31 | 8.0 | 0 |
+| B | f9a8135 | 69 | 8.0 | 23 | 4.9 | 8.2 | 384 |
+| B | 578a659 | 1.8 | 4.1 | 89 | 81 | 8.5 | 0 |
+| B | f9a8135 | 0.7 | 3.9 | **12** | 4.2 | 8.6 | 576 |
+| B | 578a659 | 7.2 | 4.3 | 91 | 83 | 8.6 | 0 |
+| B | f9a8135 | 1.0 | 4.1 | **12** | 4.4 | 8.7 | 576 |
+
+Series A followed the host wait and cannot rank the builds, so it was repeated on a new machine.
+
+The regression is gone, but the p99 is no lower than at 2c1a8f9, and the target of 5 ms is missed. The p99 and the generator's lag fell by the same 77 to 79 ms, while the median
+and the servers' CPU stayed. So the gain is in the load process, which fits the change to asynchronous calls. That change was not measured by itself.
+
+The new build opens 5 to 7% of its 8,000 connections again, and 15 to 26% on the overloaded host. Steering is the likely cause; the redirects were not counted.
+
+## Beside ZooKeeper
+
+`make bench-compare`, three rounds. The host wait was 87 s for 578a659 and 90 s for the other two together in the first round, and under 2 s in the others. etcd was not run.
+
+| Measurement | 578a659 | c407b45 | ZooKeeper 3.8.0 | Median against ZooKeeper's best | Target |
+|---|---|---|---|---|---|
+| Pipelined, thousand operations/s | 1,198; 1,632; 1,774 | 2,251; 2,963; 2,889 | 74, 110, 108 | 26 | 30 |
+| Its p99, ms | 62, 46, 43 | 128, 131, 111 | | | |
+| Its servers' CPU per operation, µs | 3.3, 2.6, 2.5 | 4.5, 3.5, 3.6 | | | |
+| Sparse with p99 <= 10 ms, thousand operations/s | 21, 259, 336 | 39, 283, 259 | 14, 52, 48 | 5.0 | 7.5 |
+| Handoffs/s | 735; 945; 1,009 | 791; 990; 1,007 | 553, 604, 575 | 1.6 | 2.5 |
+
+All three targets are missed. Sparse throughput and handoffs did not change beyond the variation between runs, and the best sparse run is the old build's.
+
+The pipelined loads differ. 578a659 has one group, namespace and identity. c407b45 has three groups, 64 namespaces, four identities and a deeper pipeline.
+It uses 10.3 of the 12 cores instead of 4.3. [Several groups per server](several-groups-per-server.md#throughput) separates those effects.
+
+The sparse search never returns above a rate that has failed. In the first round, c407b45 had p99s of 37 and 10.05 ms at 100,000 operations/s, so its result is a seventh of the others.
