@@ -2,6 +2,7 @@ package install_test
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,10 +33,16 @@ func TestJavaClientBuildsFromGit(t *testing.T) {
 	s.requireGrant("java", "-cp", "*", getRepositoryPath(t, "test/install/testdata/Consumer.java"))
 }
 
-// getRepositoryURL skips t in a source archive.
+// getRepositoryURL skips t in a source archive or a shallow clone. With git 2.39, pip's
+// partial clone of a shallow repository starts nested fetches without end.
 func getRepositoryURL(t *testing.T) string {
 	if _, err := os.Stat(getRepositoryPath(t, ".git")); os.IsNotExist(err) {
 		t.Skip("the sources are not in a git repository")
+	}
+	isShallow, err := exec.CommandContext(t.Context(), "git", "rev-parse", "--is-shallow-repository").Output()
+	require.NoError(t, err)
+	if string(isShallow) == "true\n" {
+		t.Skip("the git repository is shallow")
 	}
 	return "file://" + getRepositoryPath(t, ".")
 }
