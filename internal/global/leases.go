@@ -23,9 +23,9 @@ func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
 	sender, isAcceptor := acceptor.IdentifySender(l.environment.Config(), envelope)
 	isInLog := report.GetGlobalLogId() == l.Directory().LogId && report.GetDirectoryIndex() <= l.Directory().Index
-	if fence := report.GetRecoveryFence(); fence != nil && !l.isConfiguredMajority(sender.Group, fence.RespondingNodes) {
+	if fence := report.GetRecoveryFence(); fence != nil {
 		report = report.CloneVT()
-		report.RecoveryFence = nil
+		report.RecoveryFence = l.limitRecoveryFence(sender.Group, fence)
 	}
 	if isAcceptor && isInLog && l.reports.Record(sender, report, l.environment.Now()) {
 		l.nextPlanAt = 0

@@ -8,6 +8,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -46,6 +47,27 @@ func (l *leader) proposeTermStart() bool {
 func (l *leader) isConfiguredMajority(group string, nodes []string) bool {
 	silentCount := l.countSilentReplicas(group, nodes)
 	return len(nodes) == 0 || silentCount == 0 || 2*silentCount < len(l.environment.Config().ListReplicas(group))
+}
+
+func (v *Voter) observeConfig() {
+	current := v.environment.Config()
+	if v.observedConfig != nil && current != v.observedConfig {
+		v.configReloadedAt = v.environment.Now()
+	}
+	v.observedConfig = current
+}
+
+// limitRecoveryFence returns the part of fence that counts toward the wait, or nil. A replica
+// that was deleted from the configuration may have served until the reload.
+func (l *leader) limitRecoveryFence(group string, fence *peerpb.RecoveryFence) *peerpb.RecoveryFence {
+	if !l.isConfiguredMajority(group, fence.RespondingNodes) {
+		return nil
+	}
+	if l.observeConfig(); l.configReloadedAt == 0 {
+		return fence
+	}
+	configAge := l.observedConfig.Timing.MaxClockDrift.Shrink(l.environment.Now().Sub(l.configReloadedAt))
+	return &peerpb.RecoveryFence{RecoveryId: fence.RecoveryId, AgeMs: clock.ToMilliseconds(min(clock.FromMilliseconds(fence.AgeMs), configAge))}
 }
 
 // countSilentReplicas returns the number of configured replicas of group that nodes omits.

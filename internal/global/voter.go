@@ -57,6 +57,9 @@ type Voter struct {
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
 	hasFailed   bool
 	publication publicationState
+	// observedConfig has been the configuration since configReloadedAt, or since the start if that is 0.
+	observedConfig   *config.Config
+	configReloadedAt clock.Instant
 }
 
 // Open starts the voter from its data directory.
@@ -140,6 +143,7 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 
 // Tick implements actor.Actor.
 func (v *Voter) Tick() {
+	v.observeConfig()
 	v.member.Tick()
 	if v.mayCatchUp() {
 		v.acceptor.RequestCatchUp()
