@@ -78,6 +78,13 @@ func (m *Machine) HasHeardFrom(node string) bool {
 	return hasReply || node == m.options.Node
 }
 
+// IsInNewerMembership reports whether the last reply of node lists it in a membership that is
+// newer than local.Membership, which omits it. No leader of local.Membership stops such a node.
+func (m *Machine) IsInNewerMembership(local Local, node string) bool {
+	reported, isNode := m.lastReplies[node].Membership, func(member Member) bool { return member.Node == node }
+	return reported.Index > local.Membership.Index && reported.findMember(isNode) != nil && local.Membership.findMember(isNode) == nil
+}
+
 // hasConfiguredMajority is a condition for starting an unproven history. The membership
 // on a restored disk may be obsolete, and the silent nodes may run as the current one.
 func (m *Machine) hasConfiguredMajority() bool {

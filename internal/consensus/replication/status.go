@@ -59,7 +59,7 @@ func (m *Member) IsEmpty() bool { return m.getID() == 0 && m.node.LastPosition()
 
 // ListRespondingNodes returns the configured nodes that this member has heard from.
 func (m *Member) ListRespondingNodes() []string {
-	return slices.DeleteFunc(m.listConfiguredNodes(), func(node string) bool { return !m.recovery.HasHeardFrom(node) && !m.HasAcknowledgedTerm(node) })
+	return slices.DeleteFunc(m.listConfiguredNodes(), func(node string) bool { return !m.hasUsableReply(node) && !m.HasAcknowledgedTerm(node) })
 }
 
 // GetStatus describes the member to an operator.
