@@ -92,3 +92,14 @@ A review suspected this, and `restored-founders-after-healing` then showed two h
 
 The fence now keeps the nodes that had responded at its start. If they are too few, the global leader counts the whole wait itself. The alternative, a global leader that
 remembers when it last ignored an age, would forget that at an election. Evidence about an interval must be collected at its start.
+
+A review of that fix reproduced two more overlaps in the same state, each in 25 of 25 seeds:
+
+| Scenario | Cause | Fix | Limit |
+|---|---|---|---|
+| `reply-from-serving-member` | A reply completed the configured majority, although its sender still served in the newer membership | Such a reply does not count | It compares membership indexes across timelines, which is a heuristic |
+| `reload-during-fence` | Deleting two nodes from the voters' file made an old age acceptable | The age is capped at the time since the reload | A restart instead of a reload still overlaps. Capping at the process start too took the power failure from 26 to 37 s |
+
+All three have one root: a reply shows that a node runs, not that it has stopped serving. Counting only nodes that have acknowledged the new history's term
+should replace these rules, and needs a model first. Separately, a group that is restored to an earlier global log while the voters merely reboot sets `rolled_back`
+although they lost nothing. That costs availability only: the recovery then waits for every replica.

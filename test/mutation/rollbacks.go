@@ -7,6 +7,8 @@ func init() {
 		{"every-replica-after-rollback", "global/recovery.go", "l.countSilentReplicas(group, nodes) == 0", "l.isConfiguredMajority(group, nodes)"},
 		{"rollback-flag-in-next-round", "global/delegation/recovery.go", "t.Directory.Recovery.GetRolledBack()", "false"},
 		{"nodes-at-fence-start", "regional/adoption.go", "r.recoveryFence.respondingNodes", "r.member.ListRespondingNodes()"},
+		{"newer-membership-reply", "consensus/replication/recovery.go", "!m.recovery.IsInNewerMembership(m.describeLocal(), node)", "true"},
+		{"fence-since-reload", "global/recovery.go", "l.configReloadedAt == 0", "true"},
 		{"whole-wait-after-rollback", "regional/adoption.go", "case recovery.RolledBack:", "case false:"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{

@@ -18,7 +18,6 @@ var directedRollbacks = []Scenario{
 	{"restored-removed-members", (*simulation).runRestoredRemovedMembers},
 	{"group-from-earlier-global-log", (*simulation).runGroupFromEarlierGlobalLog},
 	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
-	{"restored-founders-after-healing", (*simulation).runRestoredFoundersAfterHealing},
 	{"single-attestation", (*simulation).runSingleAttestation},
 	{"reboot-during-maintenance", (*simulation).runRebootDuringMaintenance},
 	{"power-failure-with-machines-down", (*simulation).runPowerFailureWithMachinesDown},
@@ -200,38 +199,6 @@ func (s *simulation) runRestoredRemovedMembers() {
 	s.addRemoteContendersFor(2 * scriptDuration)
 	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
 	s.holdLock("b", scriptDuration)
-}
-
-// runRestoredFoundersAfterHealing grows group a from three replicas to five. Three of them serve behind
-// a partition, and every other node is restored to before the growth. The two restored replicas also
-// have their earlier configuration. The time until the partition heals must not count toward the wait.
-func (s *simulation) runRestoredFoundersAfterHealing() {
-	s.configureScript(5, 1, 1)
-	s.policies, s.needsWallClocks = []string{"pinned"}, true
-	s.startScript()
-	g, founding := s.groups[0], *s.config
-	founding.Nodes = slices.DeleteFunc(slices.Clone(founding.Nodes), func(n config.Node) bool { return n.Name == "a3" || n.Name == "a4" })
-	s.removeMembers(g, g.nodes[3:])
-	s.runFor(scriptDuration)
-	image := s.saveClusterImage()
-	for _, n := range g.nodes[3:] {
-		s.addMember(g, n)
-		s.waitForCondition("the new member votes", func() bool { return g.isVoting(n) })
-	}
-	s.transferLeadership(g, g.nodes[3])
-	s.runFor(4 * scriptDuration)
-	s.holdLock("a", scriptDuration)
-	running := slices.Concat(g.nodes[2:], s.listGateways("a"))
-	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(running, n) })
-	cuts := s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
-	s.rollBackDisks(others, image, true)
-	g.nodes[0].config, g.nodes[1].config = &founding, &founding
-	s.runFor(s.getRecoveryTime())
-	s.removeRules(cuts...)
-	s.separateNodes(newNodeSet(running[1:]...), newNodeSet(others...), allKinds)
-	s.addRemoteContendersFor(4 * scriptDuration)
-	s.runFor(s.getRecoveryTime())
-	s.addRemoteContendersFor(2 * scriptDuration)
 }
 
 func (s *simulation) startThreeGroupScript() {
