@@ -150,6 +150,16 @@ func (c *driverCaller) acquireLock(ctx context.Context, path, value string, wait
 	return driverGrant{c, result}, err
 }
 
+// waitInNewSession acquires path outside the session that the random load's forced releases can end.
+func (c *driverCaller) waitInNewSession(ctx context.Context, path, value string) (grant, error) {
+	sessionID, err := c.createSession(c.worker.label)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.executeCommand(ctx, command.Command{Operation: command.Campaign, Target: sessionID, Paths: []string{path}, Text: value})
+	return driverGrant{c, result}, err
+}
+
 type driverGrant struct {
 	caller      *driverCaller
 	acquisition command.Result

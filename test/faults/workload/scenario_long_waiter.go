@@ -77,7 +77,7 @@ func (s *scenario) listLibraryCallers() (callers []acquireFunc) {
 	for _, driver := range s.listDrivers() {
 		callers = append(callers, func(ctx context.Context, path string) (*holding, error) {
 			return driver.worker.recordAcquisition([]string{path}, true, driver.worker.ttl, driver.mayRestart,
-				func(value string) (grant, error) { return driver.acquireLock(ctx, path, value, true) })
+				func(value string) (grant, error) { return driver.waitInNewSession(ctx, path, value) })
 		})
 	}
 	return callers
