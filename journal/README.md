@@ -97,6 +97,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Bugs that the simulator found](simulator-findings.md)
 - [Checking availability during faults, and safety under operator mistakes](simulated-outages-and-mistakes.md)
 - [The history checker](history-checker.md)
+- [An independent check of the promises](independent-check.md)
 - [Safety review of the servers and the client core](safety-review.md)
 - [The dev cluster and its WAN emulator](dev-cluster.md)
 - [One way to start a cluster](one-bootstrap.md)
