@@ -86,3 +86,4 @@ resolution, so the workload never connected.
 - Redirects for load or slowness, and whether a revocation leaves an instance's other elections alone.
 - Real reboots, torn writes, clock drift, and membership changes during faults.
 - Separate machines with several groups, or with the two recovery fixes that followed c407b45.
+- The two recovery fixes that followed 8023afe.
