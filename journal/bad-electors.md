@@ -68,7 +68,7 @@ virtual CPUs waited 52 s for the host, against about 20 s in the other two.
 
 - Those runs moved one election 5, 5 and 6 times, which the tests had missed because they started from a set that had never moved. After a scale-out every election has
   moved once. The planner sent many to the few redeployed instances, and balancing, which prefers pending handovers, sent them back. A model of 100 instances had 77 elections
-  with 4 or 5 moves, and none since an often-moved pending handover counts as expensive. The idle machine has not been measured again.
+  with 4 or 5 moves, and none since an often-moved pending handover counts as expensive. On 32 cores the most is [now 3](loopback-comparison.md#election-sets).
 - On three saturated cores, the most moves were then 4, and 7 with the polling change below. The cause of the 7 was not established.
 - 79 kills leave about 7,600 elections with neither leader nor standby, so each needs a plan, a poll and an acquire. That takes about 100 ms, and was not profiled.
 - During a redeploy the p99 of plain acquires doubles. The likely cause is that probation keeps some handover pending at all times, so a pass runs about 20 times a

@@ -52,3 +52,34 @@ The pipelined loads differ. 578a659 has one group, namespace and identity. c407b
 It uses 10.3 of the 12 cores instead of 4.3. [Several groups per server](several-groups-per-server.md#throughput) separates those effects.
 
 The sparse search never returns above a rate that has failed. In the first round, c407b45 had p99s of 37 and 10.05 ms at 100,000 operations/s, so its result is a seventh of the others.
+
+## Election sets
+
+This section and the next ran only 8023afe. Each of three rounds took about 160 s, with host waits of 183, 311 and 175 s. No grant was lost, and the checker found no violation.
+The first two columns are from [an earlier alternating series](bad-electors.md#measurements), on another machine.
+
+| `election-set` | 578a659 | 33e3a0c | 8023afe |
+|---|---|---|---|
+| Until within 10% of even, s | 0.4 to 0.5 | 6.5 to 6.6 | 6.6, 6.7, 7.0 |
+| Handovers per election | 1.97 | 1.97 to 1.99 | 1.98, 2.00, 1.97 |
+| Most handovers of one election | 20 | 5, 5, 6 | 3, 3, 3 |
+| Time unserved, p99, ms | 5.9 to 6.9 | 8.1, 8.4, 29 | 34, 14, 11 |
+| Plain acquire p99 meanwhile, ms | 5.8 to 6.1 | 11 to 15 | 14, 12, 13 |
+
+The limit of 4 handovers is met. Balancing and both latencies are slower than at 578a659.
+
+## Slow machines
+
+At 90,000 operations/s, one server was stopped for 75 ms of every 100, for 15 s. No request failed. `slow-leader` had one Raft election in each run, and `slow-gateway` none.
+
+| Scenario | p99 before, ms | p99 of each second of the fault, ms | p99 after 5 s, ms | New connections, with 4,000 clients |
+|---|---|---|---|---|
+| `slow-gateway` | 12 | 172 279 295 295 721 492 254 213 221 262 164 188 164 106 94 | 262 | 2,287 |
+| | 31 | 164 205 311 295 311 377 360 295 311 197 111 41 31 43 27 | 295 | 2,390 |
+| | 9.7 | 180 279 442 180 180 98 45 14 9 5 6 6 12 7 9 | 35 | 2,108 |
+| `slow-leader` | 10 | 311 508 590 180 98 57 10 13 12 9 11 11 10 29 10 | 13 | 1,657 |
+| | 10 | 197 754 1114 524 213 90 172 360 279 106 172 311 360 82 14 | 279 | 1,980 |
+| | 9.7 | 188 279 188 90 82 12 10 12 15 14 23 17 14 18 25 | 19 | 1,184 |
+
+The target, 1.5 times the earlier p99 within 5 s, was met in one run of six. In one run at a tenth of this load, a slow gateway's clients had recovered after 4 s. The cause of the delay was not
+established: the server logs were not kept, so late detection, a slow evacuation and the host wait cannot be told apart.
