@@ -161,7 +161,7 @@ func TestReloadAppliesToOpenConnections(t *testing.T) {
 func TestOperatorActionsAreAudited(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	worker, operator := f.connect("worker"), f.connect("operator")
-	forceRelease := newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, 0)
+	forceRelease := newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, 1)
 	addMember := &meridianv1.AdminRequest{Group: "east", Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "east-2"}}}
 	worker.call(newAcquire())
 	worker.call(forceRelease)
@@ -200,7 +200,7 @@ func TestLocalConnection(t *testing.T) {
 	require.NoError(t, err)
 	for request, expected := range map[*meridianv1.Request]meridianv1.Status{
 		newAcquire(): meridianv1.Status_STATUS_OK,
-		newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, 0): meridianv1.Status_STATUS_PERMISSION_DENIED,
+		newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, 1): meridianv1.Status_STATUS_PERMISSION_DENIED,
 		newRequest(meridianv1.Operation_OPERATION_RELEASE, -1):      meridianv1.Status_STATUS_INVALID_ARGUMENT,
 	} {
 		request.Id += uint64(expected) // Each request has its own ID.

@@ -145,11 +145,9 @@ func validateOperands(request *meridianv1.Request) error {
 		if err := validateText("successor", request.Successor, MaxLabelLength); err != nil {
 			return err
 		}
-		return validateToken(request.Token, 1)
-	case meridianv1.Operation_OPERATION_PROCLAIM, meridianv1.Operation_OPERATION_VALIDATE_TOKEN:
-		return validateToken(request.Token, 1)
-	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
-		return validateToken(request.Token, 0)
+		return validateToken(request.Token)
+	case meridianv1.Operation_OPERATION_PROCLAIM, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		return validateToken(request.Token)
 	case meridianv1.Operation_OPERATION_CANCEL:
 		if request.AcquireId == 0 {
 			return fmt.Errorf("%s must set acquire_id", request.Operation)
@@ -177,7 +175,7 @@ func validateOperands(request *meridianv1.Request) error {
 	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		return validateElectionSetPoll(request.Name, request.ElectionSet)
 	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
-		return cmp.Or(validateElectionMove(request.Name, request.ElectionMove), validateToken(request.Token, 1))
+		return cmp.Or(validateElectionMove(request.Name, request.ElectionMove), validateToken(request.Token))
 	case meridianv1.Operation_OPERATION_ADMIN:
 		return validateAdminRequest(request.Admin)
 	default:
@@ -193,9 +191,10 @@ func ValidateHostID(id string) error {
 	return validateText("host.id", id, MaxLabelLength)
 }
 
-func validateToken(token, minimum int64) error {
-	if token < minimum {
-		return fmt.Errorf("token (%d) must be at least %d", token, minimum)
+// validateToken rejects 0, which names no grant: a delayed copy of the request would act on a later holder.
+func validateToken(token int64) error {
+	if token < 1 {
+		return fmt.Errorf("token (%d) must be at least 1", token)
 	}
 	return nil
 }

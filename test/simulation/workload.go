@@ -150,7 +150,7 @@ func (c *client) forceRelease() {
 	}
 	s.getHistory(g.Namespace).hasForcedRelease = true
 	request := &meridianv1.Request{
-		Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: g.Namespace, Name: g.Name, Token: drawItem(s.random, 0, g.Token()),
+		Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: g.Namespace, Name: g.Name, Token: g.Token(),
 	}
 	c.sendQuery(request, func(_ *clientcore.Query, err error) {
 		if err == nil {
