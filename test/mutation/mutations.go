@@ -89,11 +89,7 @@ var safetyMutations = []mutation{
 var livenessMutations = []mutation{
 	{"request-id-order", "regional/lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
 	{"snapshot-retry", "consensus/replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
-	{"learner-position", "consensus/recovery/machine.go", "getReportedPosition(local)", "local.Last"},
 	{"progress-reset", "consensus/raftadapter/node.go", "n.resetProgress(message.GetFrom())", ""},
-	{"adopted-commit", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", ""},
-	{"forwarded-commit", "consensus/recovery/reports.go", "return membership, m.reportedCommitted", "return membership, CommittedEntry{local.Applied, local.Term}"},
-	{"attestation-clears-floor", "consensus/recovery/machine.go", "if m.IsRecovering(local) {", "if !m.isActive {"},
 	{"unfreeze", "regional/moves.go", "case hasTimedOut:", "case false:"},
 	{"deletion-under-elections", "regional/leadership.go", "r.leases.startLeading(now)", "r.leases.startLeading(now); clear(r.frozenAt)"},
 	{"expiry-under-elections", "regional/lockstate/marks.go", "markVersion = 3", "markVersion = 1 << 30"},
@@ -104,6 +100,10 @@ var livenessMutations = []mutation{
 var unitTestMutations = []mutation{
 	{"FREEZE_ONCE", "regional/lockstate/freeze.go", "table.abandonedMoveID = protocol.MoveID(step.MoveId)", ""},
 	{"SURRENDER_FINAL", "regional/lockstate/freeze.go", "table != nil && table.mayUnfreeze {", "table != nil {"},
+	{"learner-position", "consensus/recovery/machine.go", "getReportedPosition(local)", "local.Last"},
+	{"adopted-commit", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", ""},
+	{"forwarded-commit", "consensus/recovery/reports.go", "return membership, m.reportedCommitted", "return membership, CommittedEntry{local.Applied, local.Term}"},
+	{"attestation-clears-floor", "consensus/recovery/machine.go", "if m.IsRecovering(local) {", "if !m.isActive {"},
 	{"adopted-commit-term", "consensus/replication/recovery.go", "action.Entry.CommitTerm", "0"},
 	{"rejoin-commit-term", "consensus/recovery/rejoin.go", "m.reportedCommitted.CommitTerm", "0"},
 	{"rejoin-floor", "consensus/recovery/rejoin.go", "Term: self.RejoinTerm, Index: membership.Index", ""},
