@@ -3,14 +3,13 @@ package main
 import (
 	"go/parser"
 	"go/token"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestEveryMutationMatchesTheSource(t *testing.T) {
-	for _, m := range slices.Concat(safetyMutations, livenessMutations, unitTestMutations, restoreMutations) {
+	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			source, err := m.mutateSource("../..")
 			require.NoError(t, err)

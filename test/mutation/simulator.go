@@ -2,19 +2,29 @@ package main
 
 import (
 	"bufio"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
-	"strings"
 )
 
-// livenessPattern matches the violations that cost only time.
-var livenessPattern = regexp.MustCompile(": (liveness|availability|isolation) at ")
+// recordedScenarioFactor multiplies the seed count of the scenario that last caught a mutation.
+const recordedScenarioFactor = 10
+
+// violationPattern captures the description, the scenario, the seed and the check.
+var violationPattern = regexp.MustCompile(`^VIOLATION (-scenario (\S+) -seed (\d+): (.+?) at .*)`)
+
+// livenessChecks are those whose violations cost only time.
+var livenessChecks = []string{"liveness", "availability", "isolation"}
+
+// simulator searches for a seed that fails only with a mutation.
+type simulator struct {
+	unchangedExecutable        string
+	directedCount, randomCount int
+}
 
 // stage is one invocation of the simulator.
 type stage struct {
@@ -22,88 +32,62 @@ type stage struct {
 	seedCount int
 }
 
-// findViolation returns the first violation that the simulator reports with m
-// applied, or "". A nil m leaves the source unchanged. A violation of liveness
-// counts only if acceptsLiveness is set.
-func findViolation(m *mutation, stages []stage, acceptsLiveness bool) (string, error) {
-	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(buildDirectory)
-	executable, err := buildSimulator(m, buildDirectory)
-	if err != nil {
-		return "", err
+// findViolation runs executable, starting with recordedScenario unless that is empty. A
+// violation of liveness counts only if acceptsLiveness is set.
+func (s *simulator) findViolation(executable, recordedScenario string, acceptsLiveness bool) (detection, error) {
+	stages := []stage{{"directed", s.directedCount}, {"random-overload", 3 * s.directedCount}, {"random", s.randomCount}}
+	if recordedScenario != "" {
+		stages = slices.Insert(stages, 0, stage{recordedScenario, recordedScenarioFactor * s.directedCount})
 	}
 	for _, next := range stages {
-		if violation, err := next.run(executable, acceptsLiveness); violation != "" || err != nil {
-			return violation, err
+		if result, err := s.runStage(next, executable, acceptsLiveness); result.detector != "" || err != nil {
+			return result, err
 		}
 	}
-	return "", nil
+	return detection{}, errSurvived
 }
 
-// run stops the simulator at the first violation that counts.
-func (s stage) run(executable string, acceptsLiveness bool) (string, error) {
+// runStage stops executable at the first violation that counts.
+func (s *simulator) runStage(next stage, executable string, acceptsLiveness bool) (detection, error) {
 	const violationExitCode = 1
-	command := exec.Command(executable, "-scenario", s.scenario, "-count", strconv.Itoa(s.seedCount))
+	command := exec.Command(executable, "-scenario", next.scenario, "-count", strconv.Itoa(next.seedCount))
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()
 	}
 	if err != nil {
-		return "", err
+		return detection{}, err
 	}
 	for lines := bufio.NewScanner(output); lines.Scan(); {
-		violation, found := strings.CutPrefix(lines.Text(), "VIOLATION ")
-		if found && (acceptsLiveness || !livenessPattern.MatchString(violation)) {
+		match := violationPattern.FindStringSubmatch(lines.Text())
+		if match == nil {
+			continue
+		}
+		description, scenario, seed, check := match[1], match[2], match[3], match[4]
+		if acceptsLiveness || !slices.Contains(livenessChecks, check) {
 			_, _ = command.Process.Kill(), command.Wait() // It may have exited already.
-			return violation, nil
+			return detection{scenario, description}, s.checkUnchangedSource(scenario, seed)
 		}
 	}
 	if err := command.Wait(); err != nil && command.ProcessState.ExitCode() != violationExitCode {
-		return "", fmt.Errorf("run the simulator: %w", err)
+		return detection{}, fmt.Errorf("run the simulator: %w", err)
 	}
-	return "", nil
+	return detection{}, nil
 }
 
-func buildSimulator(m *mutation, buildDirectory string) (executable string, err error) {
-	executable = filepath.Join(buildDirectory, "simulate")
-	var overlayPath string
-	if m != nil {
-		if overlayPath, err = m.writeOverlay(buildDirectory); err != nil {
-			return "", err
-		}
+func (s *simulator) checkUnchangedSource(scenario, seed string) error {
+	if err := exec.Command(s.unchangedExecutable, "-scenario", scenario, "-seed", seed).Run(); err != nil {
+		return fmt.Errorf("the unchanged source fails -scenario %s -seed %s too: %w", scenario, seed, err)
 	}
-	if output, err := exec.Command("go", "build", "-overlay="+overlayPath, "-o", executable, "./test/simulation/cmd/simulate").CombinedOutput(); err != nil {
+	return nil
+}
+
+// buildSimulator builds the unchanged source if overlayPath is empty.
+func buildSimulator(overlayPath, buildDirectory string) (executable string, err error) {
+	executable = filepath.Join(buildDirectory, "simulate")
+	if output, err := exec.Command("go", "build", "-overlay="+overlayPath, "-ldflags=-s", "-o", executable, "./test/simulation/cmd/simulate").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the simulator: %w\n%s", err, output)
 	}
 	return executable, nil
-}
-
-func (m *mutation) writeOverlay(buildDirectory string) (overlayPath string, err error) {
-	source, err := m.mutateSource(".")
-	if err != nil {
-		return "", err
-	}
-	sourcePath, overlayPath := filepath.Join(buildDirectory, "mutated.go"), filepath.Join(buildDirectory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getPath("."): sourcePath}})
-	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
-}
-
-func (m *mutation) getPath(repositoryRoot string) string {
-	return filepath.Join(repositoryRoot, "internal", m.file)
-}
-
-// mutateSource returns the text of m.file without the guard.
-func (m *mutation) mutateSource(repositoryRoot string) (string, error) {
-	source, err := os.ReadFile(m.getPath(repositoryRoot))
-	if err != nil {
-		return "", err
-	}
-	if count := strings.Count(string(source), m.original); count != 1 {
-		return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
-	}
-	return strings.Replace(string(source), m.original, m.replacement, 1), nil
 }

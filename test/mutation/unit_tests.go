@@ -2,14 +2,13 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path"
 	"regexp"
 	"slices"
 )
 
-var failedTestPattern = regexp.MustCompile(`(?m)^--- (FAIL: \w+)`)
+var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 
 // listTestPackages returns the packages whose tests must catch a mutation of file.
 func listTestPackages(file string) []string {
@@ -22,19 +21,35 @@ func listTestPackages(file string) []string {
 	return []string{directory}
 }
 
-// findFailingTest returns the first test of the mutated package that fails, or "".
-func findFailingTest(m *mutation) (string, error) {
-	buildDirectory, err := os.MkdirTemp("", "meridian-mutation")
-	if err != nil {
-		return "", err
+// findFailingTest runs the tests of packages with an overlay, starting with recordedTest unless that is empty.
+func findFailingTest(overlayPath string, packages []string, recordedTest string) (detection, error) {
+	for _, selectedTest := range slices.Compact([]string{recordedTest, ""}) {
+		failedTest, err := runTests(overlayPath, packages, selectedTest)
+		if err != nil {
+			return detection{}, err
+		}
+		if failedTest != "" {
+			return detection{failedTest, "FAIL: " + failedTest}, checkUnchangedTest(packages, failedTest)
+		}
 	}
-	defer os.RemoveAll(buildDirectory)
-	overlayPath, err := m.writeOverlay(buildDirectory)
-	if err != nil {
-		return "", err
+	return detection{}, errSurvived
+}
+
+func checkUnchangedTest(packages []string, name string) error {
+	failedTest, err := runTests("", packages, name)
+	if failedTest != "" {
+		return fmt.Errorf("the unchanged source fails %s too", failedTest)
 	}
-	arguments := append([]string{"test", "-vet=off", "-overlay=" + overlayPath}, listTestPackages(m.file)...)
-	output, err := exec.Command("go", arguments...).CombinedOutput()
+	return err
+}
+
+// runTests runs selectedTest, or every test if that is empty. It returns the first that fails, or "".
+func runTests(overlayPath string, packages []string, selectedTest string) (string, error) {
+	arguments := []string{"test", "-vet=off", "-failfast", "-overlay=" + overlayPath}
+	if selectedTest != "" {
+		arguments = append(arguments, "-run=^"+selectedTest+"$")
+	}
+	output, err := exec.Command("go", append(arguments, packages...)...).CombinedOutput()
 	if match := failedTestPattern.FindSubmatch(output); match != nil {
 		return string(match[1]), nil
 	}
