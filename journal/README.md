@@ -103,4 +103,5 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [One way to start a cluster](one-bootstrap.md)
 - [End-to-end findings](end-to-end-findings.md)
 - [Fixtures of released formats](format-fixtures.md)
+- [Release numbers](releases.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)

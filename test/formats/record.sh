@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Usage: test/formats/record.sh COMMIT
-# Writes the fixtures of the release COMMIT to testdata/releases/COMMIT. See docs/contributing/format-fixtures.md.
+# Usage: test/formats/record.sh VERSION COMMIT
+# Writes the fixtures of the release at COMMIT to testdata/releases/VERSION. See docs/contributing/format-fixtures.md.
 set -euo pipefail
-commit=${1:?usage: record.sh COMMIT}
+version=${1:-} commit=${2:?usage: record.sh VERSION COMMIT}
 formats=$(cd "$(dirname "$0")" && pwd)
 RECORDING_DIRECTORY=$(mktemp -d)
 export RECORDING_DIRECTORY
@@ -35,4 +35,4 @@ go run ./test/simulation/cmd/simulate -count 60
 go run ./test/simulation/cmd/simulate -scenario directed
 
 cd "$formats"
-go run ./cmd/select "$RECORDING_DIRECTORY" "testdata/releases/$commit"
+go run ./cmd/select "$RECORDING_DIRECTORY" "testdata/releases/$version"
