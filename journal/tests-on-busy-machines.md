@@ -12,3 +12,10 @@ redirected the watching client, which then read its 5,000 locks again.
 | Run the test alone, and raise the priority of its clients and servers alike | Chosen. It passed 5 of 5 runs beside 40 spinning processes and the simulator. |
 
 Raising a priority needs root, so an unprivileged run on a starved machine can still fail. It logs that cause.
+
+## Datagram tests
+
+`TestRestartedPeerGetsANewSession` failed once in CI, under the race detector. Its log showed the receiver's first use of the link 7 s late. A saturated machine
+sends no datagrams for at least 5 s, and by then the sender copies nothing until a probe is answered. The restarted peer could not answer: the test had stalled TCP before
+that peer opened its own session. Marking the sender as saturated for 6 s reproduced the same log. Every datagram test depended on an idle machine in that way.
+They now ignore the measured delay and wait for both sessions, and a new test sets the saturation itself.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +23,11 @@ var confidentialText = []byte("confidential text")
 // startDatagramCluster is startCluster with UDP, which the other tests' proxies block. It
 // returns once all nodes have sessions with the other regions.
 func startDatagramCluster(t *testing.T, names ...string) []*testNode {
-	nodes := startCluster(t, names...)
+	nodes := newCluster(t, names...)
+	for _, node := range nodes {
+		node.options.ignoresSchedulingDelay = true
+	}
+	startNodes(t, nodes...)
 	for _, from := range nodes {
 		for _, to := range nodes {
 			if from.region != to.region {
@@ -31,6 +36,12 @@ func startDatagramCluster(t *testing.T, names ...string) []*testNode {
 			}
 		}
 	}
+	waitForSessions(t, nodes)
+	return nodes
+}
+
+// waitForSessions sends an envelope in each direction, because a node opens its session on first use.
+func waitForSessions(t *testing.T, nodes []*testNode) {
 	for _, from := range nodes {
 		for _, to := range nodes {
 			if from.region != to.region {
@@ -39,7 +50,6 @@ func startDatagramCluster(t *testing.T, names ...string) []*testNode {
 			}
 		}
 	}
-	return nodes
 }
 
 func forwardDatagrams(t *testing.T, socket net.PacketConn, to *testNode, path *networkPath) {
@@ -95,7 +105,23 @@ func TestRestartedPeerGetsANewSession(t *testing.T) {
 	nodes[1].stopTransport()
 	startNodes(t, nodes[1])
 	polltest.WaitUntil(t, testTimeout, func() bool { return nodes[0].counters.datagramSessions.Load() > 1 })
+	waitForSessions(t, nodes)
 	setTCPStalled(nodes, true)
+	retryUntilDelivered(t, nodes[0], nodes[1], controlLane)
+}
+
+func TestDatagramsStopDuringSaturationAndThenResume(t *testing.T) {
+	t.Parallel()
+	nodes := startDatagramCluster(t, "a1", "b1")
+	nodes[0].scheduling.remainingSaturatedTicks.Store(1)
+	setTCPStalled(nodes, true)
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		nodes[0].sendData(nodes[1], controlLane, nil)
+		return nodes[0].counters.silences.Load() > 0
+	})
+	envelope := nodes[0].sendData(nodes[1], controlLane, nil)
+	require.Never(t, func() bool { return nodes[1].hasReceived(envelope) }, time.Second, pollInterval)
+	nodes[0].scheduling.remainingSaturatedTicks.Store(0)
 	retryUntilDelivered(t, nodes[0], nodes[1], controlLane)
 }
 

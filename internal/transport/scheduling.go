@@ -23,10 +23,14 @@ const (
 type schedulingMeter struct {
 	peakDelay, remainingSaturatedTicks atomic.Int64
 	averageDelay                       time.Duration
+	isDisabled                         bool
 }
 
 // recordDelay takes the delay of one maintenance tick. A peak halves in about 11 ticks.
 func (m *schedulingMeter) recordDelay(delay time.Duration) {
+	if m.isDisabled {
+		return
+	}
 	m.peakDelay.Store(max(int64(min(delay, maxSchedulingDelay)), m.peakDelay.Load()*15/16))
 	if m.averageDelay += (min(delay, maxDelaySample) - m.averageDelay) / 16; m.averageDelay > saturatedDelay {
 		m.remainingSaturatedTicks.Store(saturatedTickCount)

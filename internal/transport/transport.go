@@ -48,6 +48,9 @@ type Options struct {
 	// The strings and byte slices of the body alias one buffer that is never
 	// reused: retaining any of them retains the whole envelope's bytes.
 	Deliver func(*peerpb.Envelope)
+
+	// ignoresSchedulingDelay lets tests of datagrams run on a saturated machine, which otherwise sends none.
+	ignoresSchedulingDelay bool
 }
 
 // Transport is a node's endpoint. Its methods are safe for concurrent use.
@@ -92,7 +95,7 @@ func Start(options Options) (*Transport, error) {
 	t := &Transport{
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
-		processID: rand.Text(),
+		processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {
