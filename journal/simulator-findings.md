@@ -151,3 +151,11 @@ Random seed 1515 at f2cd2ef left a lock held by a live session that did not know
 notification count. The probe was lost, and another command of the session made the grant final. With the count delivered, no renewal showed a gap.
 The count now follows the answer to that acquisition. It was the only violation in 1,400 seeds of four scenarios.
 That image can no longer be drawn: a cluster now starts only once every group has reported, and so has committed its log ID.
+
+## A restarted leader forgot the lease (`random-outages` 1100143)
+
+A leader restarted and won the election, while its region reached no renewal quorum. Its followers had copies of the deadline, but copies went only from the leader to them.
+So a cut-off region stopped at once, instead of after the promised 9 s. A leader that has no quorum of promises yet now asks the other replicas. Each copy is shrunk by the drift bound
+and counted from its request, so a deadline cannot grow in a cycle. `restarted-leader-behind-split` lost its lock in 20 of 20 seeds before.
+
+Seed 2230000 of `delayed-surrender` was the script's own error: it took a progress report for the surrender. Surrenders are now a message kind of their own.

@@ -2,8 +2,8 @@ package regional
 
 // This file is the owner's side of delegation. The leader renews each of the
 // group's leases at the acceptors, and counts every acknowledgement from when it
-// sent the request. Followers copy the leader's deadlines, and clients get shares
-// of them, each shrunk by the drift bound. So the deadlines nest:
+// sent the request. Followers copy the leader's deadlines, a new leader copies theirs,
+// and clients get shares of them, each shrunk by the drift bound. So the deadlines nest:
 //
 //	client <= follower or leader <= promises of a renewal quorum < takeover
 
@@ -95,9 +95,10 @@ func (r *Replica) tickLeases(now clock.Instant) {
 		return
 	}
 	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(r.state.View().DurationMs))
+	isRetrying := false
 	for _, lease := range r.state.Group().Leases {
 		if lease.Terms != nil && now < r.getLeaseState(lease).retryUntil {
-			interval = min(interval, leaseRetryInterval)
+			interval, isRetrying = min(interval, leaseRetryInterval), true
 		}
 	}
 	if r.leases.requestedAt != 0 && now.Sub(r.leases.requestedAt) < interval {
@@ -105,8 +106,16 @@ func (r *Replica) tickLeases(now clock.Instant) {
 	}
 	r.leases.requestedAt = now
 	if r.leadership == nil {
-		r.requestLeaderDeadlines()
+		if leader := r.member.Leader(); leader != "" {
+			r.requestDeadlines(leader)
+		}
 		return
+	}
+	if isRetrying {
+		// A leader that has restarted has no deadlines, and may reach no renewal quorum.
+		for _, node := range r.member.ListOtherNodes() {
+			r.requestDeadlines(node)
+		}
 	}
 	// A leader without a quorum must not keep the promises alive.
 	r.member.ReadIndex(func(confirmed bool) {
@@ -148,11 +157,10 @@ func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isDryRun bool) {
 	}
 }
 
-func (r *Replica) requestLeaderDeadlines() {
-	if leader := r.member.Leader(); leader != "" {
-		request := r.newLeaseRequest(r.state.Group().Leases)
-		r.environment.Send(&peerpb.Envelope{To: leader, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
-	}
+// requestDeadlines asks the group's replica on node for a copy of its deadlines.
+func (r *Replica) requestDeadlines(node string) {
+	request := r.newLeaseRequest(r.state.Group().Leases)
+	r.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
 }
 
 func (r *Replica) newLeaseRequest(leases []*meridianv1.Lease) *peerpb.LeaseRequest {

@@ -31,6 +31,7 @@ const (
 	kindLeaseReply
 	kindVoterReport
 	kindNamespaceReport
+	kindSurrender
 	kindImportChunk
 	kindImportReply
 	kindAdmin
@@ -62,6 +63,9 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 	case *peerpb.Envelope_AcceptorReport:
 		return kindVoterReport
 	case *peerpb.Envelope_NamespaceReport:
+		if body.NamespaceReport.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED {
+			return kindSurrender
+		}
 		return kindNamespaceReport
 	case *peerpb.Envelope_ImportChunk:
 		return kindImportChunk

@@ -91,6 +91,7 @@ var Directed = []Scenario{
 	{"split-during-move", (*simulation).runSplitDuringMove},
 	{"abort-causes", (*simulation).runAbortCauses},
 	{"abandoned-move", (*simulation).runAbandonedMove},
+	{"restarted-leader-behind-split", (*simulation).runRestartedLeaderBehindSplit},
 	{"delayed-surrender", (*simulation).runDelayedSurrender},
 	{"deletion-under-elections", (*simulation).runDeletionUnderElections},
 	{"lapsing-destination", (*simulation).runLapsingDestination},

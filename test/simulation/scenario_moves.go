@@ -9,7 +9,7 @@ import (
 // moveUntilSurrender moves the namespace toward region b, and returns the rule
 // that holds the source's surrender.
 func (s *simulation) moveUntilSurrender() *rule {
-	surrender := s.holdMessages(allNodes, allNodes, kindNamespaceReport)
+	surrender := s.holdMessages(allNodes, allNodes, kindSurrender)
 	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
 	s.waitForCondition("the source surrenders", func() bool { return len(surrender.heldMessages) > 0 })
 	return surrender
