@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 const (
@@ -19,10 +20,10 @@ const (
 	holdDuration = 20 * time.Millisecond
 )
 
-// grantChecker checks mutual exclusion and token order for one lock.
+// grantChecker passes the grants of one lock to a monitor from several goroutines.
 type grantChecker struct {
-	mutex    sync.Mutex
-	previous *client.Grant
+	mutex   sync.Mutex
+	monitor exclusion.Monitor
 }
 
 func (g *grantChecker) recordGrant(t assert.TestingT, grant *client.Grant) {
@@ -31,11 +32,10 @@ func (g *grantChecker) recordGrant(t assert.TestingT, grant *client.Grant) {
 	if !grant.Valid() {
 		return // Its successor may already be recorded.
 	}
-	if g.previous != nil {
-		assert.False(t, g.previous.Valid(), "tokens %d and %d are both valid", g.previous.Token(), grant.Token())
-		assert.Greater(t, grant.Token(), g.previous.Token(), "tokens must increase")
+	assert.Positive(t, grant.Token())
+	if previous, kind := g.monitor.CheckGrant(grant); previous != nil {
+		t.Errorf("%s: token %d follows token %d", kind, grant.Token(), previous.Token())
 	}
-	g.previous = grant
 }
 
 // checkedLoad contends for one lock of a namespace, and holds another throughout.

@@ -5,30 +5,41 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
-// checkHolders checks the acknowledged grants of a lock. Comparing neighbors in
-// token order is enough, because each relation is transitive.
+// checkHolders checks the acknowledged grants of a lock.
 func (c *checker) checkHolders(lock *lockHistory) {
 	promises := collectPromises(lock)
+	listEvidence := func(previous, next *grant) []*Record {
+		return []*Record{previous.acquire, promises[previous], previous.release, next.acquire, next.hold}
+	}
 	grants := lock.listAcknowledgedGrants()
+	intervals := make(exclusion.Intervals, len(grants))
+	for index, g := range grants {
+		origin := grants[0].hold.Call
+		intervals[index] = exclusion.Interval{Token: g.token, Start: g.hold.Call.Sub(origin), End: g.hold.Return.Sub(origin)}
+	}
+	isReported := map[int64]bool{}
+	for _, violation := range exclusion.CheckIntervals(intervals, c.ClockTolerance) {
+		rule := RuleTokenOrder
+		if violation.Kind == exclusion.TwoHolders {
+			rule = RuleMutualExclusion
+		}
+		c.addViolation(rule, listEvidence(lock.grants[violation.First.Token], lock.grants[violation.Second.Token]), "%s: %v", lock.path, violation)
+		isReported[violation.Second.Token] = true
+	}
 	for index, next := range grants {
 		if validity := next.hold.Deadline.Sub(next.hold.Return); validity > next.acquire.TTL {
 			c.addViolation(RuleLossNotice, []*Record{next.acquire, next.hold}, "the validity of a grant of %s (%s) exceeds its TTL (%s)", lock.path, validity, next.acquire.TTL)
 		}
-		if index == 0 {
+		if index == 0 || isReported[next.token] {
 			continue
 		}
 		previous := grants[index-1]
-		promise := promises[previous]
-		evidence := []*Record{previous.acquire, promise, previous.release, next.acquire, next.hold}
-		switch end := previous.getEarliestEnd(promise.Deadline); {
-		case c.isBefore(next.hold.Return, previous.hold.Call):
-			c.addViolation(RuleTokenOrder, evidence, "token %d of %s was held after token %d", previous.token, lock.path, next.token)
-		case c.isBefore(next.hold.Call, previous.hold.Return):
-			c.addViolation(RuleMutualExclusion, evidence, "tokens %d and %d of %s were valid at the same time", previous.token, next.token, lock.path)
-		case c.isBefore(next.observedAt, end):
-			c.addViolation(RuleHandover, evidence, "token %d of %s was granted %s before the deadline of token %d", next.token, lock.path, end.Sub(next.observedAt), previous.token)
+		if end := previous.getEarliestEnd(promises[previous].Deadline); c.isBefore(next.observedAt, end) {
+			c.addViolation(RuleHandover, listEvidence(previous, next), "token %d of %s was granted %s before the deadline of token %d", next.token, lock.path, end.Sub(next.observedAt), previous.token)
 		}
 	}
 	c.checkForcedReleases(lock)

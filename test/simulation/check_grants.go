@@ -8,6 +8,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // grant is what a client was told about one successful acquisition.
@@ -50,6 +51,7 @@ type namespaceHistory struct {
 	// grants is in order of arrival. activeGrants includes all that are protected.
 	grants, activeGrants []*grant
 	grantsByToken        map[int64]*grant
+	monitors             map[string]exclusion.Monitor
 	// maxTokens has the highest token, from a grant or a read, of each lock.
 	maxTokens   map[string]int64
 	maxRevision int64
@@ -61,7 +63,7 @@ type namespaceHistory struct {
 
 func (s *simulation) getHistory(namespace string) *namespaceHistory {
 	if s.namespaces[namespace] == nil {
-		s.namespaces[namespace] = &namespaceHistory{grantsByToken: map[int64]*grant{}, maxTokens: map[string]int64{}}
+		s.namespaces[namespace] = &namespaceHistory{grantsByToken: map[int64]*grant{}, monitors: map[string]exclusion.Monitor{}, maxTokens: map[string]int64{}}
 	}
 	return s.namespaces[namespace]
 }
@@ -71,6 +73,8 @@ func (g *grant) String() string {
 }
 
 func (g *grant) Token() int64 { return g.token }
+
+func (g *grant) Valid() bool { return g.isProtected() }
 
 // isProtected reports whether any client may now rely on the grant.
 func (g *grant) isProtected() bool {
@@ -100,9 +104,14 @@ func (s *simulation) recordGrant(g *grant) {
 	s.tracef("%s starts, valid for %s", g, g.deadline.Sub(g.holderClock.read()))
 	s.countEvent("grants")
 	for _, name := range g.names {
-		if holder := history.findHolder(name); holder != nil {
-			s.failCheck(checkOneHolder, "%s overlaps %s", g, holder)
+		monitor := history.monitors[name]
+		if previous, kind := monitor.CheckGrant(g); previous != nil && previous.Valid() {
+			s.failCheck(checkOneHolder, "%s overlaps %s", g, previous)
+		} else if previous != nil {
+			s.failCheck(checkTokenOrder, "%s: %s follows %s", kind, g, previous)
 		}
+		history.monitors[name] = monitor
+		// Tokens that only readers saw count too, and a namespace's locks share one sequence.
 		if token < history.maxTokens[name] || history.grantsByToken[token] != nil {
 			s.failCheck(checkTokenOrder, "%s follows token %#x of %s", g, history.maxTokens[name], name)
 		}

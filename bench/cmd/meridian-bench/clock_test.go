@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/test/exclusion"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -20,7 +20,7 @@ func TestHistoryMovesToTheReferenceClock(t *testing.T) {
 
 	alignResult, err := startClockAlignment(socket.LocalAddr().String())
 	require.NoError(t, err)
-	measured := &result.Result{Workers: []result.Worker{{}}, History: checker.History{"a/b": {{Token: 1, End: time.Minute}}}}
+	measured := &result.Result{Workers: []result.Worker{{}}, History: exclusion.History{"a/b": {{Token: 1, End: time.Minute}}}}
 	require.NoError(t, alignResult(measured))
 	interval := measured.History["a/b"][0]
 	require.InDelta(t, time.Hour, interval.Start, float64(5*time.Second))

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // The measurements of dying sessions. A delay counts from TTL plus drift after the
@@ -170,11 +170,11 @@ func (m *massExpiry) addMeasurements(outcome *result.Result) {
 		case history.regrantedToken == 0:
 			missingCount++
 		default:
-			var intervals checker.Lock
+			var intervals exclusion.Lock
 			regranted := history.regrantedAt.Sub(outcome.StartTime)
 			if err := errors.Join(
-				intervals.CheckInterval(checker.Interval{Token: token, End: history.holderDeadline.Sub(outcome.StartTime)}),
-				intervals.CheckInterval(checker.Interval{Token: history.regrantedToken, Start: regranted, End: regranted}),
+				intervals.CheckInterval(exclusion.Interval{Token: token, End: history.holderDeadline.Sub(outcome.StartTime)}),
+				intervals.CheckInterval(exclusion.Interval{Token: history.regrantedToken, Start: regranted, End: regranted}),
 			); err != nil {
 				outcome.Violations.Add(lock.Path, err)
 			}

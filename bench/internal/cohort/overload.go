@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // The measurements of overload. An offered try counts as two operations, as in the
@@ -52,7 +52,7 @@ type sender struct {
 	mutex          sync.Mutex
 	completedCount int64
 	measurements   result.CohortMeasurements
-	violations     checker.Violations
+	violations     exclusion.Violations
 }
 
 // slot is one lock, which has at most one request in flight.
@@ -60,7 +60,7 @@ type slot struct {
 	sender    *sender
 	path      string
 	sentAt    time.Time
-	intervals checker.Lock
+	intervals exclusion.Lock
 	// The method values are bound once, because binding allocates.
 	onAcquire func(*client.Grant, error)
 	onRelease func(error)
@@ -124,7 +124,7 @@ func (l *slot) handleAcquire(grant *client.Grant, err error) {
 		s.countOperation(now)
 		s.measurements.RecordLatency(OverloadGrantLatency, now.Sub(l.sentAt))
 		offset := now.Sub(s.start)
-		if err := l.intervals.CheckInterval(checker.Interval{Token: grant.Token(), Start: offset, End: offset}); err != nil {
+		if err := l.intervals.CheckInterval(exclusion.Interval{Token: grant.Token(), Start: offset, End: offset}); err != nil {
 			s.violations.Add(l.path, err)
 		}
 		grant.ReleaseAsync(l.onRelease)

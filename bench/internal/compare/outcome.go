@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // Outcome holds every run of a comparison.
@@ -18,9 +18,9 @@ type Outcome struct {
 	Placement
 	LeaderOnly bool `json:"leader_only"`
 	// Versions holds each selected system's version, or why it is not available.
-	Versions   map[string]string  `json:"versions"`
-	Violations checker.Violations `json:"violations"`
-	Runs       []Run              `json:"runs"`
+	Versions   map[string]string    `json:"versions"`
+	Violations exclusion.Violations `json:"violations"`
+	Runs       []Run                `json:"runs"`
 }
 
 // Run is one measurement of one system.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // electionBackoff delays a candidate or an observer after a failure.
@@ -29,7 +29,7 @@ func (r *run) startElections(ctx context.Context, tasks *sync.WaitGroup, region 
 	}
 	startedCount := 0
 	for election := range divideEvenly(r.traffic.ElectionCount, len(options.Population.Regions), region.index) {
-		key := key{fmt.Sprintf("%s/election-%d", r.worker.namespaces[namespaceIndex], election), new(checker.Lock), true}
+		key := key{fmt.Sprintf("%s/election-%d", r.worker.namespaces[namespaceIndex], election), new(exclusion.Lock), true}
 		for participant := range r.traffic.CandidatesPerElection + r.traffic.ObserversPerElection {
 			if (election+participant)%options.WorkerCount != options.WorkerIndex {
 				continue

@@ -3,9 +3,9 @@ package load
 import (
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // holder tracks the interval throughout which a grant was certainly valid. Each
@@ -23,7 +23,7 @@ func newHolder(grant driver.Grant, received time.Duration) holder {
 // checkHolder ends the interval of holder and checks it. The caller sends the
 // release afterwards.
 func (r *run) checkHolder(session *session, key key, holder holder) {
-	interval := checker.Interval{Token: holder.grant.Token(), Start: holder.start, End: r.readClock()}
+	interval := exclusion.Interval{Token: holder.grant.Token(), Start: holder.start, End: r.readClock()}
 	if holder.grant.Remaining() <= 0 {
 		r.recordLoss(session, result.Counters{LostGrants: 1})
 		if holder.deadline <= holder.start {

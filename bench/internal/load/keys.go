@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 const (
@@ -25,14 +25,14 @@ var namePadding = strings.Repeat("/orderbook", maxNamePadding/len("/orderbook"))
 // key is a lock and the state of its checker.
 type key struct {
 	path     string
-	checker  *checker.Lock
+	checker  *exclusion.Lock
 	isShared bool
 }
 
 // keyRange is a set of keys that differ in a numeric suffix.
 type keyRange struct {
 	prefix   string
-	checkers []checker.Lock
+	checkers []exclusion.Lock
 	isShared bool
 	// paddingSizes is indexed by the suffix, modulo its length.
 	paddingSizes []int
@@ -75,9 +75,9 @@ func newKeySpace(worker *Worker, traffic Traffic) *keySpace {
 		for _, session := range sessions {
 			if index := session.namespaceIndex; space.private[index].checkers == nil {
 				namespace := worker.namespaces[index]
-				space.private[index] = keyRange{namespace + "/" + worker.keyPrefix + "-", make([]checker.Lock, traffic.KeyCount), false, paddingSizes}
-				space.shared[index] = keyRange{namespace + "/shared-", make([]checker.Lock, sharedKeyCount), true, paddingSizes}
-				space.queued[index] = keyRange{namespace + "/queued-", make([]checker.Lock, sharedKeyCount), true, paddingSizes}
+				space.private[index] = keyRange{namespace + "/" + worker.keyPrefix + "-", make([]exclusion.Lock, traffic.KeyCount), false, paddingSizes}
+				space.shared[index] = keyRange{namespace + "/shared-", make([]exclusion.Lock, sharedKeyCount), true, paddingSizes}
+				space.queued[index] = keyRange{namespace + "/queued-", make([]exclusion.Lock, sharedKeyCount), true, paddingSizes}
 			}
 		}
 	}

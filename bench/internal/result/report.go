@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // Summary describes the clients of some regions over one period.
@@ -94,9 +94,9 @@ type Report struct {
 	// Timelines has one summary per second for each region, if requested.
 	Timelines map[string][]Summary `json:"timelines,omitempty"`
 	// SharedGrantCount is the number of grants that were compared across workers.
-	SharedGrantCount int                `json:"shared_grant_count"`
-	ClockTolerance   time.Duration      `json:"clock_tolerance_ns"`
-	Violations       checker.Violations `json:"violations"`
+	SharedGrantCount int                  `json:"shared_grant_count"`
+	ClockTolerance   time.Duration        `json:"clock_tolerance_ns"`
+	Violations       exclusion.Violations `json:"violations"`
 	// Failures is empty if the run's figures count.
 	Failures []string `json:"failures,omitempty"`
 }
@@ -130,7 +130,7 @@ func (r *Result) BuildReport(options ReportOptions) *Report {
 		report.SharedGrantCount += len(intervals)
 	}
 	report.Violations.Merge(r.Violations)
-	report.Violations.Merge(checker.CheckHistory(r.History, options.ClockTolerance))
+	report.Violations.Merge(exclusion.CheckHistory(r.History, options.ClockTolerance))
 	if count := report.Violations.Count; count > 0 {
 		report.Failures = append(report.Failures, fmt.Sprintf("%d safety violations, such as %s", count, report.Violations.Examples[0]))
 	}

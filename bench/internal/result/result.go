@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // Class is a kind of request. A request is remote if the home region of its
@@ -120,8 +120,8 @@ type Result struct {
 	// SchedulingLag is how long after their scheduled time requests were sent.
 	SchedulingLag Histogram
 	// Violations are those that the workers found on their own.
-	Violations checker.Violations
-	History    checker.History
+	Violations exclusion.Violations
+	History    exclusion.History
 	// IsIdle is set if the workers only renewed their sessions.
 	IsIdle  bool
 	Cohorts CohortMeasurements
@@ -137,7 +137,7 @@ type Sample struct {
 
 // New returns an empty result.
 func New(startTime time.Time, duration time.Duration, regions []string) *Result {
-	result := &Result{StartTime: startTime.Round(0), Duration: duration, History: checker.History{}}
+	result := &Result{StartTime: startTime.Round(0), Duration: duration, History: exclusion.History{}}
 	for _, name := range regions {
 		result.Regions = append(result.Regions, Region{
 			Name: name, Timeline: make([]Measurements, duration/time.Second),

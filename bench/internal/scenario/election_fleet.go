@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // electionFleet is the processes of one election set, and the history of their terms.
@@ -38,7 +38,7 @@ type electionFleet struct {
 
 // fleetTerm has times on the machine's clock. Its End is math.MaxInt64 while it runs.
 type fleetTerm struct {
-	checker.Interval
+	exclusion.Interval
 	hasFailed bool
 }
 
@@ -117,7 +117,7 @@ func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) e
 		}
 		f.mutex.Lock()
 		if event == termStarted {
-			running[token] = &fleetTerm{Interval: checker.Interval{Token: token, Start: now, End: math.MaxInt64}}
+			running[token] = &fleetTerm{Interval: exclusion.Interval{Token: token, Start: now, End: math.MaxInt64}}
 			f.terms[election] = append(f.terms[election], running[token])
 		} else {
 			running[token].End, running[token].hasFailed = now, event == termFailed
@@ -194,13 +194,13 @@ func (p *fleetPhase) addUnserved(duration time.Duration) {
 }
 
 func (f *electionFleet) checkHistory() error {
-	history := checker.History{}
+	history := exclusion.History{}
 	for election, terms := range f.terms {
 		for _, term := range terms {
 			history[election] = append(history[election], term.Interval)
 		}
 	}
-	violations := checker.CheckHistory(history, 0)
+	violations := exclusion.CheckHistory(history, 0)
 	f.outcome.expectZero("grants lost unexpectedly", f.lostCount)
 	f.outcome.expectZero("safety violations", violations.Count)
 	if violations.Count > 0 {

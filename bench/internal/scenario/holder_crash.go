@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/agents"
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/compare"
 	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 const (
@@ -114,7 +114,7 @@ func (t *trial) measureCrashes(ctx context.Context, system string, endpoints [2]
 	// Starts are spread over ZooKeeper's tickTime, to which it rounds expiries.
 	const startSpread = 2 * time.Second
 	var mutex sync.Mutex
-	history, origin := checker.History{}, time.Now()
+	history, origin := exclusion.History{}, time.Now()
 	for _, ttl := range ttls {
 		successor, closeSession, err := Candidate{system, endpoints[1], ttl}.openSession(ctx)
 		if err != nil {
@@ -141,7 +141,7 @@ func (t *trial) measureCrashes(ctx context.Context, system string, endpoints [2]
 		}
 		t.recordCrashDelays(system, ttl, delays.ComputePercentiles())
 	}
-	violations := checker.CheckHistory(history, 0)
+	violations := exclusion.CheckHistory(history, 0)
 	if t.outcome.expectZero("safety violations of killed holders and successors", violations.Count); violations.Count > 0 {
 		return fmt.Errorf("the history of the killed holders has violations: %v", violations.Examples)
 	}
@@ -162,7 +162,7 @@ func (t *trial) recordCrashDelays(system string, ttl time.Duration, delays resul
 
 // killHolder starts a process that holds path, queues successor, and sends SIGKILL. The
 // holder's interval ends just before that. Both intervals are offsets from origin.
-func (t *trial) killHolder(ctx context.Context, holder Candidate, successor driver.Session, path string, origin time.Time) (killed, next checker.Interval, err error) {
+func (t *trial) killHolder(ctx context.Context, holder Candidate, successor driver.Session, path string, origin time.Time) (killed, next exclusion.Interval, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, t.BenchBinary, "hold", holder.System, holder.Endpoint, holder.TTL.String(), path)

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/bench/internal/checker"
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // lockQueues is a set of held locks that each have the same number of waiters. A
@@ -29,7 +29,7 @@ type queueGrant struct {
 	// position is 0 for the first holder.
 	position int
 	// interval.End equals interval.Start until endGrant is called.
-	interval checker.Interval
+	interval exclusion.Interval
 }
 
 func getWaiterLabel(position int) string { return fmt.Sprint("waiter-", position) }
@@ -57,7 +57,7 @@ func (q *lockQueues) addGrant(lockIndex, position int, grant *client.Grant) {
 	now := time.Since(q.origin)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.grants[lockIndex] = append(q.grants[lockIndex], queueGrant{grant, position, checker.Interval{Token: grant.Token(), Start: now, End: now}})
+	q.grants[lockIndex] = append(q.grants[lockIndex], queueGrant{grant, position, exclusion.Interval{Token: grant.Token(), Start: now, End: now}})
 }
 
 // endGrant ends the interval of a lock's grant number round. The caller releases it afterwards.
@@ -86,16 +86,16 @@ func (q *lockQueues) awaitHandoffs(ctx context.Context, round, expectedPosition 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	var histogram result.Histogram
-	history := checker.History{}
+	history := exclusion.History{}
 	for index, grants := range q.grants {
 		previous, next := grants[round], grants[round+1]
-		history[q.locks[index].Path] = checker.Intervals{previous.interval, next.interval}
+		history[q.locks[index].Path] = exclusion.Intervals{previous.interval, next.interval}
 		histogram.Record(next.interval.Start - previous.interval.End)
 		if next.position != expectedPosition {
 			misorderedCount++
 		}
 	}
-	if violations := checker.CheckHistory(history, 0); violations.Count > 0 {
+	if violations := exclusion.CheckHistory(history, 0); violations.Count > 0 {
 		err = fmt.Errorf("%d safety violations, such as %s", violations.Count, violations.Examples[0])
 	}
 	return histogram.ComputePercentiles(), misorderedCount, err

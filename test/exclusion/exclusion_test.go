@@ -1,4 +1,4 @@
-package checker
+package exclusion
 
 import (
 	"testing"
@@ -55,4 +55,25 @@ func TestIntervalsRoundTrip(t *testing.T) {
 	require.NoError(t, actual.UnmarshalBinary(data))
 	require.Equal(t, expected, actual)
 	require.Error(t, actual.UnmarshalBinary(data[:len(data)-1]))
+}
+
+type fixedGrant struct {
+	token   int64
+	isValid bool
+}
+
+func (g fixedGrant) Token() int64 { return g.token }
+func (g fixedGrant) Valid() bool  { return g.isValid }
+
+func TestMonitorComparesEachGrantWithThePreviousOne(t *testing.T) {
+	for previous, expected := range map[fixedGrant]Kind{
+		{4, false}: "", {4, true}: TwoHolders, {6, true}: TwoHolders, {5, false}: DuplicateToken, {6, false}: DecreasingToken,
+	} {
+		var monitor Monitor
+		conflicting, _ := monitor.CheckGrant(previous)
+		require.Nil(t, conflicting)
+		conflicting, kind := monitor.CheckGrant(fixedGrant{5, true})
+		require.Equal(t, expected, kind, "after %v", previous)
+		require.Equal(t, expected != "", conflicting == previous)
+	}
 }

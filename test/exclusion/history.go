@@ -1,8 +1,10 @@
-package checker
+package exclusion
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -12,6 +14,36 @@ type History map[string]Intervals
 // Intervals are the intervals of one lock. They encode as deltas, with times
 // truncated to microseconds.
 type Intervals []Interval
+
+// CheckIntervals sorts intervals, whose clocks differ by at most tolerance, and returns
+// at most one violation for each.
+func CheckIntervals(intervals Intervals, tolerance time.Duration) (violations []*Violation) {
+	slices.SortFunc(intervals, compareIntervals)
+	lastEndingIndex := 0
+	for index := 1; index < len(intervals); index++ {
+		// The second comparison keeps the tolerance from accumulating along a chain of holders.
+		if violation := cmp.Or(
+			checkPair(intervals[index-1], intervals[index], tolerance),
+			checkPair(intervals[lastEndingIndex], intervals[index], tolerance)); violation != nil {
+			violations = append(violations, violation)
+		}
+		if intervals[index].End > intervals[lastEndingIndex].End {
+			lastEndingIndex = index
+		}
+	}
+	return violations
+}
+
+// CheckHistory applies CheckIntervals to each lock.
+func CheckHistory(history History, tolerance time.Duration) Violations {
+	var violations Violations
+	for path, intervals := range history {
+		for _, violation := range CheckIntervals(intervals, tolerance) {
+			violations.Add(path, violation)
+		}
+	}
+	return violations
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (intervals Intervals) MarshalBinary() ([]byte, error) {
