@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/bench/internal/compare"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/identities"
 	"github.com/cinderholt/meridian/bench/internal/scenario"
 )
@@ -84,7 +85,7 @@ func (f *scenarioFlags) runScenarios(command *cobra.Command, names []string) err
 	return nil
 }
 
-func (f *scenarioFlags) printOutcome(output io.Writer, outcome *scenario.Outcome) (err error) {
+func (f *scenarioFlags) printOutcome(output io.Writer, outcome *harness.Outcome) (err error) {
 	if !f.isVerbose {
 		outcome.Load = nil
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
-	"github.com/cinderholt/meridian/bench/internal/scenario"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -49,9 +49,9 @@ func TestMassExpiryScenarioRegrantsLocks(t *testing.T) {
 	output, err := runScenarioCommand(t, "mass-expiry-large-holder", "--scale=0.001", "--json", "--verbose", "--meridian-binary", binary, "--data-dir", t.TempDir())
 	require.NoError(t, err, "%s", output)
 
-	var outcome scenario.Outcome
+	var outcome harness.Outcome
 	require.NoError(t, json.Unmarshal(output, &outcome))
-	require.Contains(t, outcome.Measurements, scenario.Measurement{Name: "safety violations", Target: "0"})
+	require.Contains(t, outcome.Measurements, harness.Measurement{Name: "safety violations", Target: "0"})
 	// On a slow machine, an election can postpone the regrants beyond the run.
 	latencies := outcome.Load.CohortLatencies
 	require.EqualValues(t, 100, latencies[cohort.LockRegrantDelay].Count+latencies[cohort.ElectionRegrantDelay].Count+outcome.Load.CohortCounts[cohort.MissingRegrants])

@@ -3,7 +3,6 @@ package agents
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,9 +12,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/cinderholt/meridian/bench/internal/driver"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/client"
 )
 
@@ -81,15 +79,11 @@ func (f *Fleet) ReadUsage() (agentCount int, cpuSeconds float64, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for path, command := range f.commands {
-		process, err := procfs.NewProc(command.Process.Pid)
+		usage, err := harness.ReadProcessUsage(command.Process.Pid)
 		if err != nil {
-			return 0, 0, err
+			return 0, 0, fmt.Errorf("the agent at %s: %w", path, err)
 		}
-		times, err := process.Stat()
-		if err != nil || times.State == "Z" {
-			return 0, 0, errors.Join(fmt.Errorf("the agent at %s has exited", path), err)
-		}
-		cpuSeconds += times.CPUTime()
+		cpuSeconds += usage.CPUSeconds
 	}
 	return len(f.commands), cpuSeconds, nil
 }

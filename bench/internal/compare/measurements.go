@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 )
 
@@ -165,7 +164,7 @@ func (t *trial) measureMemory(ctx context.Context) (float64, error) {
 	if _, err := t.measurePoint(ctx, worker, traffic); err != nil {
 		return 0, err
 	}
-	sizes, err := t.cluster.readServerStatistic(func(process procfs.ProcStat) float64 { return float64(process.ResidentMemory()) / (1 << 20) })
+	sizes, err := t.cluster.readServerUsage(func(usage harness.ProcessUsage) float64 { return usage.RSSMebibytes })
 	if err != nil {
 		return 0, err
 	}

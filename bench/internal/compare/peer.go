@@ -42,11 +42,11 @@ type peerServer struct {
 func formatAddress(port int) string { return fmt.Sprintf("%s:%d", loopbackHost, port) }
 
 // allocateServers creates a directory and finds free ports for each server.
-func allocateServers(options clusterOptions) ([]peerServer, error) {
-	servers := make([]peerServer, options.ReplicaCount)
+func allocateServers(directory string, count int) ([]peerServer, error) {
+	servers := make([]peerServer, count)
 	for index := range servers {
 		server := &servers[index]
-		server.directory = filepath.Join(options.directory, strconv.Itoa(index))
+		server.directory = filepath.Join(directory, strconv.Itoa(index))
 		if err := os.Mkdir(server.directory, 0o700); err != nil {
 			return nil, err
 		}
@@ -63,17 +63,22 @@ func allocateServers(options clusterOptions) ([]peerServer, error) {
 }
 
 func (p peer) startCluster(ctx context.Context, options clusterOptions) (*cluster, error) {
-	servers, err := allocateServers(options)
+	directory, err := os.MkdirTemp(options.DataDirectory, "meridian-peer-")
 	if err != nil {
 		return nil, err
+	}
+	servers, err := allocateServers(directory, options.ReplicaCount)
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	ctx, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
 	lifetime, killServers := context.WithCancel(context.Background())
 	var supervisors sync.WaitGroup
-	running := &cluster{newDriver: p.newDriver, stop: func() {
+	running := &cluster{newDriver: p.newDriver, toggleProfiles: func() error { return nil }, stop: func() {
 		killServers()
 		supervisors.Wait()
+		_ = os.RemoveAll(directory) // A leftover directory affects no measurement.
 	}}
 	for index, server := range servers {
 		started := make(chan int, 1)

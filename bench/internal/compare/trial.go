@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
@@ -26,7 +25,6 @@ type trial struct {
 	outcome    *Outcome
 
 	cluster    *cluster
-	directory  string
 	groupCount int
 	// run is the outcome of the measurement in progress.
 	measurement measurement
@@ -64,12 +62,9 @@ func (t *trial) printProgress(format string, arguments ...any) {
 
 func (t *trial) startCluster(ctx context.Context, minimizeMemory bool) (err error) {
 	t.stopCluster()
-	if t.directory, err = os.MkdirTemp(t.options.DataDirectory, "meridian-bench-"); err != nil {
-		return err
-	}
 	startContext, cancel := context.WithTimeout(ctx, clusterStartTimeout)
 	defer cancel()
-	t.cluster, err = t.system.startCluster(startContext, clusterOptions{t.options, t.directory, t.serverCPUs, minimizeMemory, t.groupCount})
+	t.cluster, err = t.system.startCluster(startContext, clusterOptions{t.options, t.serverCPUs, minimizeMemory, t.groupCount})
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
@@ -86,10 +81,7 @@ func (t *trial) stopCluster() {
 	if t.cluster != nil {
 		t.cluster.stop()
 	}
-	if err := os.RemoveAll(t.directory); err != nil {
-		t.printProgress("warning: %v", err)
-	}
-	t.cluster, t.directory = nil, ""
+	t.cluster = nil
 }
 
 // prepareWorker opens connectionCount connections, with one session each.
@@ -152,7 +144,7 @@ func (t *trial) recordPoint(point Point) {
 func (t *trial) measureServerCores(ctx context.Context, startTime time.Time, duration time.Duration) ([]float64, error) {
 	readCPUTimes := func(at time.Time) ([]float64, error) {
 		load.SleepUntil(ctx, at)
-		seconds, err := t.cluster.readServerStatistic(procfs.ProcStat.CPUTime)
+		seconds, err := t.cluster.readServerUsage(func(usage harness.ProcessUsage) float64 { return usage.CPUSeconds })
 		if err != nil {
 			return nil, err
 		}

@@ -75,8 +75,8 @@ func StartZooKeeper(ctx context.Context, directory string, replicaCount int) (en
 	ctx, cancel := context.WithTimeout(ctx, clusterStartTimeout)
 	defer cancel()
 	running, err := zooKeeperSystem.startCluster(ctx, clusterOptions{
-		Options:   &Options{ReplicaCount: replicaCount, ZooKeeperClassPath: DefaultZooKeeperClassPath},
-		directory: directory, serverCPUs: slices.Repeat([][]int{cpus}, replicaCount), minimizeMemory: true,
+		Options:    &Options{ReplicaCount: replicaCount, DataDirectory: directory, ZooKeeperClassPath: DefaultZooKeeperClassPath},
+		serverCPUs: slices.Repeat([][]int{cpus}, replicaCount), minimizeMemory: true,
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("start ZooKeeper (`apt-get install zookeeper`): %w", err)

@@ -9,8 +9,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
-	"github.com/cinderholt/meridian/bench/internal/scenario"
 	"github.com/cinderholt/meridian/client"
 )
 
@@ -124,7 +124,7 @@ func (t *largeTable) startFollower(ctx context.Context, name string) error {
 // had applied at the previous poll.
 func (t *largeTable) waitForCatchUp(ctx context.Context) error {
 	var leader *meridianv1.ConsensusStatus
-	return scenario.WaitUntil(ctx, t.follower+" has caught up", func(ctx context.Context) (bool, error) {
+	return harness.WaitUntil(ctx, t.follower+" has caught up", func(ctx context.Context) (bool, error) {
 		follower, err := t.getConsensusStatus(ctx, t.follower)
 		if err != nil || leader != nil && follower.State == "follower" && len(follower.Learners) == 0 && follower.AppliedIndex >= leader.AppliedIndex {
 			return true, err
@@ -136,7 +136,7 @@ func (t *largeTable) waitForCatchUp(ctx context.Context) error {
 
 // checkRestoredTable makes the restarted follower lead, and lists its locks.
 func (t *largeTable) checkRestoredTable(ctx context.Context) error {
-	if err := scenario.WaitUntil(ctx, t.follower+" leads", func(ctx context.Context) (bool, error) {
+	if err := harness.WaitUntil(ctx, t.follower+" leads", func(ctx context.Context) (bool, error) {
 		if leader, err := t.cluster.FindLeader(ctx, localRegion); err != nil || leader == t.follower {
 			return true, err
 		}

@@ -11,7 +11,7 @@ import (
 // HasBusyNeighbor, that identity also acquires other locks, whose latency is reported under name.
 func (s *suite) runBesideNeighbor(ctx context.Context, name string, action func() error) error {
 	config, configErr := s.cluster.GetClientConfig(localRegion)
-	tlsConfigs, loadErr := s.neighbor.LoadTLS()
+	tlsConfigs, loadErr := s.cluster.Credentials.LoadTLS()
 	if err := errors.Join(configErr, loadErr); err != nil {
 		return err
 	}

@@ -7,16 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
-	"github.com/cinderholt/meridian/bench/internal/identities"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
-	"github.com/cinderholt/meridian/bench/internal/scenario"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -50,9 +47,8 @@ type Options struct {
 // suite is one run of the selected paths.
 type suite struct {
 	Options
-	cluster  *devcluster.Cluster
-	neighbor identities.Files
-	report   *Report
+	cluster *harness.Cluster
+	report  *Report
 	// phaseCount makes the lock names of each phase unique.
 	phaseCount int
 }
@@ -66,33 +62,22 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		load.CheckRange("server cores", options.ServerCores, 1, 1024)); err != nil {
 		return nil, err
 	}
-	s := &suite{Options: options, report: &Report{Outcome: scenario.Outcome{Scenario: "paths", Scale: options.Scale}}}
+	s := &suite{Options: options, report: &Report{Outcome: harness.Outcome{Scenario: "paths", Scale: options.Scale}}}
 	selected := slices.DeleteFunc(s.listPaths(), func(listed path) bool { return !s.Filter.MatchString(listed.name) })
 	if len(selected) == 0 {
 		return nil, fmt.Errorf("filter %q matches no path", s.Filter)
 	}
-	directory, err := os.MkdirTemp(s.DataDirectory, "meridian-paths-")
-	if err != nil {
-		return nil, err
-	}
-	if s.ProfilesServers {
-		fmt.Fprintln(s.Progress, "keeping", directory)
-	} else {
-		defer os.RemoveAll(directory)
-	}
-	s.cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Binary: s.MeridianBinary, DataDirectory: filepath.Join(directory, "cluster"), Regions: []string{localRegion, remoteRegion},
-		Timing: s.Timing, ConfigureProcess: scenario.ConfigureServers(s.ServerCores, directory),
-		EditConfig: func(cfg *config.Config) { identities.AddAccessRules(cfg, 1) },
+	var err error
+	s.cluster, err = harness.StartCluster(ctx, harness.Options{
+		Cluster: devcluster.Options{Binary: s.MeridianBinary, DataDirectory: s.DataDirectory, Regions: []string{localRegion, remoteRegion}, Timing: s.Timing},
+		// The one additional identity is the neighbor's.
+		Name: "paths", IdentityCount: 1, ServerCores: s.ServerCores, ProfilesServers: s.ProfilesServers, Progress: s.Progress,
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer s.cluster.Stop()
-	if s.neighbor, err = identities.IssueCertificates(s.cluster.CertificateDirectory(), 1); err != nil {
-		return nil, err
-	}
-	return s.report, errors.Join(s.toggleProfiles(), s.measurePaths(ctx, selected), s.toggleProfiles(), s.cluster.CheckProcesses())
+	return s.report, errors.Join(s.cluster.ToggleProfiles(localRegion), s.measurePaths(ctx, selected), s.cluster.ToggleProfiles(localRegion), s.cluster.CheckProcesses())
 }
 
 type path struct {

@@ -6,8 +6,8 @@ import (
 	"io"
 	"text/tabwriter"
 
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/result"
-	"github.com/cinderholt/meridian/bench/internal/scenario"
 )
 
 // StepReport describes one step of a request path's cycle.
@@ -32,7 +32,7 @@ type ActivityReport struct {
 type Report struct {
 	Steps      []StepReport     `json:"steps"`
 	Activities []ActivityReport `json:"activities"`
-	scenario.Outcome
+	harness.Outcome
 }
 
 // WriteText prints the report as three tables.

@@ -2,17 +2,12 @@ package paths
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"syscall"
-
-	"github.com/prometheus/procfs"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
-
-const mebibyte = 1 << 20
 
 func (s *suite) listReplicas() []devcluster.NodeInfo {
 	return slices.DeleteFunc(s.cluster.ListNodes(), func(node devcluster.NodeInfo) bool { return node.Group != localRegion })
@@ -35,20 +30,6 @@ func (s *suite) readPeakRSS(name string) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	process, err := procfs.NewProc(node.PID)
-	if err != nil {
-		return 0, err
-	}
-	status, err := process.NewStatus()
-	return float64(status.VmHWM) / mebibyte, err
-}
-
-// toggleProfiles starts the CPU profiles of the local replicas, or ends and writes them.
-func (s *suite) toggleProfiles() (err error) {
-	for _, node := range s.listReplicas() {
-		if s.ProfilesServers && node.State == devcluster.StateRunning {
-			err = errors.Join(err, syscall.Kill(node.PID, syscall.SIGUSR1))
-		}
-	}
-	return err
+	usage, err := harness.ReadProcessUsage(node.PID)
+	return usage.PeakRSSMebibytes, err
 }

@@ -23,7 +23,7 @@ func runPeak(ctx context.Context, t *trial) error {
 	if !t.LoadsAllRegions {
 		offered.Rate *= offered.HotRegionShare
 	}
-	o.expectAtLeast("completed share of the offered rate", total.OperationsPerSecond/offered.Rate, 0.98)
+	o.ExpectAtLeast("completed share of the offered rate", total.OperationsPerSecond/offered.Rate, 0.98)
 	o.RecordValue("local acquire p50, ms", local.P50)
 	o.ExpectAtMost("local acquire p99, ms", local.P99, 5)
 	o.RecordValue("local acquire p99.9, ms", local.P999)
@@ -39,7 +39,7 @@ func runPeak(ctx context.Context, t *trial) error {
 func (t *trial) recordHealthyUsage(usage serverUsage) {
 	t.outcome.RecordValue("server cores, hot region", usage.sumCores(hotRegion))
 	t.outcome.RecordValue("greatest replica RSS, MiB", usage.after.getPeakRSS())
-	t.outcome.expectZero("Raft elections", usage.countElections())
+	t.outcome.ExpectZero("Raft elections", usage.countElections())
 }
 
 // listSaturationFlags selects a closed loop on 12 pipelined connections per region.
@@ -90,8 +90,8 @@ func runOverload(ctx context.Context, t *trial) error {
 		return (float64(report.CohortCounts[counter])/overloadDuration.Seconds() + backgroundRate) / capacity
 	}
 	o.RecordValue("capacity, operations/s", capacity)
-	o.expectAtLeast("offered load without retries and polls / capacity", getCapacityShare(cohort.OverloadOfferedOperations), 2)
-	o.expectAtLeast("goodput / capacity", getCapacityShare(cohort.OverloadCompletedOperations), 0.8)
+	o.ExpectAtLeast("offered load without retries and polls / capacity", getCapacityShare(cohort.OverloadOfferedOperations), 2)
+	o.ExpectAtLeast("goodput / capacity", getCapacityShare(cohort.OverloadCompletedOperations), 0.8)
 	o.RecordValue("rejections", float64(report.CohortLatencies[cohort.OverloadRejectionLatency].Count))
 	o.RecordValue("rejection p50, ms", report.CohortLatencies[cohort.OverloadRejectionLatency].P50)
 	o.ExpectAtMost("rejection p99, ms", report.CohortLatencies[cohort.OverloadRejectionLatency].P99, 100)
@@ -99,6 +99,7 @@ func runOverload(ctx context.Context, t *trial) error {
 	o.ExpectAtMost("its p99 from 1 to 2 s afterwards, ms",
 		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))
 	o.RecordValue("greatest replica RSS at capacity, MiB", saturatedUsage.after.getPeakRSS())
+	o.ExpectAtMost("greatest replica RSS / that before the overload", usage.after.getPeakRSS()/usage.before.getPeakRSS(), 2)
 	t.recordHealthyUsage(usage)
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/test/exclusion"
@@ -139,7 +140,7 @@ func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) e
 
 func (f *electionFleet) waitUntilEven(ctx context.Context, instances []*fleetInstance) error {
 	evenCount := float64(f.electionCount) / float64(len(instances))
-	return WaitUntil(ctx, "every election has a leader, and the leaders are within 10% of even", func(context.Context) (bool, error) {
+	return harness.WaitUntil(ctx, "every election has a leader, and the leaders are within 10% of even", func(context.Context) (bool, error) {
 		total := 0
 		for index, instance := range instances {
 			count := int(instance.leaderCount.Load())
@@ -201,8 +202,8 @@ func (f *electionFleet) checkHistory() error {
 		}
 	}
 	violations := exclusion.CheckHistory(history, 0)
-	f.outcome.expectZero("grants lost unexpectedly", f.lostCount)
-	f.outcome.expectZero("safety violations", violations.Count)
+	f.outcome.ExpectZero("grants lost unexpectedly", f.lostCount)
+	f.outcome.ExpectZero("safety violations", violations.Count)
 	if violations.Count > 0 {
 		return fmt.Errorf("%d safety violations, such as %s", violations.Count, violations.Examples[0])
 	}

@@ -55,15 +55,15 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	o.ExpectAtMost("lock regrant after TTL + drift, maximum, ms", locks.Max, toMilliseconds(regrantTarget))
 	o.RecordValue("election regrant, p50, ms", elections.P50)
 	o.ExpectAtMost("election regrant, maximum, ms", elections.Max, toMilliseconds(regrantTarget))
-	o.expectZero("locks not regranted", report.CohortCounts[cohort.MissingRegrants])
-	o.expectZero("grants to dead waiters", report.CohortCounts[cohort.DeadWaiterGrants])
+	o.ExpectZero("locks not regranted", report.CohortCounts[cohort.MissingRegrants])
+	o.ExpectZero("grants to dead waiters", report.CohortCounts[cohort.DeadWaiterGrants])
 	otherP99 := getLocalP99(measured, firstExpiry, lastExpiry+maxRegrantDelay, hotRegion)
 	if v.killsLeader {
 		o.RecordValue("other traffic's p99, ms", otherP99)
 		o.ExpectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(failoverTargets.maxGap))
 		return nil
 	}
-	o.expectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(lockCount))
+	o.ExpectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(lockCount))
 	o.ExpectAtMost("other traffic's p99, ms", otherP99, 2*getLocalP99(measured, 0, baseline, hotRegion))
 	t.recordHealthyUsage(usage)
 	return nil

@@ -43,7 +43,7 @@ func (t *trial) measureResignations(ctx context.Context, concurrency int) error 
 		return err
 	}
 	countVacancies := observeVacancies(ctx, leaders.Clients[0], elections)
-	defer func() { t.outcome.expectZero("vacancies that observers saw", countVacancies()) }()
+	defer func() { t.outcome.ExpectZero("vacancies that observers saw", countVacancies()) }()
 	queues, err := t.queueWaiters(ctx, elections, grants, 2, electionCount)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (t *trial) measureResignations(ctx context.Context, concurrency int) error 
 		}
 		t.outcome.RecordValue(step.name+": p50, ms", delays.P50)
 		t.outcome.ExpectAtMost(step.name+": p99, ms", delays.P99, toMilliseconds(handoverTargets.maxGap))
-		t.outcome.expectZero(step.name+": wrong successors", misorderedCount)
+		t.outcome.ExpectZero(step.name+": wrong successors", misorderedCount)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/agents"
 	"github.com/cinderholt/meridian/bench/internal/compare"
 	"github.com/cinderholt/meridian/bench/internal/driver"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/test/exclusion"
@@ -39,7 +40,7 @@ func (c Candidate) openSession(ctx context.Context) (session driver.Session, clo
 	if c.System == zooKeeperSystem {
 		selected = driver.ZooKeeper{Endpoints: []string{c.Endpoint}}
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, harness.PollTimeout)
 	defer cancel()
 	connection, err := selected.Connect(ctx, hotRegion, 0)
 	if err != nil {
@@ -100,7 +101,7 @@ func runHolderCrash(ctx context.Context, t *trial) error {
 // runZooKeeperCrash includes the shortest session timeout that the default tickTime allows.
 func runZooKeeperCrash(ctx context.Context, t *trial) error {
 	const phaseDuration, concurrency = 3 * time.Second, 100
-	endpoints, stop, err := compare.StartZooKeeper(ctx, t.directory, t.ReplicaCount)
+	endpoints, stop, err := compare.StartZooKeeper(ctx, t.cluster.Directory, t.ReplicaCount)
 	if err != nil {
 		return err
 	}
@@ -142,7 +143,7 @@ func (t *trial) measureCrashes(ctx context.Context, system string, endpoints [2]
 		t.recordCrashDelays(system, ttl, delays.ComputePercentiles())
 	}
 	violations := exclusion.CheckHistory(history, 0)
-	if t.outcome.expectZero("safety violations of killed holders and successors", violations.Count); violations.Count > 0 {
+	if t.outcome.ExpectZero("safety violations of killed holders and successors", violations.Count); violations.Count > 0 {
 		return fmt.Errorf("the history of the killed holders has violations: %v", violations.Examples)
 	}
 	return nil
@@ -163,7 +164,7 @@ func (t *trial) recordCrashDelays(system string, ttl time.Duration, delays resul
 // killHolder starts a process that holds path, queues successor, and sends SIGKILL. The
 // holder's interval ends just before that. Both intervals are offsets from origin.
 func (t *trial) killHolder(ctx context.Context, holder Candidate, successor driver.Session, path string, origin time.Time) (killed, next exclusion.Interval, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*harness.PollTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, t.BenchBinary, "hold", holder.System, holder.Endpoint, holder.TTL.String(), path)
 	command.Stderr = t.Progress

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -22,7 +23,7 @@ const (
 	moveHoldDown     = 2 * time.Second
 	moveStepDuration = 6 * time.Second
 	moveWaiterCount  = 3
-	maxMovePause     = time.Second
+	maxMovePause     = 500 * time.Millisecond
 	probeInterval    = 5 * time.Millisecond
 )
 
@@ -92,21 +93,21 @@ func (t *trial) measureMove(ctx context.Context, pool *cohort.Pool, step moveSte
 		return err
 	}
 	var namespace *meridianv1.Namespace
-	if err := WaitUntil(ctx, "namespace "+movedNamespace+" has moved", func(ctx context.Context) (bool, error) {
+	if err := harness.WaitUntil(ctx, "namespace "+movedNamespace+" has moved", func(ctx context.Context) (bool, error) {
 		response, err := operator.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}})
 		namespace = directory.FindNamespace(response.GetDirectory(), movedNamespace)
 		return step.isDone(namespace), err
 	}); err != nil {
 		return err
 	}
-	if err := WaitUntil(ctx, "group "+namespace.Group+" serves", func(ctx context.Context) (bool, error) {
+	if err := harness.WaitUntil(ctx, "group "+namespace.Group+" serves", func(ctx context.Context) (bool, error) {
 		_, err := operator.Get(ctx, movedNamespace+"/probe")
 		return true, err
 	}); err != nil {
 		return err
 	}
 	t.outcome.RecordValue(fmt.Sprintf("%s (owner: %s): total, ms", step.name, namespace.Group), toMilliseconds(time.Since(startedAt)))
-	load.SleepUntil(ctx, time.Now().Add(maxMovePause))
+	load.SleepUntil(ctx, time.Now().Add(2*maxMovePause))
 	t.outcome.ExpectAtMost(step.name+": pause, ms", toMilliseconds(stopProbe()), toMilliseconds(maxMovePause))
 	return nil
 }
@@ -150,7 +151,7 @@ func (t *trial) checkTokens(ctx context.Context, reader *client.Client, locks []
 		}
 		return err
 	})
-	t.outcome.expectZero("locks lost or with another token", changedCount.Load())
+	t.outcome.ExpectZero("locks lost or with another token", changedCount.Load())
 	return err
 }
 
@@ -167,6 +168,6 @@ func (t *trial) checkQueueOrder(ctx context.Context, queues *lockQueues) error {
 		}
 		totalCount += misorderedCount
 	}
-	t.outcome.expectZero("grants out of queue order", totalCount)
+	t.outcome.ExpectZero("grants out of queue order", totalCount)
 	return nil
 }

@@ -89,7 +89,7 @@ func (n noisyNeighbor) run(ctx context.Context, t *trial) error {
 			lostCount++
 		}
 	}
-	t.outcome.expectZero("grants that the flooding identity lost", lostCount)
+	t.outcome.ExpectZero("grants that the flooding identity lost", lostCount)
 	t.recordHealthyUsage(usage)
 	return nil
 }

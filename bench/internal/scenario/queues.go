@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/test/exclusion"
@@ -75,7 +76,7 @@ func (q *lockQueues) endGrant(lockIndex, round int) *client.Grant {
 // and checks the history. It returns the delays of the handoffs, and how many went
 // to a waiter other than the one at expectedPosition.
 func (q *lockQueues) awaitHandoffs(ctx context.Context, round, expectedPosition int) (delays result.Percentiles, misorderedCount int64, err error) {
-	err = WaitUntil(ctx, fmt.Sprintf("each of %d locks is handed off", len(q.locks)), func(context.Context) (bool, error) {
+	err = harness.WaitUntil(ctx, fmt.Sprintf("each of %d locks is handed off", len(q.locks)), func(context.Context) (bool, error) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		return !slices.ContainsFunc(q.grants, func(grants []queueGrant) bool { return len(grants) <= round+1 }), nil

@@ -21,14 +21,14 @@ func runMassReconnect(ctx context.Context, t *trial) error {
 	var displacedCount int64
 	flags := []string{"--drop-connections", fmt.Sprint("--cohort-start=", baseline)}
 	measured, usage, err := t.runMeasuredLoad(ctx, duration, flags, func() (err error) {
-		displacedCount, err = t.countConnections(ctx, t.listRunningReplicas(hotRegion)...)
+		displacedCount, err = t.countConnections(ctx, t.cluster.ListRunningReplicas(hotRegion)...)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	t.outcome.RecordValue("slowest local acquire, ms", measured.SummarizeRun(hotRegion).GetLatency(result.LocalAcquire).Max)
-	t.outcome.expectZero("Raft elections", usage.countElections())
+	t.outcome.ExpectZero("Raft elections", usage.countElections())
 	t.recordReconnects(displacedCount)
 	return nil
 }
@@ -38,5 +38,5 @@ func (t *trial) recordReconnects(displacedCount int64) {
 	report := t.outcome.Load
 	t.outcome.RecordValue("displaced clients", float64(displacedCount))
 	t.outcome.ExpectAtMost("new connections", float64(report.CohortCounts[cohort.NewConnections]), maxConnectionsPerDisplacedClient*float64(displacedCount))
-	t.outcome.expectZero("lost sessions", report.Total.LostSessions)
+	t.outcome.ExpectZero("lost sessions", report.Total.LostSessions)
 }

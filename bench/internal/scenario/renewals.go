@@ -6,6 +6,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -36,8 +37,8 @@ func (t *trial) measureRenewals(ctx context.Context, namespacesFlag string) erro
 		if err != nil {
 			return err
 		}
-		t.outcome.expectZero(name+": log entries", usage.sumCounter("log_entries"))
-		t.outcome.expectZero(name+": log bytes", usage.sumCounter("log_bytes"))
+		t.outcome.ExpectZero(name+": log entries", usage.sumCounter("log_entries"))
+		t.outcome.ExpectZero(name+": log bytes", usage.sumCounter("log_bytes"))
 		if regions := t.cluster.ListRegions(); action == nil {
 			t.outcome.ExpectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.25)
 			t.outcome.RecordValue(name+": with the global voters", usage.allServerCores/float64(len(regions)))
@@ -83,7 +84,7 @@ func (t *trial) killGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	expectedCount, err := t.countConnections(ctx, t.listRunningReplicas(hotRegion)...)
+	expectedCount, err := t.countConnections(ctx, t.cluster.ListRunningReplicas(hotRegion)...)
 	if err != nil {
 		return err
 	}
@@ -95,8 +96,8 @@ func (t *trial) killGateway(ctx context.Context) error {
 	if err := t.cluster.Kill(follower.Name); err != nil {
 		return err
 	}
-	err = WaitUntil(ctx, fmt.Sprintf("%d clients have reconnected", movedCount), func(ctx context.Context) (bool, error) {
-		count, err := t.countConnections(ctx, t.listRunningReplicas(hotRegion)...)
+	err = harness.WaitUntil(ctx, fmt.Sprintf("%d clients have reconnected", movedCount), func(ctx context.Context) (bool, error) {
+		count, err := t.countConnections(ctx, t.cluster.ListRunningReplicas(hotRegion)...)
 		return count >= expectedCount, err
 	})
 	t.outcome.RecordValue("gateway killed: clients that reconnect", float64(movedCount))

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/internal/config"
 )
@@ -53,6 +54,7 @@ type Scenario struct {
 	loadsAllRegions  bool
 	timing           config.Timing
 	separateGateways int
+	votersPerRegion  int
 	// hasOneCore overrides Options.ServerCores, and lowers the rate accordingly.
 	hasOneCore bool
 	run        func(context.Context, *trial) error
@@ -83,7 +85,7 @@ func ListScenarios() []Scenario {
 		{Name: "mass-reconnect-one-core", Description: "with one core per server and a tenth of the rate", hasOneCore: true, run: runMassReconnect},
 		{Name: "slow-disk", Description: "T9: each fdatasync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
 		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
-		{Name: "region-loss", Description: "T10: the hot region is cut off", loadsAllRegions: true, run: runRegionLoss},
+		{Name: "region-loss", Description: "T10: the hot region is cut off, with one machine down in every other region", loadsAllRegions: true, votersPerRegion: 3, run: runRegionLoss},
 		{
 			Name: "move", Description: "T11: move, policy change, drain and failback of 100,000 locks with waiters",
 			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runMove,
@@ -136,12 +138,12 @@ func (o Options) Validate() error {
 
 // Run starts a new cluster, runs the scenario and stops the cluster. An error is
 // one of the outcome's failures.
-func (s Scenario) Run(ctx context.Context, options Options) *Outcome {
+func (s Scenario) Run(ctx context.Context, options Options) *harness.Outcome {
 	options.LoadsAllRegions = options.LoadsAllRegions || s.loadsAllRegions
 	if s.hasOneCore {
 		options.ServerCores, options.LoadFlags = 1, slices.Concat(oneCoreLoadFlags, options.LoadFlags)
 	}
-	t := &trial{Options: options, outcome: &Outcome{Scenario: s.Name, Scale: options.Scale}}
+	t := &trial{Options: options, outcome: &harness.Outcome{Scenario: s.Name, Scale: options.Scale}}
 	if err := t.runOnCluster(ctx, s); err != nil {
 		t.outcome.Failures = append(t.outcome.Failures, err.Error())
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -75,7 +76,7 @@ func (t *trial) findLeader(ctx context.Context) (devcluster.NodeInfo, error) {
 func (t *trial) findBusiestFollower(ctx context.Context) (busiest devcluster.NodeInfo, err error) {
 	leader, err := t.findLeader(ctx)
 	highestCount := int64(-1)
-	for _, node := range t.listRunningReplicas(hotRegion) {
+	for _, node := range t.cluster.ListRunningReplicas(hotRegion) {
 		count, countErr := t.countConnections(ctx, node)
 		if err = errors.Join(err, countErr); node.Name != leader.Name && count > highestCount {
 			busiest, highestCount = node, count
@@ -132,6 +133,7 @@ func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelect
 		t.outcome.ExpectAtMost(fmt.Sprintf("fault %d: gap, ms", index+1), float64(summary.LocalGap.Length), toMilliseconds(targets.maxGap))
 		t.outcome.ExpectAtMost(fmt.Sprintf("fault %d: slowest local acquire, ms", index+1), summary.GetLatency(result.LocalAcquire).Max, toMilliseconds(targets.maxLatency))
 	}
+	t.outcome.ExpectZero("failed requests during the faults", t.outcome.Load.Total.CountErrors())
 	t.recordReconnects(displacedCount)
 	return nil
 }
@@ -154,7 +156,7 @@ func (t *trial) injectServerFault(ctx context.Context, selectReplica replicaSele
 	if err := t.cluster.StartNodes(ctx, node.Name); err != nil {
 		return 0, err
 	}
-	return clientCount, WaitUntil(ctx, "node "+node.Name+" votes", func(ctx context.Context) (bool, error) {
+	return clientCount, harness.WaitUntil(ctx, "node "+node.Name+" votes", func(ctx context.Context) (bool, error) {
 		status, err := t.cluster.GetNodeStatus(ctx, node.Name, meridianv1.Role_ROLE_REPLICA)
 		state := status.GetConsensus().GetState()
 		return state == "follower" || state == "leader", err

@@ -5,22 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/result"
-	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
 // replicaSample is the state of one replica's process, its gateway included.
 type replicaSample struct {
 	*meridianv1.NodeStatus
-	sampledAt        time.Time
-	cpuSeconds       float64
-	peakRSSMebibytes float64
+	harness.ProcessUsage
+	sampledAt time.Time
 }
 
 // clusterSample holds a sample of each running replica, by node name.
@@ -33,26 +29,15 @@ type serverUsage struct {
 	allServerCores float64
 }
 
-func (t *trial) listRunningReplicas(regions ...string) []devcluster.NodeInfo {
-	return slices.DeleteFunc(t.cluster.ListNodes(), func(node devcluster.NodeInfo) bool {
-		return node.Group == "" || node.State != devcluster.StateRunning || !slices.Contains(regions, node.Region)
-	})
-}
-
 func (t *trial) sampleReplicas(ctx context.Context) (clusterSample, error) {
 	samples := clusterSample{}
-	for _, node := range t.listRunningReplicas(t.cluster.ListRegions()...) {
-		process, err := procfs.NewProc(node.PID)
-		if err != nil {
-			return nil, fmt.Errorf("node %s has exited: %w", node.Name, err)
-		}
+	for _, node := range t.cluster.ListRunningReplicas(t.cluster.ListRegions()...) {
 		status, statusErr := t.cluster.GetNodeStatus(ctx, node.Name, meridianv1.Role_ROLE_REPLICA)
-		times, timesErr := process.Stat()
-		memory, memoryErr := process.NewStatus()
-		if err := errors.Join(statusErr, timesErr, memoryErr); err != nil {
-			return nil, err
+		usage, usageErr := harness.ReadProcessUsage(node.PID)
+		if err := errors.Join(usageErr, statusErr); err != nil {
+			return nil, fmt.Errorf("node %s: %w", node.Name, err)
 		}
-		samples[node.Name] = replicaSample{status, time.Now(), times.CPUTime(), float64(memory.VmHWM) / (1 << 20)}
+		samples[node.Name] = replicaSample{status, usage, time.Now()}
 	}
 	return samples, nil
 }
@@ -61,10 +46,8 @@ func (t *trial) sampleReplicas(ctx context.Context) (clusterSample, error) {
 func (t *trial) readCPUSeconds() map[int]float64 {
 	seconds := map[int]float64{}
 	for _, node := range t.cluster.ListNodes() {
-		if process, err := procfs.NewProc(node.PID); err == nil {
-			if times, err := process.Stat(); err == nil {
-				seconds[node.PID] = times.CPUTime()
-			}
+		if usage, err := harness.ReadProcessUsage(node.PID); err == nil {
+			seconds[node.PID] = usage.CPUSeconds
 		}
 	}
 	return seconds
@@ -120,7 +103,7 @@ func (u serverUsage) countElections() (count int64) {
 func (u serverUsage) sumCores(regions ...string) (cores float64) {
 	for node, sample := range u.after {
 		if before := u.before[node]; slices.Contains(regions, sample.Region) {
-			cores += (sample.cpuSeconds - before.cpuSeconds) / sample.sampledAt.Sub(before.sampledAt).Seconds()
+			cores += (sample.CPUSeconds - before.CPUSeconds) / sample.sampledAt.Sub(before.sampledAt).Seconds()
 		}
 	}
 	return cores
@@ -129,19 +112,9 @@ func (u serverUsage) sumCores(regions ...string) (cores float64) {
 // getPeakRSS returns the greatest RSS that a replica has had, in MiB.
 func (s clusterSample) getPeakRSS() (peak float64) {
 	for _, sample := range s {
-		peak = max(peak, sample.peakRSSMebibytes)
+		peak = max(peak, sample.PeakRSSMebibytes)
 	}
 	return peak
-}
-
-// toggleProfiles starts the CPU profiles of the hot region, or ends and writes them.
-func (t *trial) toggleProfiles() (err error) {
-	if t.ProfilesServers {
-		for _, node := range t.listRunningReplicas(hotRegion) {
-			err = errors.Join(err, syscall.Kill(node.PID, syscall.SIGUSR1))
-		}
-	}
-	return err
 }
 
 // countNewEpochs counts the namespaces that a replica has at an epoch that it did not have before.

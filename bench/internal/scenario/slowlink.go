@@ -28,30 +28,32 @@ func runSlowLink(ctx context.Context, t *trial) error {
 	if err != nil {
 		return err
 	}
-	var longestDirect, longestHedged time.Duration
+	var longestDirect, longestRelayed time.Duration
 	for _, region := range others {
 		direct := devcluster.GetRoundTrip(hotRegion, region)
-		longestDirect, longestHedged = max(longestDirect, direct), max(longestHedged, direct+getRelayedRoundTrip(region, others))
+		longestDirect, longestRelayed = max(longestDirect, direct), max(longestRelayed, getRelayedRoundTrip(region, others))
 	}
 	getRemoteP99 := func(from, to time.Duration) float64 {
 		return measured.SummarizePhase(from, to, hotRegion).GetLatency(result.RemoteAcquire).P99
 	}
 	o := t.outcome
 	o.RecordValue("healthy: remote p99, ms", getRemoteP99(0, baseline))
+	lossLimit := getRemoteP99(0, baseline) + 30
+	o.ExpectAtMost("first second of loss: remote p99, ms", getRemoteP99(baseline, baseline+time.Second), lossLimit)
 	for index, phase := range []struct {
 		name  string
 		limit float64
 	}{
-		{"loss", getRemoteP99(0, baseline) + 30},
-		{"spikes", toMilliseconds(longestHedged) + 100},
+		{"loss", lossLimit},
+		{"spikes", toMilliseconds(longestRelayed) + 50},
 		{"delay", 1.25 * toMilliseconds(longestDirect+slowLinkDelay)},
 	} {
 		from := baseline + time.Duration(index)*phaseDuration
 		o.ExpectAtMost(phase.name+": remote p99, ms", getRemoteP99(from, from+phaseDuration), phase.limit)
 		o.ExpectAtMost(phase.name+": local p99, ms", getLocalP99(measured, from, from+phaseDuration, hotRegion), unchangedFactor*getLocalP99(measured, 0, baseline, hotRegion))
 	}
-	o.expectZero("changes of ownership", usage.countNewEpochs())
-	o.expectZero("failed requests", o.Load.Total.CountErrors())
+	o.ExpectZero("changes of ownership", usage.countNewEpochs())
+	o.ExpectZero("failed requests", o.Load.Total.CountErrors())
 	return nil
 }
 

@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
-	"github.com/cinderholt/meridian/bench/internal/identities"
+	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -27,19 +24,14 @@ const (
 	baseline = 5 * time.Second
 	// unchangedFactor is how much a p99 may exceed the baseline's and count as unchanged.
 	unchangedFactor = 1.25
-
-	pollInterval = 50 * time.Millisecond
-	pollTimeout  = time.Minute
 )
 
 // trial is one run of a scenario.
 type trial struct {
 	Options
-	outcome     *Outcome
-	directory   string
-	cluster     *devcluster.Cluster
-	credentials identities.Files
-	pools       []*cohort.Pool
+	outcome *harness.Outcome
+	cluster *harness.Cluster
+	pools   []*cohort.Pool
 	// finishSetup, if set, is called once the workers of a load run are ready.
 	finishSetup func() error
 	// startTime is when the measurement of the current load run starts.
@@ -47,26 +39,18 @@ type trial struct {
 }
 
 func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error) {
-	if t.directory, err = os.MkdirTemp(t.DataDirectory, "meridian-"+scenario.Name+"-"); err != nil {
-		return err
-	}
-	if t.KeepsData || t.ProfilesServers {
-		t.logProgress("keeping %s", t.directory)
-	} else {
-		defer os.RemoveAll(t.directory)
-	}
-	t.cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Binary: t.MeridianBinary, DataDirectory: filepath.Join(t.directory, "cluster"), ReplicaCount: t.ReplicaCount,
-		Timing: scenario.timing, SeparateGateways: scenario.separateGateways,
-		ConfigureProcess: t.configureServer, EditConfig: t.addIdentities,
+	t.cluster, err = harness.StartCluster(ctx, harness.Options{
+		Cluster: devcluster.Options{
+			Binary: t.MeridianBinary, DataDirectory: t.DataDirectory, ReplicaCount: t.ReplicaCount,
+			Timing: scenario.timing, SeparateGateways: scenario.separateGateways, VotersPerRegion: scenario.votersPerRegion, EditConfig: addFloodIdentity,
+		},
+		Name: scenario.Name, IdentityCount: t.IdentityCount, ServerCores: t.ServerCores, SelectCPUs: t.selectCPUs,
+		ProfilesServers: t.ProfilesServers, KeepsData: t.KeepsData, Progress: t.Progress,
 	})
 	if err != nil {
 		return err
 	}
 	defer t.cluster.Stop()
-	if t.credentials, err = identities.IssueCertificates(t.cluster.CertificateDirectory(), t.IdentityCount); err != nil {
-		return err
-	}
 	if err = scenario.run(ctx, t); err == nil && t.outcome.Load != nil {
 		t.recordChecks()
 	}
@@ -76,27 +60,11 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 	return errors.Join(err, t.cluster.CheckProcesses())
 }
 
-func (t *trial) addIdentities(cfg *config.Config) {
-	addFloodIdentity(cfg)
-	identities.AddAccessRules(cfg, t.IdentityCount)
-}
-
-func (t *trial) configureServer(node devcluster.NodeSpec) devcluster.ProcessOptions {
-	options := ConfigureServers(t.ServerCores, t.directory)(node)
-	options.CPUs = t.OtherCPUs
+func (t *trial) selectCPUs(node devcluster.NodeSpec) []int {
 	if node.Region == hotRegion {
-		options.CPUs = t.HotCPUs
+		return t.HotCPUs
 	}
-	return options
-}
-
-// ConfigureServers sets the GOMAXPROCS of each server, and the file of its CPU profile.
-func ConfigureServers(coreCount int, profileDirectory string) func(devcluster.NodeSpec) devcluster.ProcessOptions {
-	return func(node devcluster.NodeSpec) devcluster.ProcessOptions {
-		return devcluster.ProcessOptions{Environment: []string{
-			fmt.Sprint("GOMAXPROCS=", coreCount), "MERIDIAN_CPU_PROFILE=" + filepath.Join(profileDirectory, node.Name+".pprof"),
-		}}
-	}
+	return t.OtherCPUs
 }
 
 func (t *trial) logProgress(format string, arguments ...any) {
@@ -121,21 +89,6 @@ func (t *trial) openPool(ctx context.Context, connectionCount, sessionCount int,
 		t.pools = append(t.pools, pool)
 	}
 	return pool, err
-}
-
-// WaitUntil polls isDone. It returns the last error of isDone after pollTimeout.
-func WaitUntil(ctx context.Context, description string, isDone func(context.Context) (bool, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	for {
-		done, err := isDone(ctx)
-		if done && err == nil {
-			return nil
-		}
-		if !load.SleepUntil(ctx, time.Now().Add(pollInterval)) {
-			return fmt.Errorf("wait until %s: %w", description, errors.Join(ctx.Err(), err))
-		}
-	}
 }
 
 // getLocalP99 returns the p99 of local acquires in a phase, in milliseconds.

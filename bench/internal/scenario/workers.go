@@ -61,11 +61,11 @@ func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []str
 		return nil, err
 	}
 	t.sleepUntil(ctx, 0)
-	if err := errors.Join(t.toggleProfiles(), script()); err != nil {
+	if err := errors.Join(t.cluster.ToggleProfiles(hotRegion), script()); err != nil {
 		return nil, err
 	}
 	t.sleepUntil(ctx, duration)
-	if err := t.toggleProfiles(); err != nil {
+	if err := t.cluster.ToggleProfiles(hotRegion); err != nil {
 		return nil, err
 	}
 	return t.collectResults(workers)
@@ -76,10 +76,10 @@ func (t *trial) startWorker(ctx context.Context, region string, flags []string) 
 	if err != nil {
 		return nil, err
 	}
-	w := &worker{resultPath: filepath.Join(t.directory, region+".result")}
+	w := &worker{resultPath: filepath.Join(t.cluster.Directory, region+".result")}
 	w.command = exec.CommandContext(ctx, t.BenchBinary, slices.Concat([]string{
 		"load", "--read-start-at", "--output=" + w.resultPath, "--endpoints=" + region + "=" + strings.Join(settings.Endpoints, ","),
-		"--cert-file=" + strings.Join(t.credentials.CertFiles, ","), "--key-file=" + strings.Join(t.credentials.KeyFiles, ","),
+		"--cert-file=" + strings.Join(t.cluster.Credentials.CertFiles, ","), "--key-file=" + strings.Join(t.cluster.Credentials.KeyFiles, ","),
 	}, flags)...)
 	w.command.Env, w.command.Stderr = append(os.Environ(), settings.FormatEnvironment()...), &w.diagnostics
 	input, inputErr := w.command.StdinPipe()
@@ -148,6 +148,6 @@ func (t *trial) recordChecks() {
 	report := t.outcome.Load
 	t.outcome.RecordValue("load, operations/s", report.Total.OperationsPerSecond)
 	t.outcome.RecordValue("failed requests", float64(report.Total.CountErrors()))
-	t.outcome.expectZero("grants lost unexpectedly", report.Total.UnexpectedLosses)
-	t.outcome.expectZero("safety violations", report.Violations.Count)
+	t.outcome.ExpectZero("grants lost unexpectedly", report.Total.UnexpectedLosses)
+	t.outcome.ExpectZero("safety violations", report.Violations.Count)
 }

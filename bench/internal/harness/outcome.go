@@ -1,4 +1,4 @@
-package scenario
+package harness
 
 import (
 	"fmt"
@@ -40,11 +40,13 @@ func (o *Outcome) ExpectAtMost(name string, value, limit float64) {
 	o.Measurements = append(o.Measurements, Measurement{name, value, "<= " + formatValue(limit), value > limit})
 }
 
-func (o *Outcome) expectAtLeast(name string, value, limit float64) {
+// ExpectAtLeast adds a measurement whose target is a lower limit.
+func (o *Outcome) ExpectAtLeast(name string, value, limit float64) {
 	o.Measurements = append(o.Measurements, Measurement{name, value, ">= " + formatValue(limit), value < limit})
 }
 
-func (o *Outcome) expectZero(name string, count int64) {
+// ExpectZero adds a count of events that must not occur.
+func (o *Outcome) ExpectZero(name string, count int64) {
 	o.Measurements = append(o.Measurements, Measurement{name, float64(count), "0", count != 0})
 }
 
