@@ -28,6 +28,11 @@ const (
 	SilenceTimeout = time.Second
 	// maxSample bounds the effect of one stall on a window's mean.
 	maxSample = 250 * time.Millisecond
+	// A machine that runs only part of the time answers some probes at once, so a few peers have too few
+	// samples for its mean. For a window after a sample above suspectSample, the peers
+	// together therefore probe it once per suspectProbeInterval.
+	suspectSample        = 10 * time.Millisecond
+	suspectProbeInterval = 20 * time.Millisecond
 )
 
 // Report is a message that carries a probe.
@@ -37,6 +42,7 @@ type Report interface{ GetProbe() *peerpb.DelayProbe }
 // value has no peers.
 type Meter[R Report] struct {
 	peers        []*peer[R]
+	random       *rand.Rand
 	windowEndsAt clock.Instant
 	// These are from the last window, and are 0 if it had no sample.
 	roundTrip, minRoundTrip time.Duration
@@ -45,6 +51,8 @@ type Meter[R Report] struct {
 type peer[R Report] struct {
 	name    string
 	probeAt clock.Instant
+	// The peer gets more probes until suspectUntil.
+	suspectUntil clock.Instant
 	// report is used until expiresAt.
 	report    R
 	expiresAt clock.Instant
@@ -63,7 +71,7 @@ func (m *Meter[R]) SetPeers(names []string, now clock.Instant, random *rand.Rand
 			peers[index] = &peer[R]{name: name, probeAt: now.Add(time.Duration(random.Int64N(int64(ProbeInterval))))}
 		}
 	}
-	m.peers = peers
+	m.peers, m.random = peers, random
 }
 
 // PeerCount returns the number of names in the last SetPeers.
@@ -76,7 +84,8 @@ func (m *Meter[R]) findPeer(name string) *peer[R] {
 	return nil
 }
 
-// SendProbes calls send for each peer whose probe is due, and schedules the next after interval.
+// SendProbes calls send for each peer whose probe is due, and schedules the next after about interval.
+// A fixed interval would sample a periodic stall, such as that of a CPU quota, always in the same phase.
 func (m *Meter[R]) SendProbes(now clock.Instant, interval time.Duration, send func(name string, probe *peerpb.DelayProbe)) {
 	for _, p := range m.peers {
 		if now >= p.probeAt {
@@ -84,9 +93,17 @@ func (m *Meter[R]) SendProbes(now clock.Instant, interval time.Duration, send fu
 				SentAt: int64(now), SampleUs: ToMicroseconds(p.unsentSample),
 				RoundTripUs: ToMicroseconds(m.roundTrip), MinRoundTripUs: ToMicroseconds(m.minRoundTrip),
 			})
-			p.probeAt, p.unsentSample = now.Add(interval), 0
+			meanDelay := interval
+			if now < p.suspectUntil {
+				meanDelay = min(interval, m.getSuspectInterval())
+			}
+			p.probeAt, p.unsentSample = now.Add(meanDelay/2+time.Duration(m.random.Int64N(int64(meanDelay)))), 0
 		}
 	}
+}
+
+func (m *Meter[R]) getSuspectInterval() time.Duration {
+	return time.Duration(len(m.peers)) * suspectProbeInterval
 }
 
 // ReceiveReport returns the probe that the caller must send back at once, or nil.
@@ -97,6 +114,9 @@ func (m *Meter[R]) ReceiveReport(from string, report R, now clock.Instant) (repl
 	}
 	if probe.IsReply {
 		p.unsentSample = max(p.unsentSample, min(now.Sub(clock.Instant(probe.SentAt)), maxSample))
+		if p.unsentSample > suspectSample {
+			p.suspectUntil, p.probeAt = now.Add(WindowDuration), min(p.probeAt, now.Add(m.getSuspectInterval()*3/2))
+		}
 		return nil
 	}
 	p.report, p.expiresAt = report, now.Add(SilenceTimeout)

@@ -2,11 +2,14 @@ package steering
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/actor"
 )
 
 func newBalancedRegion(t *testing.T, gatewayCount int) *region {
@@ -61,6 +64,34 @@ func TestLaggingGatewayIsEmptiedUntilAnotherIsSlow(t *testing.T) {
 	r.runFor(5 * time.Second)
 	require.Zero(t, r.countHosts()[1])
 	require.False(t, r.gateways[0].balancer.IsDegraded())
+}
+
+func TestGatewayUnderACPUQuotaIsEmptiedAndStaysEmpty(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRegion(3)
+		r.random = rand.New(rand.NewPCG(seed, 0))
+		r.addHosts(300, 300, 300)
+		r.runFor(2*time.Second + time.Duration(seed)*2*actor.TickInterval)
+		r.gateways[0].isThrottled = true
+		r.runFor(5 * time.Second)
+		require.Zero(t, r.countHosts()[0], "seed %d", seed)
+		r.instances = nil
+		for range 30 {
+			r.runFor(time.Second)
+			require.True(t, r.gateways[0].balancer.IsDegraded(), "seed %d", seed)
+		}
+	}
+}
+
+func TestGatewayInAFartherZoneIsNotDegraded(t *testing.T) {
+	r := newRegion(5)
+	r.gateways[0].delay = 8 * time.Millisecond
+	r.addHosts(20, 20, 20, 20, 20)
+	for range 60 {
+		r.runFor(time.Second)
+		require.False(t, r.gateways[0].balancer.IsDegraded())
+	}
+	require.NotZero(t, r.countHosts()[0])
 }
 
 func TestOneStallEjectsNoGateway(t *testing.T) {

@@ -18,7 +18,8 @@ const (
 	ejectionDivisor = 3
 	// A gateway lags if its smoothed round trip exceeds 1.5 times the median, plus lagMargin. Even
 	// the few clients that its capacity leaves it would be the region's slowest hundredth. Moving
-	// them gains less than for a slow one, so the others must have more room.
+	// them gains less than for a slow one, so the others must have more room. The distance of a farther
+	// zone is added to the median, because it is no fault and does not end.
 	lagMargin          = 2 * time.Millisecond
 	lagEjectionDivisor = 5
 	// A slow or lagging gateway takes no clients for a hold-down, which doubles if it is slow again
@@ -29,12 +30,16 @@ const (
 	cutOffDelay = time.Second
 	// A window moves smoothedRoundTrip by 1/roundTripSmoothing of their difference.
 	roundTripSmoothing = 8
+	// A window raises baseRoundTrip by at most maxBaseIncrease, which is 0.75 ms per minute.
+	maxBaseIncrease = 10 * time.Microsecond
 )
 
 // health is a gateway's judgment of itself.
 type health struct {
 	smoothedRoundTrip time.Duration
-	slowness, lag     detector
+	// baseRoundTrip is near the lowest round trip, so it has the network's distance but no queueing.
+	baseRoundTrip time.Duration
+	slowness, lag detector
 	// cutOffAt is when the gateway counts as cut off, or 0 while it reaches what the others do.
 	cutOffAt clock.Instant
 
@@ -61,18 +66,21 @@ func (b *Balancer) checkSlowness() {
 	if own > 0 {
 		h.smoothedRoundTrip = cmp.Or(h.smoothedRoundTrip, own)
 		h.smoothedRoundTrip += min(own-h.smoothedRoundTrip, h.smoothedRoundTrip) / roundTripSmoothing // One stall changes little.
+		h.baseRoundTrip = min(b.meter.MinRoundTrip(), cmp.Or(h.baseRoundTrip, own)+maxBaseIncrease)
 	}
 	roundTrips, smoothedRoundTrips, highestLoad := []time.Duration{own}, []time.Duration{h.smoothedRoundTrip}, uint32(0)
+	minRoundTrips := []time.Duration{b.meter.MinRoundTrip()}
 	for _, report := range b.meter.ListReports(b.now) {
 		if report.Probe.RoundTripUs > 0 {
+			minRoundTrips = append(minRoundTrips, peerdelay.FromMicroseconds(report.Probe.MinRoundTripUs))
 			roundTrips = append(roundTrips, peerdelay.FromMicroseconds(report.Probe.RoundTripUs))
 			smoothedRoundTrips = append(smoothedRoundTrips, peerdelay.FromMicroseconds(report.SmoothedRoundTripUs))
 			highestLoad = max(highestLoad, report.Load)
 		}
 	}
-	median := peerdelay.FindMedian(roundTrips)
+	median, distance := peerdelay.FindMedian(roundTrips), max(h.baseRoundTrip-peerdelay.FindMedian(minRoundTrips), 0)
 	isSlow := h.slowness.recordWindow(own > slowFactor*median+slowMargin, b.now)
-	isLagging := h.lag.recordWindow(h.smoothedRoundTrip > peerdelay.FindMedian(smoothedRoundTrips)*3/2+lagMargin && own > median*5/4 &&
+	isLagging := h.lag.recordWindow(h.smoothedRoundTrip > (peerdelay.FindMedian(smoothedRoundTrips)+distance)*3/2+lagMargin && own > median*5/4 &&
 		highestLoad >= minBalancedLoad && median < overloadedRoundTrip, b.now)
 
 	// Gateways that are degraded already have precedence, except over a slow one if they only lag.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
@@ -12,6 +13,8 @@ const (
 	// on a client's machine, and on average 500 per second at each other gateway.
 	redirectsPerHost    = 2
 	redirectsPerGateway = 10
+	// A slow machine misses ticks. It sends the redirects of up to maxBurstTickCount at once.
+	maxBurstTickCount = 5
 	// leavingDuration is the time in which a client connects elsewhere and closes its old connection.
 	leavingDuration = 2 * time.Second
 	// repeatedRedirectInterval applies once redirects keep failing. Each can cost a handshake at every gateway.
@@ -30,6 +33,8 @@ type move struct {
 type moveQueue struct {
 	pending       []move
 	redirectCount uint64
+	// The ticks until creditedUntil have had their redirects.
+	creditedUntil clock.Instant
 }
 
 func (q *moveQueue) addMove(clients []*Client, address string) {
@@ -50,10 +55,14 @@ func (q *moveQueue) cancelMoves() {
 
 // sendRedirects runs once per tick.
 func (q *moveQueue) sendRedirects(now clock.Instant, gatewayCount int) {
-	budget := redirectsPerGateway * max(gatewayCount, 1)
+	tickCount := min(int((now.Sub(q.creditedUntil)+actor.TickInterval/2)/actor.TickInterval), maxBurstTickCount)
+	if tickCount > 0 {
+		q.creditedUntil = now
+	}
+	budget := tickCount * redirectsPerGateway * max(gatewayCount, 1)
 	for index := 0; index < len(q.pending) && budget > 0; index++ {
 		m := &q.pending[index]
-		count := min(len(m.clients), redirectsPerHost, budget)
+		count := min(len(m.clients), tickCount*redirectsPerHost, budget)
 		for _, c := range m.clients[:count] {
 			q.sendRedirect(c, m.address, now)
 		}

@@ -36,6 +36,18 @@ type testGateway struct {
 	// Each message that the gateway sends is delayed by delay, and by a random part of jitter.
 	delay, jitter time.Duration
 	isIsolated    bool
+	// If isThrottled is set, the gateway runs only in the first quarter of each throttlePeriod.
+	isThrottled bool
+}
+
+const throttlePeriod = 100 * time.Millisecond
+
+// getRunTime returns the first instant from now at which the gateway runs.
+func (g *testGateway) getRunTime(now clock.Instant) clock.Instant {
+	if offset := time.Duration(now) % throttlePeriod; g.isThrottled && offset >= throttlePeriod/4 {
+		return now.Add(throttlePeriod - offset)
+	}
+	return now
 }
 
 func (g *testGateway) Node() *config.Node     { return &g.region.config.Nodes[g.index] }
@@ -47,7 +59,7 @@ func (g *testGateway) Now() clock.Instant     { return g.region.now }
 func (g *testGateway) Send(envelope *peerpb.Envelope) {
 	r, to := g.region, g.region.findGateway(envelope.To+":2")
 	if !g.isIsolated && !to.isIsolated {
-		dueAt := r.now.Add((g.delay + time.Duration(r.random.Float64()*float64(g.jitter))).Round(time.Millisecond))
+		dueAt := to.getRunTime(r.now.Add((g.delay + time.Duration(r.random.Float64()*float64(g.jitter))).Round(time.Millisecond)))
 		r.deliveries[dueAt] = append(r.deliveries[dueAt], func() { to.balancer.ReceiveReport(g.Node().Name, envelope.GetGatewayReport()) })
 	}
 }
@@ -127,7 +139,9 @@ func (r *region) runFor(duration time.Duration) (moveCount int) {
 			i.gateway.balancer.AddRun(i.client)
 		}
 		for _, g := range r.gateways {
-			g.balancer.Tick(r.now, g.routes)
+			if g.getRunTime(r.now) == r.now {
+				g.balancer.Tick(r.now, g.routes)
+			}
 		}
 	}
 	return r.moveCount
