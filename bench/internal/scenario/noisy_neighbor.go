@@ -53,6 +53,10 @@ func (t *trial) openFloodSession(ctx context.Context, region string) (floodtest.
 type noisyNeighbor struct{ floodRegion string }
 
 func (n noisyNeighbor) run(ctx context.Context, t *trial) error {
+	floods, err := floodtest.SelectFloods(t.FloodNames)
+	if err != nil {
+		return err
+	}
 	target, session, err := t.openFloodSession(ctx, n.floodRegion)
 	if err != nil {
 		return err
@@ -62,7 +66,6 @@ func (n noisyNeighbor) run(ctx context.Context, t *trial) error {
 		return err
 	}
 
-	floods := floodtest.ListFloods()
 	getFloodEnd := func(index int) time.Duration { return time.Duration(index+1) * floodPeriod }
 	measured, usage, err := t.runMeasuredLoad(ctx, getFloodEnd(len(floods)-1), []string{"--rate=30000"}, func() (err error) {
 		for index, flood := range floods {

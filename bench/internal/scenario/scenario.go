@@ -40,6 +40,8 @@ type Options struct {
 	// LoadsAllRegions adds the other regions' clients to a scenario of one region.
 	LoadsAllRegions  bool
 	SlowLinkDuration time.Duration
+	// FloodNames are the floods of a noisy neighbor, in order. The default is all.
+	FloodNames []string
 	// LoadFlags follow, and so override, the flags that a scenario gives its workers.
 	LoadFlags []string
 	// KeepsData keeps the logs, disks and result files. ProfilesServers implies it.

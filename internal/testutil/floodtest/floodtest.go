@@ -129,6 +129,26 @@ func ListFloods() []Flood {
 	}
 }
 
+// SelectFloods returns the floods with names, or all if there are no names.
+func SelectFloods(names []string) (selected []Flood, err error) {
+	all := ListFloods()
+	if len(names) == 0 {
+		return all, nil
+	}
+	var knownNames []string
+	for _, flood := range all {
+		knownNames = append(knownNames, flood.Name)
+	}
+	for _, name := range names {
+		index := slices.Index(knownNames, name)
+		if index < 0 {
+			return nil, fmt.Errorf("unknown flood %q: expected one of %v", name, knownNames)
+		}
+		selected = append(selected, all[index])
+	}
+	return selected, nil
+}
+
 // Run floods target until ctx ends. It returns an error if a connection fails before that.
 func (f Flood) Run(ctx context.Context, target Target) error {
 	tasks, tasksContext := errgroup.WithContext(ctx)
