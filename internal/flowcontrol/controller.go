@@ -98,6 +98,11 @@ func (c *Controller) isThrottled(kind peerpb.BatchKind) bool {
 	return c.demand.IsShared && (!c.demand.IsUncontended || kind == peerpb.BatchKind_BATCH_KIND_RENEW)
 }
 
+// isPaced reports whether the runs of class wait for the throttle.
+func (c *Controller) isPaced(kind peerpb.BatchKind, class Class) bool {
+	return class == Bulk && c.isThrottled(kind)
+}
+
 // Tick must be called every actor.TickInterval.
 func (c *Controller) Tick(now clock.Instant) {
 	c.tickedAt = now
@@ -118,8 +123,7 @@ func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 	state := &c.kinds[kind]
 	run.Class, run.ArrivedAt = c.classifyRun(state, run, meter), c.tickedAt
 	run.IsInteractive = kind != peerpb.BatchKind_BATCH_KIND_RENEW && meter.addRun(run) && run.Connection != 0
-	isPaced := run.Class == Bulk && c.isThrottled(kind)
-	if isPaced || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
+	if c.isPaced(kind, run.Class) || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
 		return false
 	}
 	state.unanswered[run.Class] += run.Cost
@@ -188,7 +192,7 @@ func (c *Controller) Enqueue(kind peerpb.BatchKind, run Run, hasPriority bool) b
 func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run, isDue bool) {
 	state := &c.kinds[kind]
 	for class := range classCount {
-		isPaced := class == Bulk && c.isThrottled(kind)
+		isPaced := c.isPaced(kind, class)
 		if state.backlogs[class].isEmpty() || c.getFreeCost(kind, class) <= 0 || isPaced && state.throttle.pacedUntil > now {
 			continue
 		}

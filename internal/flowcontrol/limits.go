@@ -20,6 +20,8 @@ const (
 	scannedRecordCost = 3
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
+	// NestedMessageCost is its work to decode and validate a request with protocol.HasNestedMessage.
+	NestedMessageCost = 384
 	// CongestionCheckCost is its work to find that a watch's client is behind.
 	CongestionCheckCost = 8
 

@@ -21,6 +21,8 @@ const (
 	// lingerTimeout is how long a rejected client has to read the reason. Closing
 	// with unread input would reset the connection and could discard it.
 	lingerTimeout = time.Second
+	// A flood occupies a reader for one slice of a frame at a time, which takes at most 0.3 ms.
+	readSliceSize = 2 << 10
 )
 
 // connection is a client on a socket.
@@ -30,6 +32,8 @@ type connection struct {
 	// stream is socket, or TLS over it.
 	stream net.Conn
 	frames *protocol.FrameReader
+	// unreadItems is the rest of the last frame.
+	unreadItems []byte
 	// lastFrameAt is the time since Gateway.startedAt, in nanoseconds.
 	lastFrameAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
@@ -62,14 +66,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	}
 
 	// TLS may have read frames along with the preface, and no poller reports those.
-	var requests requestBuffer
-	isOpen, violation := c.readFrames(&requests, time.Now())
-	g.submitRequestBuffer(&requests)
-	if !isOpen {
-		c.finish(violation)
-		return
-	}
-	g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))].addConnection(c)
+	c.readRemainingFrames(nil, g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))])
 }
 
 // reportHandshakeFailure logs at exponentially growing counts, because anyone
@@ -113,24 +110,58 @@ func (c *connection) performHandshake() (identity string, err error) {
 	return identity, c.socket.SetDeadline(time.Time{})
 }
 
-// readFrames adds the frames that the socket has received to requests. If the
-// connection has ended, violation is the client's protocol error, if any.
-func (c *connection) readFrames(requests *requestBuffer, now time.Time) (isOpen bool, violation error) {
-	for {
-		frame, err := c.frames.ReadFrame()
-		if err != nil {
-			if errors.Is(err, protocol.ErrFrameTooLarge) {
-				violation = err
+// readFrames adds the frames that the socket has received to requests, in slices. If it stops after a
+// slice, it returns the result of getReadPause. If the connection has ended, violation is the
+// client's protocol error, if any.
+func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed <-chan struct{}, isOpen bool, violation error) {
+	for ; resumed == nil; resumed = c.getReadPause(now) {
+		if len(c.unreadItems) == 0 {
+			frame, err := c.frames.ReadFrame()
+			if err != nil {
+				if errors.Is(err, protocol.ErrFrameTooLarge) {
+					violation = err
+				}
+				return nil, errors.Is(err, netio.ErrWouldBlock), violation
 			}
-			return errors.Is(err, netio.ErrWouldBlock), violation
+			c.unreadItems = frame
+			c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
 		}
-		c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
-		needsWriter, err := c.addFrame(requests, frame, now)
+		slice, rest, err := protocol.CutItems(c.unreadItems, readSliceSize)
+		if err != nil {
+			slice = c.unreadItems // addFrame reports the malformed item.
+		}
+		c.unreadItems = rest
+		needsWriter, err := c.addFrame(requests, slice, now)
 		if needsWriter {
 			c.writeOutput()
 		}
 		if err != nil {
-			return false, err
+			return nil, false, err
+		}
+	}
+	return resumed, true, nil
+}
+
+// readRemainingFrames handles the received data of a connection that no reader has, with
+// the pauses that it requires, and then passes the connection to next.
+func (c *connection) readRemainingFrames(resumed <-chan struct{}, next *reader) {
+	var requests requestBuffer
+	for {
+		if resumed != nil {
+			select {
+			case <-resumed:
+			case <-c.gateway.lifetime.Done():
+			}
+		}
+		pause, isOpen, violation := c.readFrames(&requests, time.Now())
+		c.gateway.submitRequestBuffer(&requests)
+		if !isOpen {
+			c.finish(violation)
+			return
+		}
+		if resumed = pause; resumed == nil {
+			next.addConnection(c)
+			return
 		}
 	}
 }

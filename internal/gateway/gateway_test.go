@@ -72,6 +72,19 @@ func TestRejectedRequestLeavesTheConnectionUsable(t *testing.T) {
 	client.requireEOF()
 }
 
+func TestFloodIsPausedWithinAFrameAndLosesNoRequest(t *testing.T) {
+	const frameCount, pingsPerFrame = 4, 5000
+	f := startFixture(t, testTimeout)
+	flooder, neighbor := f.connect("worker"), f.connect("operator")
+	for range frameCount {
+		flooder.sendCopies(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING}, pingsPerFrame)
+		requireStatus(t, neighbor.call(newAcquire()), meridianv1.Status_STATUS_OK, "")
+	}
+	for index := range uint64(frameCount * pingsPerFrame) {
+		require.Equal(t, index+1, flooder.receiveResponse().Id)
+	}
+}
+
 func TestInvalidFrameIsExplainedBeforeTheClose(t *testing.T) {
 	for cause, data := range map[string][]byte{
 		"frame too large":   protocol.AppendFrame(nil, make([]byte, protocol.MaxFrameSize+1))[:50_000],

@@ -106,16 +106,11 @@ func (r *reader) readConnection(c *connection, now time.Time) {
 		r.removeConnection(c, func() { c.finish(nil) })
 		return
 	}
-	if isOpen, violation := c.readFrames(&r.requestBuffer, now); !isOpen {
+	if resumed, isOpen, violation := c.readFrames(&r.requestBuffer, now); !isOpen {
 		r.removeConnection(c, func() { c.finish(violation) })
-	} else if resumed := c.getReadPause(now); resumed != nil {
-		r.removeConnection(c, func() {
-			select {
-			case <-resumed:
-			case <-r.gateway.lifetime.Done():
-			}
-			r.addConnection(c)
-		})
+	} else if resumed != nil {
+		c.socket.detached.ReleaseBuffer()
+		r.removeConnection(c, func() { c.readRemainingFrames(resumed, r) })
 	} else if r.requestBuffer.submission.Size() >= readBufferSize {
 		r.submitRequests()
 	}

@@ -66,7 +66,7 @@ func CheckCapabilities(request *meridianv1.Request, version ClusterVersion) erro
 // ValidateRequestFields is ValidateKnownFields without a reflective traversal of the
 // frequent requests. It is not part of ValidateRequest, which also sees logged requests.
 func ValidateRequestFields(request *meridianv1.Request) error {
-	if getPresentFields(request)&^(lockFields|fieldValue|fieldAttach|fieldAdditionalNames|fieldSessions|fieldSuccessor) != 0 {
+	if HasNestedMessage(request) {
 		return ValidateKnownFields(request.ProtoReflect())
 	}
 	if request.Attach != nil {
@@ -75,6 +75,12 @@ func ValidateRequestFields(request *meridianv1.Request) error {
 		}
 	}
 	return rejectUnknownField(request.ProtoReflect())
+}
+
+// HasNestedMessage reports whether request contains a message other than Attach. Decoding and
+// validating such a request takes about ten times as long.
+func HasNestedMessage(request *meridianv1.Request) bool {
+	return getPresentFields(request)&^(lockFields|fieldValue|fieldAttach|fieldAdditionalNames|fieldSessions|fieldSuccessor) != 0
 }
 
 // ValidateKnownFields rejects an unknown field in message, or in a message inside it.

@@ -6,7 +6,7 @@ const (
 	// A gateway rejects or answers by itself up to localCostPerSecond for one identity,
 	// which is about 100,000 small requests, with a burst of maxLocalBurst of that rate.
 	localCostPerSecond = 12 << 20
-	maxLocalBurst      = 50 * time.Millisecond
+	maxLocalBurst      = 10 * time.Millisecond
 	// maxReadDelay is below the silence after which a client suspects its gateway.
 	maxReadDelay = 100 * time.Millisecond
 )

@@ -114,7 +114,6 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 	r.balancer.AddRun(connection.getSteeringClient())
 	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
-		connection.addLocalCost(flowcontrol.GetLocalCost(len(items), run.requestCount))
 		r.submitLocalRun(connection, items)
 		return
 	}

@@ -47,22 +47,22 @@ type Submission struct {
 	responseStreamID uint64
 }
 
-// AddFrame splits the payload of a client's frame into runs. It returns the
+// AddFrame splits the payload of a client's frame, or some of its items, into runs. It returns the
 // response items for pings and for invalid or rejected requests, which are valid
 // until the next call. After an error the connection must be closed; the
 // requests before the malformed one have been added.
 func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses []byte, err error) {
 	s.responses, s.responseStreamID = s.responses[:0], 0
-	for index := 0; len(frame) > 0; index++ {
+	for len(frame) > 0 {
 		item, err := protocol.DecodeRequest(frame, &s.request)
 		if err != nil {
-			return s.responses, fmt.Errorf("requests[%d] of the frame cannot be decoded: %w", index, err)
+			return s.responses, fmt.Errorf("a request of the frame cannot be decoded: %w", err)
 		}
 		frame = frame[len(item):]
 		switch {
 		case s.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:
 			if err := s.selectStream(connection, item); err != nil {
-				return s.responses, fmt.Errorf("requests[%d] of the frame: %w", index, err)
+				return s.responses, err
 			}
 		case !connection.streams.isInUse:
 			s.addRequest(connection, item)
@@ -78,6 +78,9 @@ func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses [
 
 // addRequest routes or answers s.request, which is encoded as item.
 func (s *Submission) addRequest(connection *Connection, item []byte) {
+	if getBatchKind(s.request.Operation) != peerpb.BatchKind_BATCH_KIND_WRITE && protocol.HasNestedMessage(&s.request) {
+		connection.addLocalCost(flowcontrol.NestedMessageCost)
+	}
 	if response := connection.checkRequest(&s.request, len(item)); response == nil {
 		s.AddAdmittedRequest(connection, &s.request, item)
 	} else if response != Deferred {
@@ -109,6 +112,9 @@ func (s *Submission) Reset() {
 // AddAdmittedRequest adds request, encoded as item, without checking it again.
 func (s *Submission) AddAdmittedRequest(connection *Connection, request *meridianv1.Request, item []byte) {
 	kind := getBatchKind(request.Operation)
+	if kind == kindLocal {
+		connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
+	}
 	if !s.canExtendRun(connection, kind, request.Namespace) {
 		s.runs = append(s.runs, run{connection: connection, kind: kind, namespaceSize: len(request.Namespace)})
 		s.data = append(s.data, request.Namespace...)

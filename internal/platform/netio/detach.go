@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,7 +48,7 @@ func (s *DetachedSocket) Adopt(conn interface {
 func (s *DetachedSocket) Descriptor() int { return s.descriptor }
 
 // Receive fills buffer with one system call. Unless it fails, the caller must Read
-// until ErrWouldBlock before it uses buffer again.
+// until ErrWouldBlock, or call ReleaseBuffer, before it uses buffer again.
 func (s *DetachedSocket) Receive(buffer []byte) error {
 	count, err := receiveBytes(uintptr(s.descriptor), buffer)
 	switch {
@@ -60,6 +61,9 @@ func (s *DetachedSocket) Receive(buffer []byte) error {
 	}
 	return nil
 }
+
+// ReleaseBuffer copies the unread data, so that the caller of Receive may use its buffer again.
+func (s *DetachedSocket) ReleaseBuffer() { s.unread = slices.Clone(s.unread) }
 
 // Read returns what Receive has received, and then ErrWouldBlock.
 func (s *DetachedSocket) Read(buffer []byte) (int, error) {
