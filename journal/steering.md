@@ -153,6 +153,30 @@ Writing on the caller's goroutine saves a wake-up for a blocking call, whose cal
 thousands of clients it waited for each socket in turn. Those methods now leave the write to the connection's writer. Delayed acknowledgements
 had been requested only on the inline path, and are now requested before every write.
 
+## A gateway under a CPU quota
+
+On loopback, a gateway that ran for 25 ms of every 100 [kept its clients](loopback-comparison.md#slow-machines) for 7 to over 15 s. The servers' logs showed detections after
+3.7 and 7 s, and one gateway that took clients again while it was still slow. The model region of the unit tests reproduced it, with three gateways and 1,320 clients on the slow one. The table has
+200 seeds; each row adds one change.
+
+| Change | Until detected, s: median, 90th percentile, worst | Until empty, s |
+|---|---|---|
+| None | over 30 for most seeds | over 30 |
+| Probe intervals are random | 4.6, 9.8, 15.8 | 7.9, 12.2, 17.9 |
+| After a sample above 10 ms, the peers together probe 50 times a second | 2.8, 3.3, 4.0 | 6.1, 6.6, 7.3 |
+| The rate of redirects follows the elapsed time, and not the number of ticks | the same | 4.2, 4.7, 5.4 |
+| The first slow sample also advances the next probe | 2.7, 3.2, 3.8 | 4.1, 4.6, 5.2 |
+
+- **Probes every 200 ms met a period of 100 ms in the same phase.** That is also the default period of a Linux CPU quota. The lower median of two peers is their minimum, so one peer whose probes
+  all arrived while the gateway ran hid it. Timer noise shifted the phase now and then, which is why real runs varied so much. With twelve peers the phases differ, so the fleet never showed it.
+- **Four samples per window** have a standard error of 12 ms, and three consecutive windows had to exceed the limit.
+- **The slow gateway missed three ticks of five,** and sent 400 redirects a second instead of 1,000.
+
+Probing fast at all times would cost 100 messages a second on every gateway of a healthy region, and was not built.
+
+**A gateway in a farther zone** exceeded the limit for lag for as long as the region was busy, and reported itself as degraded. Its lowest round trip, which rises by at most 0.75 ms a minute, now raises that limit.
+Its capacity still gives it fewer clients. A delay that appears later counts as lag for minutes, and one above the limit for slowness always counts.
+
 ## The final series
 
 The finished code (325f700) against 578a659, alternately, for 12 s each; [the manual](../docs/performance/performance-cluster.md#local-acquire-latency) has the table.

@@ -99,7 +99,7 @@ func runOverload(ctx context.Context, t *trial) error {
 	o.ExpectAtMost("its p99 from 1 to 2 s afterwards, ms",
 		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))
 	o.RecordValue("greatest replica RSS at capacity, MiB", saturatedUsage.after.getPeakRSS())
-	o.ExpectAtMost("greatest replica RSS / that before the overload", usage.after.getPeakRSS()/usage.before.getPeakRSS(), 2)
+	o.ExpectAtMost("greatest replica RSS / that before the overload", usage.after.getPeakRSS()/usage.before.getPeakRSS(), maxRSSGrowth)
 	t.recordHealthyUsage(usage)
 	return nil
 }

@@ -71,11 +71,18 @@ func runMove(ctx context.Context, t *trial) error {
 		if err != nil {
 			return err
 		}
+		steady, err := t.sampleReplicas(ctx)
+		if err != nil {
+			return err
+		}
 		for index, step := range steps {
 			t.sleepUntil(ctx, baseline+time.Duration(index)*moveStepDuration)
 			if err := t.measureMove(ctx, holders, step); err != nil {
 				return fmt.Errorf("%s: %w", step.name, err)
 			}
+		}
+		if err := t.checkRSSGrowth(ctx, steady); err != nil {
+			return err
 		}
 		if err := t.checkTokens(ctx, holders.Clients[0], locks, grants); err != nil {
 			return err

@@ -51,6 +51,29 @@ func runFollowerFreeze(ctx context.Context, t *trial) error {
 	return t.runServerFaults(ctx, t.findBusiestFollower, failoverTargets, t.freezeNode)
 }
 
+func runCatchUp(ctx context.Context, t *trial) error {
+	const duration = baseline + serverFaultPeriod + baseline
+	measured, err := t.runLoad(ctx, duration, nil, func() error {
+		t.sleepUntil(ctx, baseline)
+		steady, err := t.sampleReplicas(ctx)
+		if err != nil {
+			return err
+		}
+		if _, err := t.injectServerFault(ctx, t.findBusiestFollower, func(_ context.Context, node string) error {
+			return errors.Join(t.cluster.Kill(node), t.cluster.WipeDisk(node))
+		}); err != nil {
+			return err
+		}
+		return t.checkRSSGrowth(ctx, steady)
+	})
+	if err != nil {
+		return err
+	}
+	gap := measured.SummarizePhase(baseline+serverFaultDuration, duration, hotRegion).LocalGap
+	t.outcome.ExpectAtMost("gap during the catch-up, ms", float64(gap.Length), toMilliseconds(failoverTargets.maxGap))
+	return nil
+}
+
 func (t *trial) killNode(_ context.Context, node string) error { return t.cluster.Kill(node) }
 
 func (t *trial) freezeNode(ctx context.Context, node string) error {

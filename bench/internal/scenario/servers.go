@@ -12,6 +12,9 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
+// maxRSSGrowth applies to catch-up, moves and overload.
+const maxRSSGrowth = 2
+
 // replicaSample is the state of one replica's process, its gateway included.
 type replicaSample struct {
 	*meridianv1.NodeStatus
@@ -115,6 +118,16 @@ func (s clusterSample) getPeakRSS() (peak float64) {
 		peak = max(peak, sample.PeakRSSMebibytes)
 	}
 	return peak
+}
+
+// checkRSSGrowth compares the replicas' greatest RSS so far with that in steady.
+func (t *trial) checkRSSGrowth(ctx context.Context, steady clusterSample) error {
+	current, err := t.sampleReplicas(ctx)
+	if err == nil {
+		t.outcome.RecordValue("greatest replica RSS before, MiB", steady.getPeakRSS())
+		t.outcome.ExpectAtMost("greatest replica RSS / that before", current.getPeakRSS()/steady.getPeakRSS(), maxRSSGrowth)
+	}
+	return err
 }
 
 // countNewEpochs counts the namespaces that a replica has at an epoch that it did not have before.
