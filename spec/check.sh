@@ -10,7 +10,14 @@ export restore_parameters='DIRECTORIES'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
 export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
+export renewals_parameters='RENEWALS'
 quick_cases='
+renewals 0                2
+renewals RENEWAL_SHARED   2
+renewals RECORD_ALL       2
+renewals AGE_MAJORITY     2
+renewals AGE_BEFORE_QUERY 2
+renewals AGE_TERM         2
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3
 revocation REVOCATION_WAITS             3

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -20,6 +21,8 @@ type readQueue struct {
 	waiting, confirmed []*peerpb.Batch
 	// size adds the batches whose confirmation is in progress.
 	size int
+	// requestedAt is no later than the start of the confirmation of any batch in confirmed.
+	requestedAt clock.Instant
 }
 
 func (r *Replica) receiveBatch(batch *peerpb.Batch) {
@@ -74,18 +77,19 @@ func (r *Replica) rejectBatch(batch *peerpb.Batch, outcome peerpb.BatchOutcome) 
 	}
 }
 
-// confirmReads answers the waiting batches once a quorum has confirmed that this
-// replica still leads. It reports whether there were any.
-func (r *Replica) confirmReads(queue *readQueue, lane peerpb.Lane) bool {
-	leader, batches := r.leadership, queue.waiting
-	if len(batches) == 0 {
+// confirmReads answers the first batchCount waiting batches once a quorum has confirmed that this
+// replica still leads. It reports whether there were any. onEnd follows a success or a failure within the term.
+func (r *Replica) confirmReads(queue *readQueue, batchCount int, lane peerpb.Lane, onEnd func()) bool {
+	if batchCount == 0 {
 		return false
 	}
-	queue.waiting = nil
+	leader, batches, requestedAt := r.leadership, queue.waiting[:batchCount:batchCount], r.environment.Now()
+	queue.waiting = append([]*peerpb.Batch(nil), queue.waiting[batchCount:]...)
 	r.member.ReadIndex(func(confirmed bool) {
 		if r.leadership != leader {
 			return
 		}
+		defer onEnd()
 		if !confirmed {
 			// A leader that cannot reach a quorum is soon deposed.
 			queue.waiting = append(batches, queue.waiting...) //nolint:gocritic // Keeps the order of arrival.
@@ -95,7 +99,7 @@ func (r *Replica) confirmReads(queue *readQueue, lane peerpb.Lane) bool {
 			queue.confirmed = append(queue.confirmed, batches...)
 			return
 		}
-		queue.confirmed = batches
+		queue.confirmed, queue.requestedAt = batches, requestedAt
 		r.answerConfirmedReads(queue, lane)
 	})
 	return true
@@ -119,6 +123,7 @@ func (r *Replica) answerReads(context *lockstate.Context, batch *peerpb.Batch) {
 // answerConfirmedReads answers batches for maxReadSlice, and schedules another slice for the rest.
 func (r *Replica) answerConfirmedReads(queue *readQueue, lane peerpb.Lane) {
 	leader, context := r.leadership, r.refreshContext()
+	context.SharedAt = queue.requestedAt
 	for isDue := true; isDue; isDue = len(queue.confirmed) > 0 && r.environment.Now().Sub(context.Now) < maxReadSlice {
 		batch := queue.confirmed[0]
 		queue.confirmed[0], queue.confirmed, queue.size = nil, queue.confirmed[1:], queue.size-len(batch.Segments)

@@ -42,9 +42,11 @@ type leadership struct {
 	pacer           flowcontrol.Pacer
 	reclaims        reclaimPacer
 	reads, renewals readQueue
-	followerPolls   followerPolls
-	links           map[string]*gatewayLink
-	demand          flowcontrol.DemandTracker
+	// sharedRenewals has the segments of the renewals whose confirmation is in progress.
+	sharedRenewals [][]byte
+	voterAges      voterAges
+	links          map[string]*gatewayLink
+	demand         flowcontrol.DemandTracker
 
 	// isAwaitingSuccessor delays the next entry (handoff.go).
 	isAwaitingSuccessor bool
@@ -69,9 +71,10 @@ func (r *Replica) SetLeadership(isLeader bool) {
 		return
 	}
 	now := r.environment.Now()
-	r.leadership = &leadership{startedAt: now, version: r.state.Version()}
+	r.checkRecordScope(now)
+	r.leadership = &leadership{startedAt: now, version: r.state.Version(), voterAges: r.newVoterAges()}
 	r.leadership.adoption.queued = directory.GetPosition(r.state.View())
-	r.queueCommand(r.state.StartLeading(now))
+	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	if r.state.LogID() == 0 {
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_SetLogId{SetLogId: r.environment.Random().Uint64() | 1}})
@@ -97,16 +100,13 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	leader.isAwaitingSuccessor = false
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
-	r.confirmReads(&leader.renewals, peerpb.Lane_LANE_CONTROL)
+	r.shareRenewals()
 
 	if now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL {
 		leader.watchersExpiredAt = now
 		for _, table := range r.state.Tables() {
 			table.ExpireWatchers(now)
 		}
-	}
-	if leader.followerPolls.takeRepeat(now) {
-		r.state.RepeatSilenceReports(now)
 	}
 	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
 	r.state.PushThrottledChanges(&r.context)
@@ -130,7 +130,7 @@ func (r *Replica) flushLeadership() bool {
 	if r.isRegistered() {
 		r.advanceMoves()
 	}
-	hasReads := r.confirmReads(&r.leadership.reads, peerpb.Lane_LANE_DATA)
+	hasReads := r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
 	return r.proposeCommands() || hasReads
 }
 

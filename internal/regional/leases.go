@@ -179,9 +179,6 @@ func (r *Replica) receiveLeaseRequest(envelope *peerpb.Envelope, request *peerpb
 		r.acceptor.AnswerLeaseRequest(envelope)
 	} else {
 		r.shareLeases(envelope.From, request)
-		if r.leadership != nil && r.member.IsCaughtUp(envelope.From) {
-			r.leadership.followerPolls.recordPoll(envelope.From, request.BootId, r.environment.Now())
-		}
 	}
 }
 

@@ -10,7 +10,7 @@ func init() {
 		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},
 		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.notBefore)", "true"},
-		{"REVOCATION_INHERITS_VALIDITY", "regional/lockstate/marks.go", "known.validatedAt = now", ""},
+		{"REVOCATION_INHERITS_VALIDITY", "regional/lockstate/renewals.go", "known.validatedAt = now", ""},
 		{"core-close-spares-electors", "client/clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)
 }

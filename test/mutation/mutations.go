@@ -32,9 +32,11 @@ var safetyMutations = []mutation{
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
 	{"session-expiry-wait", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index) / 2"},
 	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
-	{"validation-drift-shrink", "regional/lockstate/marks.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
-	{"new-leader-full-ttl", "regional/lockstate/marks.go", "known.isMarked = now, ", "known.isMarked = known.renewedAt, "},
-	{"MARK_LOGS_RENEWAL", "regional/lockstate/liveness.go", "t.needsLoggedRenewal(index, c)", "false"},
+	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
+	{"new-leader-full-ttl", "regional/lockstate/renewals.go", "known.recordRenewal(now)", ""},
+	{"RENEWAL_SHARED", "regional/renewals.go", "return r.leadership.sharedRenewals", "return nil"},
+	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
+	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
 	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
 	{"forced-release-wait", "regional/lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
 	{"token-floor", "regional/lockstate/ownership.go", "max(table.revision, floor)", "max(table.revision, min(floor, 1))"},
@@ -44,7 +46,7 @@ var safetyMutations = []mutation{
 	// Delegation.
 	{"REPLY_DEADLINE", "regional/lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
 	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)", "t.sessions.get(index).ttlMilliseconds"},
-	{"renewal-deadline-cap", "regional/lockstate/liveness.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
+	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
 	{"renewal-quorum", "lease/quorum/quorum.go", "int(terms.GetRenewalQuorum())", "max(int(terms.GetRenewalQuorum())-1, 1)"},
@@ -92,7 +94,7 @@ var livenessMutations = []mutation{
 	{"progress-reset", "consensus/raftadapter/node.go", "n.resetProgress(message.GetFrom())", ""},
 	{"unfreeze", "regional/moves.go", "case hasTimedOut:", "case false:"},
 	{"deletion-under-elections", "regional/leadership.go", "r.leases.startLeading(now)", "r.leases.startLeading(now); clear(r.frozenAt)"},
-	{"expiry-under-elections", "regional/lockstate/marks.go", "markVersion = 3", "markVersion = 1 << 30"},
+	{"expiry-under-elections", "regional/lockstate/renewals.go", "sharedRenewalVersion = 4", "sharedRenewalVersion = 1 << 30"},
 }
 
 // unitTestMutations remove a guard against a message order that no scenario

@@ -3,10 +3,11 @@ package main
 // Without these, a new leader would expire a session before its client's deadline.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"REPORT_CURRENT", "regional/lockstate/marks.go", " || known.renewalIndex > report.AppliedIndex", ""},
-		{"REPORT_AFTER_SNAPSHOT", "regional/lockstate/marks.go", " || report.AppliedIndex+1 < s.firstAppliedIndex", ""},
-		{"mark-version", "regional/lockstate/marks.go", "= now, s.version >= markVersion", "= now, true"},
-		{"mark-inherited-validity", "regional/lockstate/marks.go", "known.isExpiring || known.isInherited", "known.isExpiring"},
+		{"AGE_BEFORE_QUERY", "regional/lockstate/ages.go", "p.recordedAt < coveredUntil", "true"},
+		{"age-of-unanswered-renewal", "regional/lockstate/ages.go", "min(age, now.Sub(known.renewedAt))", "now.Sub(known.renewedAt)"},
+		{"upgrade-records-all", "regional/lockstate/state.go", "s.RecordAllSessions(context.Now)", ""},
+		{"logged-renewal-before-upgrade", "regional/lockstate/renewals.go", "!s.HasSharedRenewals()", "false"},
+		{"validity-from-sharing", "regional/lockstate/liveness.go", "now.Sub(known.sharedAt)", "now.Sub(known.renewedAt)"},
 	}...)
 }
 

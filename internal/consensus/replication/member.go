@@ -46,6 +46,15 @@ type StateMachine interface {
 	SetLeadership(isLeader bool)
 }
 
+// Attachments passes data from a leader to its followers outside the log. If ListAttachments returns
+// an element from a call of Member.ReadIndex until its confirmation, each follower that confirmed has received it.
+type Attachments interface {
+	// ListAttachments is called for each heartbeat. The result must not be modified later.
+	ListAttachments() [][]byte
+	// ReceiveAttachments precedes the response to a heartbeat.
+	ReceiveAttachments(attachments [][]byte)
+}
+
 // Tuning trades memory, disk writes and messages. The zero value suits a small,
 // quiet log.
 type Tuning struct {
@@ -87,6 +96,8 @@ type Options struct {
 	Tuning        Tuning
 	// MayChangeVoters, if set, delays a leader's promotion or removal of the voter on node while it is false.
 	MayChangeVoters func(node string) bool
+	// Attachments may be nil.
+	Attachments Attachments
 }
 
 // Member is one node's part in a Raft group. It is not safe for concurrent use.
@@ -98,6 +109,8 @@ type Member struct {
 	recovery    *recovery.Machine
 	// recoveryMembership is the applied membership, in the types of package recovery.
 	recoveryMembership   recovery.Membership
+	voters               []string
+	voterChangeCount     int
 	peers                map[uint64]*peer
 	isLeader             bool
 	hasFailed            bool

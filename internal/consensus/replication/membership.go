@@ -34,6 +34,9 @@ func findNodeMember(membership *peerpb.Membership, node string, isLearner bool) 
 
 func (m *Member) setMembership(membership *peerpb.Membership) {
 	m.recoveryMembership = decodeMembership(membership)
+	if voters := listVoters(membership); !slices.Equal(voters, m.voters) {
+		m.voters, m.voterChangeCount = voters, m.voterChangeCount+1
+	}
 	for _, member := range membership.Members {
 		m.registerPeer(member.Id, member.Node)
 	}

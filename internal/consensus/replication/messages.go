@@ -58,6 +58,9 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 		m.startIncomingSnapshot(from, message)
 		return
 	}
+	if m.options.Attachments != nil {
+		m.options.Attachments.ReceiveAttachments(message.Attachments)
+	}
 	m.node.Step(message, nil)
 }
 
@@ -78,6 +81,10 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 				return
 			}
 			destination.lastEmptyAppendAt = now
+		}
+	case raftadapter.MessageHeartbeat:
+		if m.options.Attachments != nil {
+			message.Attachments = m.options.Attachments.ListAttachments()
 		}
 	case raftadapter.MessageSnapshot:
 		m.sendSnapshotMessage(destination, message)

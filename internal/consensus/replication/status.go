@@ -34,10 +34,18 @@ func (m *Member) Applied() raftlog.Position { return m.node.Applied() }
 // Membership returns the applied membership, which must not be modified.
 func (m *Member) Membership() *peerpb.Membership { return m.node.Membership() }
 
+// GetIncarnation returns the latest known incarnation of node.
+func (m *Member) GetIncarnation(node string) uint64 { return uint64(m.recovery.Incarnations()[node]) }
+
 // ListVoters returns the sorted nodes that Raft counts in a majority. That includes a
 // node whose removal is requested, but not complete.
-func (m *Member) ListVoters() (nodes []string) {
-	for _, member := range m.Membership().Members {
+func (m *Member) ListVoters() []string { return listVoters(m.Membership()) }
+
+// VoterChangeCount returns how often this process has applied a change of the voters.
+func (m *Member) VoterChangeCount() int { return m.voterChangeCount }
+
+func listVoters(membership *peerpb.Membership) (nodes []string) {
+	for _, member := range membership.Members {
 		if !member.Learner {
 			nodes = append(nodes, member.Node)
 		}

@@ -288,6 +288,8 @@ type Envelope struct {
 	//	*Envelope_GatewayReport
 	//	*Envelope_PlacementReport
 	//	*Envelope_LoadReport
+	//	*Envelope_SessionAgeQuery
+	//	*Envelope_SessionAgeReply
 	//	*Envelope_RevocationList
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -626,6 +628,24 @@ func (x *Envelope) GetLoadReport() *LoadReport {
 	return nil
 }
 
+func (x *Envelope) GetSessionAgeQuery() *SessionAgeQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_SessionAgeQuery); ok {
+			return x.SessionAgeQuery
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetSessionAgeReply() *SessionAgeReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_SessionAgeReply); ok {
+			return x.SessionAgeReply
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -740,6 +760,14 @@ type Envelope_LoadReport struct {
 	LoadReport *LoadReport `protobuf:"bytes,112,opt,name=load_report,json=loadReport,proto3,oneof"`
 }
 
+type Envelope_SessionAgeQuery struct {
+	SessionAgeQuery *SessionAgeQuery `protobuf:"bytes,130,opt,name=session_age_query,json=sessionAgeQuery,proto3,oneof"`
+}
+
+type Envelope_SessionAgeReply struct {
+	SessionAgeReply *SessionAgeReply `protobuf:"bytes,131,opt,name=session_age_reply,json=sessionAgeReply,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -794,6 +822,10 @@ func (*Envelope_GatewayReport) isEnvelope_Body() {}
 func (*Envelope_PlacementReport) isEnvelope_Body() {}
 
 func (*Envelope_LoadReport) isEnvelope_Body() {}
+
+func (*Envelope_SessionAgeQuery) isEnvelope_Body() {}
+
+func (*Envelope_SessionAgeReply) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -2562,7 +2594,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a'internal/protocol/peerpb/steering.proto\"\xd1\x10\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xef\x11\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2606,7 +2638,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0egateway_report\x18P \x01(\v2\x1c.meridian.peer.GatewayReportH\x00R\rgatewayReport\x12K\n" +
 	"\x10placement_report\x18Q \x01(\v2\x1e.meridian.peer.PlacementReportH\x00R\x0fplacementReport\x12<\n" +
 	"\vload_report\x18p \x01(\v2\x19.meridian.peer.LoadReportH\x00R\n" +
-	"loadReport\x12H\n" +
+	"loadReport\x12M\n" +
+	"\x11session_age_query\x18\x82\x01 \x01(\v2\x1e.meridian.peer.SessionAgeQueryH\x00R\x0fsessionAgeQuery\x12M\n" +
+	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationListB\x06\n" +
 	"\x04body\"*\n" +
 	"\x0eRevocationList\x12\x18\n" +
@@ -2827,15 +2861,17 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*WallClockReply)(nil),        // 34: meridian.peer.WallClockReply
 	(*GatewayReport)(nil),         // 35: meridian.peer.GatewayReport
 	(*PlacementReport)(nil),       // 36: meridian.peer.PlacementReport
-	(*v1.LockState)(nil),          // 37: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 38: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 39: meridian.peer.Challenge
-	(v1.Policy)(0),                // 40: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 41: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 42: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 43: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 44: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 45: meridian.v1.Response
+	(*SessionAgeQuery)(nil),       // 37: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 38: meridian.peer.SessionAgeReply
+	(*v1.LockState)(nil),          // 39: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 40: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 41: meridian.peer.Challenge
+	(v1.Policy)(0),                // 42: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 43: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 44: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 45: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 46: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 47: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	28, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -2866,33 +2902,35 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	35, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
 	36, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
 	20, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	5,  // 28: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	1,  // 29: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 30: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	10, // 31: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	9,  // 32: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	37, // 33: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	37, // 34: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	38, // 35: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	39, // 36: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	16, // 37: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	16, // 38: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	40, // 39: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	19, // 40: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	41, // 41: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	18, // 42: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	42, // 43: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	40, // 44: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	21, // 45: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 46: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	43, // 47: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	44, // 48: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	45, // 49: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	37, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	38, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	5,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	1,  // 31: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 32: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	10, // 33: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	9,  // 34: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	39, // 35: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	39, // 36: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	40, // 37: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	41, // 38: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	16, // 39: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	16, // 40: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	42, // 41: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	19, // 42: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	43, // 43: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	18, // 44: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	44, // 45: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	42, // 46: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	21, // 47: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 48: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	45, // 49: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	46, // 50: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	47, // 51: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2902,6 +2940,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	}
 	file_internal_protocol_peerpb_global_recovery_proto_init()
 	file_internal_protocol_peerpb_replication_proto_init()
+	file_internal_protocol_peerpb_session_ages_proto_init()
 	file_internal_protocol_peerpb_steering_proto_init()
 	file_internal_protocol_peerpb_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*Envelope_Replication)(nil),
@@ -2929,6 +2968,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_GatewayReport)(nil),
 		(*Envelope_PlacementReport)(nil),
 		(*Envelope_LoadReport)(nil),
+		(*Envelope_SessionAgeQuery)(nil),
+		(*Envelope_SessionAgeReply)(nil),
 		(*Envelope_RevocationList)(nil),
 	}
 	type x struct{}

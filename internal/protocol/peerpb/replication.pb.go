@@ -260,8 +260,10 @@ type RaftMessage struct {
 	Incarnations []*Incarnation `protobuf:"bytes,16,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The sender's log may lack a committed entry.
 	IsHistoryUnproven bool `protobuf:"varint,17,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a heartbeat: data for the state machine of the recipient, which is not logged.
+	Attachments   [][]byte `protobuf:"bytes,30,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -411,6 +413,13 @@ func (x *RaftMessage) GetIsHistoryUnproven() bool {
 		return x.IsHistoryUnproven
 	}
 	return false
+}
+
+func (x *RaftMessage) GetAttachments() [][]byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
 }
 
 // Incarnation identifies the starts of a node that one marker connects. A later
@@ -1319,7 +1328,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequest\x12T\n" +
 	"\x16snapshot_chunk_request\x18\x06 \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\x14snapshotChunkRequest\x12E\n" +
 	"\x0esnapshot_chunk\x18\a \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\rsnapshotChunkB\x06\n" +
-	"\x04body\"\xd2\x04\n" +
+	"\x04body\"\xf4\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1339,7 +1348,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x10from_incarnation\x18\x0e \x01(\x04R\x0ffromIncarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x0f \x01(\x04R\rtoIncarnation\x12>\n" +
 	"\fincarnations\x18\x10 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12.\n" +
-	"\x13is_history_unproven\x18\x11 \x01(\bR\x11isHistoryUnproven\"9\n" +
+	"\x13is_history_unproven\x18\x11 \x01(\bR\x11isHistoryUnproven\x12 \n" +
+	"\vattachments\x18\x1e \x03(\fR\vattachments\"9\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"]\n" +

@@ -37,8 +37,8 @@ type Context struct {
 	Drift  clock.Drift
 	Region string
 	Term   uint64
-	// AppliedIndex is the index of the entry that is being applied, or else of the last one.
-	AppliedIndex uint64
+	// SharedAt is when the leader proposed the entry or shared the renewals. No other replica saw them earlier.
+	SharedAt clock.Instant
 	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
 	LeaseMilliseconds [PolicyCount]uint32
 	// NoLeaseStatus answers requests for a namespace whose lease does not run.

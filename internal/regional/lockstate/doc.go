@@ -17,7 +17,7 @@
 //     Without a lease, an error replaces the response (state.go).
 //   - The leader proposes an expiry only a TTL plus drift after the last renewal, and
 //     acknowledges no renewal afterwards. A new leader assumes the latest renewal that its
-//     predecessors can have acknowledged (marks.go).
+//     predecessors can have acknowledged (renewals.go).
 //   - A frozen table executes nothing, so a move's copy stays complete (freeze.go). The
 //     destination gives each imported session a full TTL (ownership.go).
 //   - A grant ends with no wait only if no client has seen its token (tentative.go).

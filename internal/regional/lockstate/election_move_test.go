@@ -45,7 +45,7 @@ func TestRevocationOutlastsEveryValidation(t *testing.T) {
 			follower := newFixture(t)
 			follower.catchUpWith(f)
 			f, follower.lastRequestID = follower, f.lastRequestID
-			f.apply(f.state.StartLeading(f.context.Now))
+			f.state.StartLeading(f.context.Now)
 		}
 		f.pollFor(time.Second)
 		require.Equal(t, statusOK, f.revokeElection(token, ""))

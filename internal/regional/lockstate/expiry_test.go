@@ -121,8 +121,10 @@ func TestRepeatedElectionsExpireOnlyTheSilentSession(t *testing.T) {
 	f := newFixture(t)
 	f.acquire(1, "silent")
 	incarnation := f.acquire(2, "renewed").Incarnation
+	follower := f.newFollower()
 	for range 9 {
-		f.apply(f.state.StartLeading(f.context.Now))
+		f.startTerm(3, follower)
+		f.shareRequest(buildRenewal(2, incarnation), f, follower)
 		require.Equal(t, []uint64{1}, f.read(buildRenewal(2, incarnation)).Renewals)
 		f.apply(f.advanceClock(3 * time.Second)...)
 	}

@@ -41,6 +41,7 @@ type fixture struct {
 	resyncCount   int
 	changes       []*meridianv1.LockState
 	isRemote      bool
+	commitDelay   time.Duration
 	importReply   *peerpb.ImportReply
 }
 
@@ -80,8 +81,7 @@ func (f *fixture) setLease(milliseconds uint32) {
 
 func (f *fixture) apply(commands ...*statepb.Command) {
 	entry := EncodeEntry(nil, f.state.version, commands)
-	f.entries = append(f.entries, entry)
-	f.context.AppliedIndex = uint64(len(f.entries))
+	f.entries, f.context.SharedAt = append(f.entries, entry), f.context.Now.Add(-f.commitDelay)
 	require.NoError(f.t, f.state.Apply(f.context, entry))
 }
 
@@ -130,6 +130,7 @@ func (f *fixture) write(request *meridianv1.Request) *meridianv1.Response {
 }
 
 func (f *fixture) read(request *meridianv1.Request) *meridianv1.Response {
+	f.context.SharedAt = f.context.Now
 	if rest := f.state.AnswerReads(f.context, f.buildBatch(request)); rest != nil {
 		f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: rest}})
 	}

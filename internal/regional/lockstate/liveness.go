@@ -19,20 +19,22 @@ const maxNeededRenewalsPerTTL = 20
 // sessionLiveness is what one replica knows about a session's client. It is not
 // replicated, and affects only responses and what the leader proposes.
 type sessionLiveness struct {
-	// renewedAt is no earlier than the send time of any request that extended
-	// the client's deadline. On a follower, that holds only if isMarked is set.
+	// recordedAt is when this replica last learned of a renewal (renewals.go). It is the
+	// only time that a follower uses.
+	recordedAt clock.Instant
+	// renewedAt is no earlier than the send time of any request that extended the client's deadline.
 	renewedAt clock.Instant
-	route     Route
+	// heardAt is the last request, or when the client could first reach this leader if that is later.
+	heardAt clock.Instant
+	// sharedAt is when this leader shared or proposed the last renewal that it acknowledged, or 0.
+	sharedAt clock.Instant
+	route    Route
 	// validatedAt is, on a leader, no earlier than the send time of any VALIDATE_TOKEN that got a validity.
 	validatedAt clock.Instant
-	// renewalIndex is the last entry that renewed the session, or 0 if a snapshot or a move covers it.
-	renewalIndex uint64
-	// isMarked is set while the session is renewed only through the log (marks.go).
-	isMarked bool
-	// isReported is set once this leader has logged the session's current silence.
-	isReported bool
-	// isInherited is set on a leader while other replicas may have an earlier renewedAt.
+	// isInherited is set while the last renewal is from an earlier term.
 	isInherited bool
+	// needsLoggedRenewal is set while a replica of the previous release may have marked the session.
+	needsLoggedRenewal bool
 	// isExpiring is set once this leader has decided to expire the session.
 	isExpiring bool
 	// hasProbedWaiters is set once the waiters for the session's locks were probed.
@@ -52,7 +54,7 @@ type sessionLiveness struct {
 }
 
 func (p *sessionLiveness) recordRenewal(now clock.Instant) {
-	p.renewedAt, p.isReported, p.hasProbedWaiters, p.probeDeadline = now, false, false, 0
+	p.renewedAt, p.heardAt, p.isInherited, p.hasProbedWaiters, p.probeDeadline = now, now, false, false, 0
 }
 
 func (t *Table) resetLiveness(index sessionSlot, firstCheckTime clock.Instant) {
@@ -67,12 +69,13 @@ func (t *Table) resetLiveness(index sessionSlot, firstCheckTime clock.Instant) {
 func (t *Table) renewLiveness(index sessionSlot, c *call) bool {
 	known := &t.liveness[index]
 	known.recordRenewal(c.Now)
+	known.sharedAt = max(known.sharedAt, c.SharedAt)
 	// A renewal that precedes the last command may be from a gateway that the client has left.
 	if c.request.Id >= t.sessions.get(index).lastRequestID || known.route.Gateway == 0 {
 		known.route = c.route
 	}
 	if c.isLogged {
-		known.renewalIndex, known.isMarked, known.isInherited = c.AppliedIndex, false, false
+		known.recordedAt, known.needsLoggedRenewal = c.Now, false
 	}
 	return !known.isExpiring
 }
@@ -83,8 +86,7 @@ func (t *Table) renewAllLiveness(now clock.Instant) {
 	for i := range t.liveness {
 		known := &t.liveness[i]
 		known.recordRenewal(now)
-		known.validatedAt = now
-		known.isInherited = known.isInherited || known.isMarked
+		known.recordedAt, known.validatedAt = now, now
 	}
 }
 
@@ -106,28 +108,6 @@ func (t *Table) scheduleScan(scanTime clock.Instant) {
 	}
 }
 
-func (t *Table) renewSessions(c *call) {
-	request := c.request
-	c.response.ValidityMs = c.leaseMilliseconds
-	c.response.Redundant = true
-	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
-	for i := range c.response.Renewals {
-		index := t.findLiveSession(request.SessionIds[i], request.Incarnations[i])
-		if index == 0 {
-			continue
-		}
-		if t.needsLoggedRenewal(index, c) {
-			c.deferToLog()
-			return
-		}
-		wasRecent := c.Now.Sub(t.liveness[index].renewedAt) < t.getTTL(index)/maxNeededRenewalsPerTTL
-		if record := t.sessions.get(index); record.identity == c.identity && !record.isRevoked && t.renewLiveness(index, c) {
-			c.response.Redundant = c.response.Redundant && wasRecent
-			c.response.Renewals[i] = record.notificationCount + 1
-		}
-	}
-}
-
 func (t *Table) getTTL(index sessionSlot) time.Duration {
 	return clock.FromMilliseconds(t.sessions.get(index).ttlMilliseconds)
 }
@@ -136,26 +116,38 @@ func (t *Table) getExpiryTime(index sessionSlot, drift clock.Drift) clock.Instan
 	return t.liveness[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
 }
 
+// getCertainValidity returns how long, on a client's clock, no leader expires a session.
+//
+// A later leader counts from sharedAt or later, but its clock may have run fast since then while
+// this one ran slow. That uses up the whole allowance for drift.
+func (t *Table) getCertainValidity(index sessionSlot, now clock.Instant) time.Duration {
+	known := &t.liveness[index]
+	if known.isExpiring || known.sharedAt == 0 {
+		return 0
+	}
+	return max(t.getTTL(index)-now.Sub(known.sharedAt), 0)
+}
+
 // getSilenceTime returns when a session's waiters stop being eligible, unless it is renewed.
 func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
 	known := &t.liveness[index]
-	return min(known.renewedAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
+	return min(known.heardAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
 }
 
 // appendTimeoutCommands appends the commands that expire the sessions whose TTL
 // has run out, and disconnect waiters that have been silent for half of theirs or
 // have not answered a probe. The leader must propose them: the expiring sessions
-// are no longer renewed. It also reports the sessions that have missed a renewal.
+// are no longer renewed.
 //
 // A renewal does not update checkTimes, which is only a lower bound on each
 // session's next timeout. The scan reads 8 bytes for most sessions.
-func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context, version uint32, repeats *repeatBudget) []*statepb.Command {
+func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context, version uint32) []*statepb.Command {
 	if t.IsFrozen() {
 		return commands
 	}
 	t.setScanTime(clock.Never)
 	earliestCheckTime := clock.Never
-	var expiredLeaders, expired, silent, overdue, stale []sessionSlot
+	var expiredLeaders, expired, silent, stale []sessionSlot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
 			earliestCheckTime = min(earliestCheckTime, checkTime)
@@ -172,9 +164,6 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			if t.checkUnexpiredSession(index, context) && (record.waiterCount > 0 || record.firstTentativeToken != 0) && !record.isDisconnected {
 				silent = append(silent, index)
 			}
-			if version >= markVersion && t.checkRenewalOverdue(index, context.Now, repeats) {
-				overdue = append(overdue, index)
-			}
 			if version >= tentativeGrantVersion && t.checkBecameStale(index, context.Now) {
 				stale = append(stale, index)
 			}
@@ -187,9 +176,6 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.scheduleScan(earliestCheckTime)
 	// Sessions are reclaimed in this order.
 	expired = slices.Concat(expiredLeaders, expired)
-	if len(overdue) > 0 {
-		commands = append(commands, t.buildSilenceReport(overdue, context, version))
-	}
 	if len(stale) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(stale)}})
 	}
@@ -224,22 +210,6 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 	return context.Now >= silenceTime
 }
 
-// checkRenewalOverdue reports whether a session has missed a renewal and is due for a silence report,
-// and schedules the next check for that.
-func (t *Table) checkRenewalOverdue(index sessionSlot, now clock.Instant, repeats *repeatBudget) bool {
-	known, delay := &t.liveness[index], getReportDelay(t.getTTL(index))
-	if reportTime := known.renewedAt.Add(delay); now < reportTime {
-		t.scheduleRoundedCheck(index, reportTime, now)
-		return false
-	}
-	mayRepeat := repeats.takeReport(now)
-	if mayRepeat {
-		delay = min(delay, repeatInterval)
-	}
-	t.scheduleRoundedCheck(index, now.Add(delay), now) // It may also be renewed now, and then be silent again.
-	return mayRepeat || !known.isReported
-}
-
 // scheduleRoundedCheck uses the last regular scan before checkTime, unless that has passed.
 func (t *Table) scheduleRoundedCheck(index sessionSlot, checkTime, now clock.Instant) {
 	if rounded := t.roundDownToScan(checkTime); rounded > now {
@@ -258,7 +228,7 @@ func (t *Table) scheduleIdleCheck(index sessionSlot, context *Context) {
 
 // getFirstCheckTime precedes every timeout of a session that sends a command at now or later.
 func (t *Table) getFirstCheckTime(now clock.Instant, ttl time.Duration) clock.Instant {
-	return t.roundDownToScan(now.Add(getReportDelay(ttl)))
+	return t.roundDownToScan(now.Add(ttl / 2))
 }
 
 func (t *Table) roundDownToScan(instant clock.Instant) clock.Instant {

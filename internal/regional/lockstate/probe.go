@@ -74,7 +74,7 @@ func (t *Table) probeWaiters(holder sessionSlot, context *Context) {
 			key := t.waiters.get(waiterIndex).waiterKey
 			known := &t.liveness[key.session]
 			known.earliestStaleTime = max(known.earliestStaleTime, context.Now.Add(probeLeadTime+staleTimeout))
-			if (t.sessions.get(key.session).isStale || context.Now.Sub(known.renewedAt) >= staleTimeout) && t.canProbe(waiterIndex) {
+			if (t.sessions.get(key.session).isStale || context.Now.Sub(known.heardAt) >= staleTimeout) && t.canProbe(waiterIndex) {
 				t.probeWaiter(key, 0, context)
 			}
 		}
@@ -88,7 +88,7 @@ func (t *Table) checkBecameStale(index sessionSlot, now clock.Instant) bool {
 		return false
 	}
 	t.scheduleCheck(index, t.roundDownToScan(now.Add(scanInterval)))
-	return now >= max(known.renewedAt.Add(staleTimeout), known.earliestStaleTime)
+	return now >= max(known.heardAt.Add(staleTimeout), known.earliestStaleTime)
 }
 
 // disconnectUnresponsiveSession also asks for a renewal, whose answer tells a client that

@@ -25,21 +25,18 @@ type State struct {
 	imports          map[string]*tableImport
 	logID, historyID uint64
 	capacity         groupCapacity
-	// unstableTermCount is only passed on in snapshots. Replicas of release 0.1.0 must agree on it.
+	// unstableTermCount has no effect, but is part of the stored state.
 	unstableTermCount uint32
 
 	// The fields below are local to this replica.
 
-	// firstAppliedIndex is the first entry after the snapshot that the state was loaded from.
-	firstAppliedIndex uint64
-	mayNeedReclaim    bool
-	reportRepeats     repeatBudget
-	worklist          *worklist
-	window            [prefetchWindow]decodedRequest
-	prefetchSum       uint32
-	call              call
-	counters          Counters
-	electionSets      electionset.Registry
+	mayNeedReclaim bool
+	worklist       *worklist
+	window         [prefetchWindow]decodedRequest
+	prefetchSum    uint32
+	call           call
+	counters       Counters
+	electionSets   electionset.Registry
 }
 
 // Counters holds a replica's totals.
@@ -97,7 +94,9 @@ func (s *State) Apply(context *Context, data []byte) error {
 	if err := s.applyEntryVersion(&entry); err != nil {
 		return err
 	}
-	s.firstAppliedIndex = cmp.Or(s.firstAppliedIndex, context.AppliedIndex)
+	if entry.PreviousVersion != 0 && entry.PreviousVersion < sharedRenewalVersion {
+		s.RecordAllSessions(context.Now)
+	}
 	for _, command := range entry.Commands {
 		if err := s.applyCommand(context, command); err != nil {
 			return err
@@ -121,8 +120,6 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		}, (*Table).cancelExpiry)
 	case *statepb.Command_Disconnect:
 		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectUnresponsiveSession(index, context) }, func(*Table, sessionSlot) {})
-	case *statepb.Command_ReportSilence:
-		s.applySilenceReport(kind.ReportSilence, context.Now)
 	case *statepb.Command_SetStale:
 		s.applyToSessions(kind.SetStale, func(table *Table, index sessionSlot) { table.sessions.edit(index).isStale = true }, func(*Table, sessionSlot) {})
 	case *statepb.Command_Reclaim:
@@ -142,7 +139,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	case *statepb.Command_StartHistory:
 		s.historyID = kind.StartHistory
 	case *statepb.Command_TermEvent:
-		s.applyTermEvent(kind.TermEvent, context.Now)
+		s.applyTermEvent(kind.TermEvent)
+	case *statepb.Command_ReportSilence:
 	default:
 		return fmt.Errorf("log entry has an unknown command: %v", command)
 	}
@@ -242,7 +240,7 @@ func (c *call) sendResponse() {
 // applyToSessions calls apply for each live session of list, or skip if its
 // table is frozen.
 func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Table, sessionSlot)) {
-	table := s.findListedTable(list)
+	table := s.findTable(list.GetNamespace(), list.GetTableId())
 	if table == nil {
 		return
 	}
@@ -254,8 +252,8 @@ func (s *State) applyToSessions(list *statepb.SessionList, apply, skip func(*Tab
 	}
 }
 
-func (s *State) findListedTable(list *statepb.SessionList) *Table {
-	if table := s.tablesByName[list.GetNamespace()]; table != nil && table.namespace.TableId == list.GetTableId() {
+func (s *State) findTable(namespace string, tableID uint64) *Table {
+	if table := s.tablesByName[namespace]; table != nil && table.namespace.TableId == tableID {
 		return table
 	}
 	return nil

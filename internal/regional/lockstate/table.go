@@ -16,6 +16,8 @@ type Table struct {
 	// liveness and checkTimes are indexed by session slot.
 	liveness   []sessionLiveness
 	checkTimes []clock.Instant
+	// voterRecords has, on a leader, what each other voter has recorded for each session (ages.go).
+	voterRecords []clock.Instant
 	// Invariant: nextScanTime <= every element of checkTimes.
 	nextScanTime clock.Instant
 	watchers     *watchers

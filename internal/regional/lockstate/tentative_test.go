@@ -56,7 +56,7 @@ func TestCommandMakesATentativeGrantFinal(t *testing.T) {
 
 func TestNextLeaderWithdrawsATentativeGrant(t *testing.T) {
 	f := newTentativeGrant(t, 2).newFollower()
-	f.apply(f.state.StartLeading(f.context.Now))
+	f.state.StartLeading(f.context.Now)
 	require.Empty(t, f.advanceClock(0))
 	f.apply(f.advanceClock(probeTimeout)...)
 	require.False(t, f.getLock("a").Held)

@@ -77,7 +77,7 @@ func TestSilentWaitersWithoutRoutesTimeOutTogether(t *testing.T) {
 	}
 	f.advanceClock(staleTimeout + scanInterval)
 	f = f.newFollower()
-	f.apply(f.state.StartLeading(f.context.Now))
+	f.state.StartLeading(f.context.Now)
 	f.releaseHolder("a")
 	require.Equal(t, statusQueued, f.repeatAcquire(32).Status)
 	f.apply(f.advanceClock(probeTimeout)...)

@@ -30,6 +30,8 @@ const (
 	valueSequenceVersion = 3
 	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
 	knownFieldsVersion = 3
+	// lastTermCountVersion is the last version that counts unstable terms.
+	lastTermCountVersion = 2
 )
 
 // Version returns the format version of the state's snapshots and next entry.
@@ -80,4 +82,13 @@ func decodeRequest(request *meridianv1.Request, item []byte, version uint32) (is
 		request.ValueSequence = 0
 	}
 	return true
+}
+
+// applyTermEvent keeps the state equal to that of the release that logged event.
+func (s *State) applyTermEvent(event statepb.TermEvent) {
+	if event == statepb.TermEvent_TERM_EVENT_STABLE {
+		s.unstableTermCount = 0
+	} else if s.version <= lastTermCountVersion {
+		s.unstableTermCount++
+	}
 }

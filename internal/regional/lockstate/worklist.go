@@ -65,7 +65,7 @@ func (t *Table) setScanTime(scanTime clock.Instant) {
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
 	s.tickElectionSets(context)
 	for _, table := range s.getWorklist().scans.appendDueTables(nil, 0, context.Now) {
-		commands = table.appendTimeoutCommands(commands, context, s.version, &s.reportRepeats)
+		commands = table.appendTimeoutCommands(commands, context, s.version)
 	}
 	return commands
 }

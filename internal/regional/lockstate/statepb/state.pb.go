@@ -31,9 +31,7 @@ type TermEvent int32
 const (
 	TermEvent_TERM_EVENT_UNSPECIFIED TermEvent = 0
 	TermEvent_TERM_EVENT_STARTED     TermEvent = 1
-	// Before version 3: the next leader must give every session a full TTL. Release
-	// 0.1.0 does not do so after four STARTED events in a row.
-	TermEvent_TERM_EVENT_STABLE TermEvent = 2
+	TermEvent_TERM_EVENT_STABLE      TermEvent = 2
 )
 
 // Enum value maps for TermEvent.
@@ -307,7 +305,7 @@ func (x *Command) GetUnfreeze() *MoveStep {
 	return nil
 }
 
-func (x *Command) GetReportSilence() *SilenceReport {
+func (x *Command) GetReportSilence() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ReportSilence); ok {
 			return x.ReportSilence
@@ -362,6 +360,7 @@ type Command_ImportChunk struct {
 }
 
 type Command_TermEvent struct {
+	// Only in stored logs of versions 1 to 3.
 	TermEvent TermEvent `protobuf:"varint,8,opt,name=term_event,json=termEvent,proto3,enum=meridian.lockstate.TermEvent,oneof"`
 }
 
@@ -386,8 +385,8 @@ type Command_Unfreeze struct {
 }
 
 type Command_ReportSilence struct {
-	// From version 3.
-	ReportSilence *SilenceReport `protobuf:"bytes,60,opt,name=report_silence,json=reportSilence,proto3,oneof"`
+	// Only in logs of version 3. It has no effect.
+	ReportSilence []byte `protobuf:"bytes,60,opt,name=report_silence,json=reportSilence,proto3,oneof"`
 }
 
 type Command_SetStale struct {
@@ -491,70 +490,6 @@ func (x *SessionList) GetIncarnations() []uint64 {
 	return nil
 }
 
-// SilenceReport lists sessions that have missed a renewal. Their next one is logged.
-type SilenceReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From version 4, without incarnations.
-	Sessions *SessionList `protobuf:"bytes,1,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	// For each session, the time since its last renewal on the leader's clock.
-	SilenceMs []uint32 `protobuf:"varint,2,rep,packed,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	// The last entry that the leader had applied when it measured silence_ms.
-	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SilenceReport) Reset() {
-	*x = SilenceReport{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SilenceReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SilenceReport) ProtoMessage() {}
-
-func (x *SilenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SilenceReport.ProtoReflect.Descriptor instead.
-func (*SilenceReport) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SilenceReport) GetSessions() *SessionList {
-	if x != nil {
-		return x.Sessions
-	}
-	return nil
-}
-
-func (x *SilenceReport) GetSilenceMs() []uint32 {
-	if x != nil {
-		return x.SilenceMs
-	}
-	return nil
-}
-
-func (x *SilenceReport) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
 type MoveStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -565,7 +500,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +512,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +525,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -627,7 +562,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +574,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +587,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -724,7 +659,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +671,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +684,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -803,7 +738,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +750,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +763,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -896,7 +831,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +843,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +856,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1064,7 +999,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1011,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1024,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1170,7 +1105,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1117,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1130,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -1252,7 +1187,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1199,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1212,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -1309,7 +1244,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x8f\x06\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xec\x05\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
 	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
@@ -1327,8 +1262,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\rstart_history\x18\n" +
 	" \x01(\x06H\x00R\fstartHistory\x12<\n" +
 	"\tsurrender\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\tsurrender\x12:\n" +
-	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12J\n" +
-	"\x0ereport_silence\x18< \x01(\v2!.meridian.lockstate.SilenceReportH\x00R\rreportSilence\x12>\n" +
+	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12'\n" +
+	"\x0ereport_silence\x18< \x01(\fH\x00R\rreportSilence\x12>\n" +
 	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStaleB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
@@ -1336,12 +1271,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vsession_ids\x18\x03 \x03(\x06R\n" +
 	"sessionIds\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"\x90\x01\n" +
-	"\rSilenceReport\x12;\n" +
-	"\bsessions\x18\x01 \x01(\v2\x1f.meridian.lockstate.SessionListR\bsessions\x12\x1d\n" +
-	"\n" +
-	"silence_ms\x18\x02 \x03(\rR\tsilenceMs\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"A\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x9d\x03\n" +
@@ -1433,53 +1363,50 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
 	(*Entry)(nil),              // 1: meridian.lockstate.Entry
 	(*Command)(nil),            // 2: meridian.lockstate.Command
 	(*SessionList)(nil),        // 3: meridian.lockstate.SessionList
-	(*SilenceReport)(nil),      // 4: meridian.lockstate.SilenceReport
-	(*MoveStep)(nil),           // 5: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 6: meridian.lockstate.Record
-	(*Header)(nil),             // 7: meridian.lockstate.Header
-	(*TableStart)(nil),         // 8: meridian.lockstate.TableStart
-	(*Session)(nil),            // 9: meridian.lockstate.Session
-	(*Lock)(nil),               // 10: meridian.lockstate.Lock
-	(*Waiter)(nil),             // 11: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 12: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 13: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 14: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 15: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 16: meridian.peer.ImportReply
+	(*MoveStep)(nil),           // 4: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 5: meridian.lockstate.Record
+	(*Header)(nil),             // 6: meridian.lockstate.Header
+	(*TableStart)(nil),         // 7: meridian.lockstate.TableStart
+	(*Session)(nil),            // 8: meridian.lockstate.Session
+	(*Lock)(nil),               // 9: meridian.lockstate.Lock
+	(*Waiter)(nil),             // 10: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 11: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 12: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 13: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 14: meridian.peer.ImportChunk
+	(*peerpb.ImportReply)(nil), // 15: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	2,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	13, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	14, // 2: meridian.lockstate.Command.adopt:type_name -> meridian.v1.Directory
+	12, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	13, // 2: meridian.lockstate.Command.adopt:type_name -> meridian.v1.Directory
 	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	5,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	15, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	4,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	14, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	5,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
-	5,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	4,  // 10: meridian.lockstate.Command.report_silence:type_name -> meridian.lockstate.SilenceReport
-	3,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	3,  // 12: meridian.lockstate.SilenceReport.sessions:type_name -> meridian.lockstate.SessionList
-	7,  // 13: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	8,  // 14: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	9,  // 15: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	10, // 16: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	11, // 17: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	12, // 18: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	14, // 19: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	16, // 20: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
+	4,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	3,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	6,  // 11: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	7,  // 12: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	8,  // 13: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	9,  // 14: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	10, // 15: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	11, // 16: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	13, // 17: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	15, // 18: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -1509,7 +1436,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,117 @@
+package lockstate
+
+// Renewals are replicated in memory, not in the log. The leader attaches them to the heartbeats
+// that confirm its leadership, and each replica records when it received them (Guard RENEWAL_SHARED).
+// A logged command is recorded when it is applied.
+//
+// Invariant: for each acknowledged renewal, every majority of the voters has a replica whose
+// recordedAt for that session is, or will be once it has applied the log, no earlier than the
+// instant at which the leader shared or proposed the renewal. The client sent it before that.
+//
+//   - A replica that loses its memory loads a snapshot or replays the log, and so records every session anew.
+//   - So does one whose place a process on another machine may have taken, and one that applies a change of
+//     voters, because the majorities before and after two changes need not overlap. Guard RECORD_ALL.
+//
+// A new leader counts every session as renewed at its election, until a majority has told it better (ages.go).
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Before sharedRenewalVersion, a leader of the previous release may not have shared its renewals.
+// That release instead marks sessions in the log, and expects their next renewal there.
+const sharedRenewalVersion = 4
+
+// HasSharedRenewals reports whether the invariant of recordedAt holds.
+func (s *State) HasSharedRenewals() bool { return s.version >= sharedRenewalVersion }
+
+// StartLeading discards what the replica decided in an earlier term.
+func (s *State) StartLeading(now clock.Instant) {
+	for _, table := range s.tables {
+		table.watchers, table.voterRecords = nil, nil
+		for index := range table.liveness {
+			table.cancelExpiry(sessionSlot(index))
+			known := &table.liveness[index]
+			known.recordRenewal(now)
+			known.isInherited, known.needsLoggedRenewal, known.sharedAt = true, !s.HasSharedRenewals(), 0
+			known.validatedAt = now
+		}
+	}
+}
+
+// RecordRenewals records the RENEW requests in the segments of a batch.
+func (s *State) RecordRenewals(batchSegments []byte, now clock.Instant) {
+	var request meridianv1.Request
+	for segment, segments, err := protocol.CutSegment(batchSegments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
+		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
+			request = meridianv1.Request{SessionIds: request.SessionIds[:0], Incarnations: request.Incarnations[:0]}
+			if !decodeRequest(&request, item, s.version) {
+				break
+			}
+			if table := s.tablesByName[request.Namespace]; table != nil {
+				table.recordRenewals(&request, segment.Identity, now)
+			}
+		}
+	}
+}
+
+func (t *Table) recordRenewals(request *meridianv1.Request, identity protocol.IdentityID, now clock.Instant) {
+	for i := range min(len(request.SessionIds), len(request.Incarnations)) {
+		if index := t.findRenewableSession(request, i, identity); index != 0 {
+			t.liveness[index].recordedAt = now
+		}
+	}
+}
+
+// RecordAllSessions is for a replica that may lack renewals which it is counted on to have.
+func (s *State) RecordAllSessions(now clock.Instant) {
+	for _, table := range s.tables {
+		for index := range table.liveness {
+			table.liveness[index].recordedAt = now
+		}
+	}
+}
+
+// RecordAllSessionsAsLeader is RecordAllSessions for a leader, whose renewedAt covers every renewal.
+func (s *State) RecordAllSessionsAsLeader() {
+	for _, table := range s.tables {
+		for index := range table.liveness {
+			known := &table.liveness[index]
+			known.recordedAt = max(known.recordedAt, known.renewedAt)
+		}
+	}
+}
+
+// findRenewableSession returns the session at position of a RENEW, or 0 if identity cannot renew it.
+func (t *Table) findRenewableSession(request *meridianv1.Request, position int, identity protocol.IdentityID) sessionSlot {
+	index := t.findLiveSession(request.SessionIds[position], request.Incarnations[position])
+	if index == 0 || t.sessions.get(index).identity != identity || t.sessions.get(index).isRevoked {
+		return 0
+	}
+	return index
+}
+
+func (t *Table) renewSessions(c *call) {
+	request := c.request
+	c.response.ValidityMs = c.leaseMilliseconds
+	c.response.Redundant = true
+	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
+	for i := range c.response.Renewals {
+		index := t.findRenewableSession(request, i, c.identity)
+		if index == 0 {
+			continue
+		}
+		known := &t.liveness[index]
+		if known.needsLoggedRenewal && !c.isLogged && !known.isExpiring {
+			c.deferToLog()
+			return
+		}
+		wasRecent := c.Now.Sub(known.heardAt) < t.getTTL(index)/maxNeededRenewalsPerTTL && !known.isInherited
+		if t.renewLiveness(index, c) {
+			c.response.Redundant = c.response.Redundant && wasRecent
+			c.response.Renewals[i] = t.sessions.get(index).notificationCount + 1
+		}
+	}
+}
