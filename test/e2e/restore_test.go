@@ -126,6 +126,8 @@ func TestVotersAreInitializedAgainWhileReplicasRun(t *testing.T) {
 	cli.runCommand("namespace", "move", usEast, "--to-group", secondGroup)
 	cli.runCommand("namespace", "set-policy", usEast, "pinned")
 	oldGrant := c.acquireLock(usEast, path, client.WithTTL(15*time.Second))
+	watches := c.startWatches("us-east-gateway-1", path)
+	watches.waitForToken(oldGrant.Token())
 
 	require.NoError(t, c.Kill(c.Config().ListReplicas("us-east-g3")...))
 	c.initializeAgain([]string{"us-east-voter"})
@@ -135,8 +137,9 @@ func TestVotersAreInitializedAgainWhileReplicasRun(t *testing.T) {
 	cli.waitForWarning("global_recovery")
 	cli.runFailingCommand(exitUnavailable, "namespace", "create", "early")
 	cli.runFailingCommand(exitUnavailable, "group", "remove", "us-east-g3")
+	watches.waitUntilStale()
 	cli.runCommand("attest", "destroyed", "--group", "us-east-g3", "--confirm", "us-east-g3")
-	c.requireSuccessor(usEast, path, oldGrant)
+	watches.waitForToken(c.requireSuccessor(usEast, path, oldGrant).Token())
 }
 
 func TestVotersAreRestoredFromDiskImages(t *testing.T) {

@@ -102,7 +102,7 @@ func (t *watchTable) serveQueuedAccounts() {
 	t.queuedAccounts = slices.DeleteFunc(t.queuedAccounts, func(account *watchAccount) bool {
 		for len(account.timeouts) > 0 && account.timeouts[0].dueAt <= now && account.hasAllowance(now) {
 			if next := account.timeouts[0].watch; next.subscription != nil && next.dueAt == account.timeouts[0].dueAt {
-				t.sendNotification(next, &meridianv1.Response{Stale: next.phase != phaseCurrent || next.subscription.feed.isStale})
+				t.sendNotification(next, next.describeTimeout())
 			}
 			account.timeouts[0], account.timeouts = watchTimeout{}, account.timeouts[1:]
 		}
@@ -115,4 +115,14 @@ func (t *watchTable) serveQueuedAccounts() {
 		account.isQueued = len(account.deferred)+len(account.timeouts) > 0
 		return !account.isQueued
 	})
+}
+
+// describeTimeout gives a current poll the revision, which a follower that has resumed from a cursor lacks.
+func (w *watch) describeTimeout() *meridianv1.Response {
+	feed := w.subscription.feed
+	response := &meridianv1.Response{Stale: w.phase != phaseCurrent || feed.isStale}
+	if !response.Stale && feed.mirror != nil {
+		response.Token = feed.mirror.revision
+	}
+	return response
 }

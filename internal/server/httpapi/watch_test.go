@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"net/http"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -32,6 +33,9 @@ func TestPrefixWatchResumesOnlyAtItsGateway(t *testing.T) {
 
 	resumed := startWatch(c.connect("operator", 0).useJSON(), first.Cursor)()
 	require.False(t, resumed.Restart || resumed.Locks[0].Held)
+	confirmed := startWatch(c.connect("operator", 0), resumed.Cursor)()
+	require.False(t, confirmed.Restart || confirmed.Stale || len(confirmed.Locks) > 0)
+	require.GreaterOrEqual(t, confirmed.Revision, resumed.Revision)
 	restarted := startWatch(c.connect("worker", 1), first.Cursor)()
 	require.True(t, restarted.Restart)
 	require.Empty(t, restarted.Locks)
@@ -59,4 +63,7 @@ func TestIdleWatchesHaveHeartbeats(t *testing.T) {
 		require.True(t, updates.Receive(), updates.Err())
 		require.Len(t, updates.Msg().Locks, expectedLockCount)
 	}
+	status, body := holder.sendRequest("/v1/watch?heartbeats=often&lock="+lockPath, "")
+	require.Equal(t, http.StatusBadRequest, status)
+	require.Contains(t, body, "must be true, false or empty")
 }

@@ -1,0 +1,120 @@
+package rpcadapter
+
+import (
+	"context"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// The delay before an interrupted watch is sent again doubles from minResumeDelay, maxResumeDoublings times.
+	minResumeDelay     = 16 * time.Millisecond
+	maxResumeDoublings = 6
+)
+
+// watchView is what a caller has been told about a lock or a prefix.
+type watchView interface {
+	buildRequest() *meridianv1.Request
+	// acceptResponse takes an OK, and sends a message if that changes the view.
+	acceptResponse(response *meridianv1.Response) (hasSent bool, err error)
+	// sendHeartbeat sends a message that changes nothing. It follows another message.
+	sendHeartbeat() error
+}
+
+// watchStream keeps a view current. Before its first message it reports an outage as an error, so
+// that the caller can try another gateway. After that it reports the view as stale, and waits.
+type watchStream struct {
+	connection    *connection
+	view          watchView
+	hasHeartbeats bool
+	isEstablished bool
+	// heartbeat runs from the last message, if hasHeartbeats is set.
+	heartbeat *time.Timer
+	// rejectionCount counts the rejections since the last OK.
+	rejectionCount int
+}
+
+// runWatch returns the error that ends the watch.
+func runWatch(ctx context.Context, view watchView, hasHeartbeats bool) error {
+	s := watchStream{connection: getCaller(ctx).queries, view: view, hasHeartbeats: hasHeartbeats, heartbeat: time.NewTimer(heartbeatInterval)}
+	s.heartbeat.Stop()
+	for {
+		response, err := s.followRequest(ctx, view.buildRequest())
+		if err == nil && response.Status != meridianv1.Status_STATUS_OK {
+			err = s.waitAfterRejection(ctx, response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// followRequest sends request once, and returns its last response.
+func (s *watchStream) followRequest(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	responses, err := s.connection.sendRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer s.connection.removeMailbox(request.Id)
+	for {
+		response, err := s.awaitResponse(ctx, responses, nil)
+		isOK := err == nil && response.Status == meridianv1.Status_STATUS_OK
+		if isOK {
+			s.rejectionCount, err = 0, s.updateView(response)
+		}
+		if err != nil {
+			// Send fails only on a closed connection, which has no watches.
+			_ = s.connection.local.Send(context.WithoutCancel(ctx), &meridianv1.Request{Id: request.Id, Operation: meridianv1.Operation_OPERATION_UNWATCH, WatchId: request.Id})
+			return nil, err
+		}
+		if !isOK || request.Operation == meridianv1.Operation_OPERATION_POLL_PREFIX {
+			return response, nil
+		}
+	}
+}
+
+// waitAfterRejection returns nil when the request should be sent again.
+func (s *watchStream) waitAfterRejection(ctx context.Context, rejection *meridianv1.Response) error {
+	attemptIndex := s.rejectionCount
+	if s.rejectionCount++; !s.isEstablished || !isTransient(convertRejection(rejection)) {
+		return waitForRetry(ctx, rejection, attemptIndex)
+	}
+	if err := s.updateView(&meridianv1.Response{Stale: true}); err != nil {
+		return err
+	}
+	delay := max(minResumeDelay<<min(attemptIndex, maxResumeDoublings), clock.FromMilliseconds(rejection.RetryAfterMs))
+	_, err := s.awaitResponse(ctx, nil, time.After(delay))
+	return err
+}
+
+// awaitResponse sends the heartbeats that are due meanwhile. The response is nil after timeout. Either channel may be nil.
+func (s *watchStream) awaitResponse(ctx context.Context, responses mailbox, timeout <-chan time.Time) (response *meridianv1.Response, err error) {
+	for err == nil {
+		select {
+		case response = <-responses:
+			return response, nil
+		case <-timeout:
+			return response, nil
+		case <-s.heartbeat.C:
+			s.heartbeat.Reset(heartbeatInterval)
+			err = s.view.sendHeartbeat()
+		case <-s.connection.closed:
+			err = convertGatewayError(gateway.ErrClosed)
+		case <-ctx.Done():
+			err = getContextError(ctx)
+		}
+	}
+	return nil, err
+}
+
+func (s *watchStream) updateView(response *meridianv1.Response) error {
+	hasSent, err := s.view.acceptResponse(response)
+	if s.isEstablished = s.isEstablished || hasSent; hasSent && s.hasHeartbeats {
+		s.heartbeat.Reset(heartbeatInterval)
+	}
+	return err
+}
