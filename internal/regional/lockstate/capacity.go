@@ -57,7 +57,7 @@ func (s *State) GetStateSize(getName func(protocol.IdentityID) string) *meridian
 func (s *State) recountCapacity() {
 	s.capacity.size, s.capacity.sizesByIdentity = 0, map[protocol.IdentityID]int{}
 	countTable := func(table *Table) {
-		table.capacity = &s.capacity
+		table.capacity, table.version = &s.capacity, &s.version
 		s.capacity.size += table.size
 		for identity, size := range table.sizesByIdentity {
 			s.capacity.sizesByIdentity[identity] += size

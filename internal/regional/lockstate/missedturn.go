@@ -9,12 +9,15 @@ package lockstate
 // A caller may retry in a new session, as each run of a command does. So the lock also counts the
 // turns that remote callers have missed, and the next remote acquisitions take them. The other
 // waiters lose nothing by that, because those turns were ahead of them.
+//
+// A waiter that is skipped because it has missed a probe, or lost its connection, keeps its turn in the same way.
 
 import "hash/crc32"
 
 const (
-	missedTurnVersion = 3
-	remoteTurnVersion = 4
+	missedTurnVersion  = 3
+	remoteTurnVersion  = 4
+	skippedTurnVersion = 4
 	// maxRemoteTurns bounds how many acquisitions in a row pass the queue.
 	maxRemoteTurns = 4
 )
@@ -33,6 +36,13 @@ func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 	if c.version >= remoteTurnVersion && c.isRemote && isMissed {
 		record := t.editLock(key.lock)
 		record.remoteTurnCount = min(record.remoteTurnCount+1, maxRemoteTurns)
+	}
+}
+
+// recordSkippedTurn precedes the removal of a waiter, or of a tentative grant, whose turn has come.
+func (t *rules) recordSkippedTurn(key waiterKey) {
+	if owner := t.sessions.edit(key.session); owner.isDisconnected && *t.version >= skippedTurnVersion && key.acquireID != owner.promotedAcquireID {
+		owner.missedLockChecksum = checksumName(string(t.getLockName(key.lock)))
 	}
 }
 

@@ -49,3 +49,21 @@ func TestTurnThatARemoteCallerMissedGoesToOneLaterRemoteCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitersThatMissAProbeKeepTheirTurns(t *testing.T) {
+	for version, expectedHolders := range map[uint32][]uint64{skippedTurnVersion: {4, 2, 3, 5}, skippedTurnVersion - 1: {4, 5, 3, 2}} {
+		f := newTentativeGrant(t, 5)
+		f.state.version = version
+		f.repeatAcquire(4)
+		f.repeatAcquire(5)
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: 3})
+		f.apply(f.advanceClock(probeTimeout)...)
+		f = f.newFollower()
+		f.repeatAcquire(3)
+		f.repeatAcquire(2)
+		for _, expected := range expectedHolders {
+			require.Equal(t, statusOK, f.repeatAcquire(expected).Status)
+			f.releaseHolder("a")
+		}
+	}
+}

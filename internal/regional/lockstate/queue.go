@@ -75,6 +75,7 @@ func (t *rules) grantNextWaiters() {
 			t.deleteLock(index)
 		case !t.isEligible(record.waiters):
 			t.sessions.edit(t.waiters.get(record.waiters).session).notificationCount++
+			t.recordSkippedTurn(t.waiters.get(record.waiters).waiterKey)
 			t.dropAcquisition(record.waiters)
 		default:
 			t.grantIfFirst(record.waiters)

@@ -14,6 +14,8 @@ type rules struct {
 	store
 	namespace *meridianv1.Namespace
 	freezeState
+	// version is the format version of the state that has the table.
+	version *uint32
 	// revision is the source of tokens and incarnations. It never decreases, and
 	// is at least the token floor of the namespace's epoch.
 	revision protocol.Token

@@ -75,6 +75,7 @@ func (t *rules) finalizeTentativeGrants(sessionIndex sessionSlot) {
 
 func (t *rules) withdrawTentativeGrants(sessionIndex sessionSlot) {
 	for _, index := range t.takeTentativeGrants(sessionIndex) {
+		t.recordSkippedTurn(waiterKey{sessionIndex, index, t.locks.get(index).acquireID})
 		t.releaseLock(index)
 	}
 	t.grantNextWaiters()
