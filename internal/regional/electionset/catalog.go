@@ -60,9 +60,8 @@ type election struct {
 	standbyVersion uint64
 	standbyAt      clock.Instant
 
-	// moveCount counts the recent changes of leader. lastJoinNumber is set.joinCount at the last.
-	moveCount      int
-	lastJoinNumber uint64
+	// moveCount counts the recent changes of leader.
+	moveCount int
 	// relistedUntil ends the period after a member has added or removed the election.
 	relistedUntil clock.Instant
 	failures      electionFailures

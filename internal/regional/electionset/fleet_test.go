@@ -1,6 +1,7 @@
 package electionset
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,7 +29,9 @@ type fleet struct {
 	instances []*instance
 	// queues has each election's holder, and then its waiters.
 	queues map[string][]*instance
-	// termCounts is also each election's token.
+	// tokens and instance.sessionStart are values of revision.
+	revision      int64
+	tokens        map[string]int64
 	termCounts    map[string]int
 	lastID        uint64
 	handoverCount int
@@ -38,10 +41,11 @@ type fleet struct {
 }
 
 type instance struct {
-	poll       *meridianv1.ElectionSetPoll
-	sessionID  uint64
-	elections  []string
-	assignment *meridianv1.ElectionAssignment
+	poll         *meridianv1.ElectionSetPoll
+	sessionID    uint64
+	sessionStart int64
+	elections    []string
+	assignment   *meridianv1.ElectionAssignment
 	// campaigns has the end of each preparation, or clock.Never once the instance has queued.
 	campaigns     map[string]clock.Instant
 	declinedUntil map[string]clock.Instant
@@ -53,7 +57,7 @@ type instance struct {
 }
 
 func newFleet(t testing.TB) *fleet {
-	return &fleet{t: t, queues: map[string][]*instance{}, termCounts: map[string]int{}}
+	return &fleet{t: t, queues: map[string][]*instance{}, termCounts: map[string]int{}, tokens: map[string]int64{}}
 }
 
 func listElections(count int) (names []string) {
@@ -68,11 +72,15 @@ func (f *fleet) ReadLock(name string, lock *Lock) {
 	*lock = Lock{WaiterSessionIDs: lock.WaiterSessionIDs[:0]}
 	for position, i := range f.queues[election] {
 		if position == 0 {
-			lock.SessionID, lock.Token = i.sessionID, int64(f.termCounts[election])
+			lock.SessionID, lock.Token = i.sessionID, f.tokens[election]
 		} else {
 			lock.WaiterSessionIDs = append(lock.WaiterSessionIDs, i.sessionID)
 		}
 	}
+}
+
+func (f *fleet) GetSessionStart(sessionID uint64) int64 {
+	return f.instances[slices.IndexFunc(f.instances, func(i *instance) bool { return i.sessionID == sessionID })].sessionStart
 }
 
 func (f *fleet) RequestPoll(_ Sender, memberID uint64) {
@@ -129,6 +137,8 @@ func (f *fleet) endCampaign(i *instance, election string) {
 func (f *fleet) startTerm(election string) {
 	leader := f.queues[election][0]
 	f.termCounts[election]++
+	f.revision++
+	f.tokens[election] = f.revision
 	if leader.pollAt = min(leader.pollAt, f.now.Add(busyInterval)); leader.failsTerm != nil && leader.failsTerm(election) {
 		leader.declinedUntil[election] = f.now.Add(time.Second)
 		f.endCampaign(leader, election)
@@ -188,6 +198,7 @@ func (f *fleet) followReply(i *instance, reply *meridianv1.ElectionSetReply) {
 			queue := f.queues[election]
 			if position := slices.IndexFunc(queue, func(waiter *instance) bool { return waiter.poll.Label == handover.Successor }); position > 0 {
 				queue[1], queue[position] = queue[position], queue[1]
+				f.registry.RecordHandover(f.now, "orders", "set/"+election)
 			}
 			f.endCampaign(i, election)
 			f.handoverCount++
@@ -201,6 +212,8 @@ func (f *fleet) advanceCampaign(i *instance, election string) {
 		f.campaignCount++
 	}
 	if i.campaigns[election] <= f.now && !i.isNeverReady {
+		f.revision++
+		i.sessionStart = cmp.Or(i.sessionStart, f.revision)
 		if i.campaigns[election], f.queues[election] = clock.Never, append(f.queues[election], i); f.isLeader(i, election) {
 			f.startTerm(election)
 		}

@@ -25,8 +25,8 @@ type member struct {
 	weight, rank int64
 	// hash is the member's input to rendezvous hashing.
 	hash uint64
-	// joinNumber counts the set's joins up to this member's.
-	joinNumber uint64
+	// sessionStart is Table.GetSessionStart of the member's first session, or 0 before that.
+	sessionStart int64
 
 	// From the latest poll.
 	sender              Sender
@@ -113,6 +113,11 @@ func (m *member) recordEnd(now clock.Instant) {
 		m.set.failureTotal++
 		m.recordFailure(now)
 	}
+}
+
+// hasJoinedDuringTerm compares replicated values, so a new planner gets the same answer.
+func (m *member) hasJoinedDuringTerm(e *election) bool {
+	return m.sessionStart == 0 || m.sessionStart > e.token
 }
 
 func (m *member) changeCatalog(c *catalog, memberID uint64) {

@@ -16,13 +16,21 @@ func TestRedeploySpreadsItsHandovers(t *testing.T) {
 	for _, redeploy := range []struct {
 		instanceCount int
 		warmUp, pause time.Duration
-	}{{10, 0, 0}, {10, 0, time.Second}, {10, 0, settleTime}, {10, 2 * time.Second, 0}, {10, 2 * time.Second, 3 * time.Second}, {40, 0, 200 * time.Millisecond}, {40, 0, time.Second}} {
+		// changesPlanner replaces the planner at every fifth instance.
+		changesPlanner bool
+	}{
+		{10, 0, 0, false}, {10, 0, time.Second, false}, {10, 0, settleTime, false}, {10, 2 * time.Second, 0, false}, {10, 2 * time.Second, 3 * time.Second, false},
+		{40, 0, 200 * time.Millisecond, false}, {40, 0, time.Second, false}, {40, 0, time.Second, true},
+	} {
 		t.Run(fmt.Sprint(redeploy), func(t *testing.T) {
 			t.Parallel()
 			f, elections := startFleet(t, redeploy.instanceCount, 50*redeploy.instanceCount)
 			f.warmUp = redeploy.warmUp
 			counts, total := f.countNewTerms(func() {
-				for range redeploy.instanceCount {
+				for index := range redeploy.instanceCount {
+					if redeploy.changesPlanner && index%5 == 0 {
+						f.registry.DropSets()
+					}
 					old := f.instances[0]
 					for old.poll.Leaving, old.pollAt = true, f.now; f.countLeaderships(old) > 0; {
 						f.runFor(5 * fleetTick)
@@ -93,7 +101,7 @@ func TestOperatorsMoveOutlastsBalancing(t *testing.T) {
 	f.runFor(time.Second)
 	moveElection := func(label string) error {
 		move := &meridianv1.ElectionMove{Election: elections[0], Successor: label}
-		return f.registry.MoveElection(f.now, f, &meridianv1.Request{Namespace: "orders", Name: "set", Token: 1, ElectionMove: move}, 0)
+		return f.registry.MoveElection(f.now, f, &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: move}, 0)
 	}
 	require.ErrorContains(t, moveElection("absent"), `no available candidate with label "absent"`)
 	require.ErrorContains(t, moveElection(f.instances[0].poll.Label), "already leads")
@@ -104,10 +112,10 @@ func TestOperatorsMoveOutlastsBalancing(t *testing.T) {
 
 func TestHolderLearnsOfARevocationOnlyWhenItIsDue(t *testing.T) {
 	f, elections := startFleet(t, 1, 1)
-	request := &meridianv1.Request{Namespace: "orders", Name: "set", Token: 1, ElectionMove: &meridianv1.ElectionMove{Election: elections[0], Revoke: true}}
+	request := &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: &meridianv1.ElectionMove{Election: elections[0], Revoke: true}}
 	require.NoError(t, f.registry.MoveElection(f.now, f, request, f.now.Add(5*time.Second)))
 	f.runFor(5 * time.Second)
 	require.Empty(t, f.instances[0].assignment.RevokedTokens)
 	f.runFor(time.Second)
-	require.Equal(t, []int64{1}, f.instances[0].assignment.RevokedTokens)
+	require.Equal(t, []int64{f.tokens[elections[0]]}, f.instances[0].assignment.RevokedTokens)
 }

@@ -117,8 +117,10 @@ func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*
 		if e.token != 0 && (e.holder != previous || !wasHeld) {
 			e.moveCount++
 			p.leaderChangeTotal++
+		} else if e.token == 0 && !p.hasPlan {
+			e.moveCount = p.handovers.countHandovers(p.now, p.key.namespace, e.lockName)
 		}
-		e.token, e.termSeenAt, e.lastJoinNumber = lock.Token, p.now, p.joinCount
+		e.token, e.termSeenAt = lock.Token, p.now
 	}
 	p.needsPass = p.needsPass || e.holder != previous || e.isHeld != wasHeld || len(e.waiters) != waiterCount
 }

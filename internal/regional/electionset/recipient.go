@@ -40,11 +40,11 @@ func (p *pass) updateEvenShare() {
 // A redeploy has already replaced that member, so the election does not move at its later steps.
 func (p *pass) chooseTarget(e *election) *member {
 	best := p.findRecipient(e, forcedMove)
-	if best == nil || e.moveCount == 0 || !e.isHeld || best.joinNumber > e.lastJoinNumber {
+	if best == nil || e.moveCount == 0 || !e.isHeld || best.hasJoinedDuringTerm(e) {
 		return best
 	}
 	newer := p.searchRecipient(e, func(m *member) bool {
-		return m.joinNumber > e.lastJoinNumber && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && (m.hasAllowance() || e.moveCount >= frequentMoveCount)
+		return m.hasJoinedDuringTerm(e) && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && (m.hasAllowance() || e.moveCount >= frequentMoveCount)
 	})
 	return cmp.Or(newer, best)
 }

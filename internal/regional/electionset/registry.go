@@ -47,6 +47,9 @@ type Lock struct {
 type Table interface {
 	// ReadLock overwrites lock, and reuses its slice.
 	ReadLock(name string, lock *Lock)
+	// GetSessionStart returns a value above the tokens that precede the session, and below all later ones.
+	// It is 0 if the session is unknown.
+	GetSessionStart(sessionID uint64) int64
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
 }
@@ -84,14 +87,18 @@ type Registry struct {
 	startedAt, nextSweepAt clock.Instant
 	// hasUrgentSet is true if set.isUrgent is for any set.
 	hasUrgentSet bool
+	handovers    handoverHistory
 }
+
+// DropSets is for a replica that no longer leads. Members declare themselves to the next leader.
+func (r *Registry) DropSets() { *r = Registry{handovers: r.handovers} }
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
 // fails only if a new member or a new list of elections would exceed a limit.
 func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, request *meridianv1.Request) (*meridianv1.ElectionSetReply, error) {
 	poll, s := request.ElectionSet, r.setsByKey[setKey{request.Namespace, request.Name}]
 	if s == nil {
-		s = newSet(setKey{strings.Clone(request.Namespace), strings.Clone(request.Name)}, r.addSize)
+		s = newSet(setKey{strings.Clone(request.Namespace), strings.Clone(request.Name)}, r.addSize, &r.handovers)
 	}
 	m := s.findMember(instanceKey{sender.Identity, poll.Label}, poll.MemberId)
 	switch {
@@ -109,6 +116,9 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 	if poll.SessionId != m.sessionID {
 		r.unindexSession(m)
 		r.indexSession(m, poll.SessionId)
+	}
+	if m.sessionStart == 0 && poll.SessionId != 0 {
+		m.sessionStart = table.GetSessionStart(poll.SessionId)
 	}
 	m.recordPoll(now, sender, poll)
 	r.runPassIfDue(s, now, table, sender.Identity)

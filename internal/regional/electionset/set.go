@@ -28,6 +28,7 @@ type set struct {
 	key setKey
 	// addSize charges memory to an identity, or refunds it.
 	addSize           func(identity protocol.IdentityID, size int)
+	handovers         *handoverHistory
 	members           []*member
 	membersByInstance map[instanceKey][]*member
 	histories         map[instanceKey]failureHistory
@@ -36,8 +37,8 @@ type set struct {
 	elections       []*election
 	electionsByName map[string]*election
 	revocations     []revocation
-	// joinCount and standbyVersion are the sources of the members' joinNumber and standbyVersion.
-	joinCount, standbyVersion       uint64
+	// standbyVersion is the source of the members' standbyVersion.
+	standbyVersion                  uint64
 	leaderChangeTotal, failureTotal uint64
 	electionCounts
 
@@ -55,9 +56,9 @@ type set struct {
 	hasPlan, hasHandovers      bool
 }
 
-func newSet(key setKey, addSize func(protocol.IdentityID, int)) *set {
+func newSet(key setKey, addSize func(protocol.IdentityID, int), handovers *handoverHistory) *set {
 	return &set{
-		key: key, addSize: addSize,
+		key: key, addSize: addSize, handovers: handovers,
 		membersByInstance: map[instanceKey][]*member{}, histories: map[instanceKey]failureHistory{}, electionsByName: map[string]*election{},
 	}
 }
@@ -78,9 +79,8 @@ func (s *set) addMember(now clock.Instant, identity protocol.IdentityID, c *cata
 	if len(s.members) == 0 {
 		s.startedAt, s.hasPlan = now, false
 	}
-	s.joinCount++
 	m := &member{
-		instanceKey: instanceKey{identity, strings.Clone(poll.Label)}, set: s, catalog: c, id: poll.MemberId, joinNumber: s.joinCount,
+		instanceKey: instanceKey{identity, strings.Clone(poll.Label)}, set: s, catalog: c, id: poll.MemberId,
 		weight: int64(poll.Weight), rank: 2 * int64(poll.Priority), hash: hashBytes([]byte(poll.Label)) + poll.MemberId/maxListChanges,
 	}
 	if poll.InPreferredRegion {

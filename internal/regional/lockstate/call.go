@@ -75,6 +75,8 @@ func (t *Table) applySessionCommand(c *call) {
 	t.executeCommand(&c.command, index)
 	if c.request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
 		c.electionSets.RecordSessionEnd(c.Now, t.namespace.Name, c.request.SessionId)
+	} else if c.request.Successor != "" && c.response.Status == meridianv1.Status_STATUS_OK && !c.response.Redundant {
+		c.electionSets.RecordHandover(c.Now, t.namespace.Name, c.request.Name)
 	}
 	if t.sessions.get(index).waiterCount > 0 {
 		t.scheduleCheck(index, t.roundDownToScan(c.Now.Add(staleTimeout+scanInterval)))

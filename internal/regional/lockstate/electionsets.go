@@ -8,8 +8,8 @@ import (
 // maxPlannerQueueDepth bounds the planner's scan of one queue. Its own members have at most three waiters there.
 const maxPlannerQueueDepth = 64
 
-// DropElectionSets is for a replica that no longer leads. Members declare themselves to the next leader.
-func (s *State) DropElectionSets() { s.electionSets = electionset.Registry{} }
+// DropElectionSets is for a replica that no longer leads.
+func (s *State) DropElectionSets() { s.electionSets.DropSets() }
 
 func (t *Table) pollElectionSet(c *call) {
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
@@ -60,6 +60,13 @@ func (v plannerView) ReadLock(name string, lock *electionset.Lock) {
 			lock.WaiterSessionIDs = append(lock.WaiterSessionIDs, t.sessions.get(t.waiters.get(index).session).id)
 		}
 	}
+}
+
+func (v plannerView) GetSessionStart(sessionID uint64) int64 {
+	if index := v.table.findSession(sessionID); index != 0 {
+		return int64(v.table.sessions.get(index).incarnation)
+	}
+	return 0
 }
 
 func (v plannerView) RequestPoll(sender electionset.Sender, memberID uint64) {
