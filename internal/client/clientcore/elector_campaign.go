@@ -185,12 +185,14 @@ func (e *Elector) advanceRevocation(c *campaign) {
 
 func (e *Elector) finishWork(c *campaign) {
 	e.workCount--
-	if a := c.Acquisition(); a.phase == phaseRevoked {
+	a := c.Acquisition()
+	if a.phase == phaseRevoked {
 		a.sendRelease(c.successor, nil)
-	} else if a.phase == phaseHeld {
-		if a.Release(c.successor, nil); !c.isStopping {
-			e.declineElection(c.election)
-		}
+	} else {
+		a.Release(c.successor, nil) // It has no effect if the grant was lost, or the work has released it.
+	}
+	if !c.isStopping && errors.Is(a.endCause, errReleased) {
+		e.declineElection(c.election)
 	}
 	e.poll.sendWithin(reportDelay)
 	e.removeCampaign(c)

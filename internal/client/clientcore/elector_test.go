@@ -92,17 +92,22 @@ func TestStoppedElectorKeepsSessionUntilWorkStops(t *testing.T) {
 }
 
 func TestElectorCampaignsAgainAfterResignationDelay(t *testing.T) {
-	h := newElectorHarness(t)
-	h.answerPoll(nil)
-	h.term.finish()
-	h.answerRequest(h.expectRequest(operationRelease), statusOK)
-	h.advanceTime(reportDelay)
-	h.answerPoll(nil)
-	h.Empty(h.takeRequests())
+	for _, workReleases := range []bool{false, true} {
+		h := newElectorHarness(t)
+		h.answerPoll(nil)
+		if workReleases {
+			h.term.acquisition.Release("", nil)
+		}
+		h.term.finish()
+		h.answerRequest(h.expectRequest(operationRelease), statusOK)
+		h.advanceTime(reportDelay)
+		h.answerPoll(nil)
+		h.Empty(h.takeRequests())
 
-	h.advanceTime(resignationDelay)
-	h.answerPoll(nil)
-	h.Equal("books/a", h.expectRequest(operationAcquire).Name)
+		h.advanceTime(resignationDelay)
+		h.answerPoll(nil)
+		h.Equal("books/a", h.expectRequest(operationAcquire).Name)
+	}
 }
 
 func TestClosedCoreFreesElectionsOnlyAfterWorkStops(t *testing.T) {
