@@ -1,33 +1,17 @@
 package directory
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
-
-// queryRecorder is the environment of a Follower with one voter.
-type queryRecorder struct {
-	actor.Environment
-	now       clock.Instant
-	lastQuery *peerpb.DirectoryQuery
-}
-
-func (r *queryRecorder) Now() clock.Instant             { return r.now }
-func (r *queryRecorder) Random() *rand.Rand             { return rand.New(rand.NewPCG(1, 2)) }
-func (r *queryRecorder) Send(envelope *peerpb.Envelope) { r.lastQuery = envelope.GetDirectoryQuery() }
-func (r *queryRecorder) Config() *config.Config {
-	return &config.Config{Nodes: []config.Node{{Name: "voter", Voter: true}}}
-}
 
 func deriveDirectory(parent *meridianv1.Directory, branchID uint64, index protocol.DirectoryIndex) *meridianv1.Directory {
 	child := parent.CloneVT()
@@ -43,17 +27,18 @@ func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
 		"shorter branch": deriveDirectory(root, 11, 3),
 		"longer branch":  deriveDirectory(deriveDirectory(root, 10, 4), 11, 9),
 	} {
-		environment := &queryRecorder{now: clock.Instant(time.Hour)}
+		now, cfg := clock.Instant(time.Hour), &config.Config{Nodes: []config.Node{{Name: "voter", Voter: true}}}
+		environment := actortest.NewEnvironment("follower", cfg, &now, actortest.NewRandom())
 		follower := NewFollower(environment)
 		require.True(t, follower.Accept(root) && follower.Accept(lost), name)
 		follower.RequestConfirmation()
-		environment.lastQuery.Known = nil
-		delayed := NewConfirmation(environment.lastQuery, lost)
+		environment.GetLastSent().GetDirectoryQuery().Known = nil
+		delayed := NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), lost)
 
-		environment.now += clock.Instant(time.Second)
+		now += clock.Instant(time.Second)
 		require.True(t, IsUnknownTo(current, follower.newQuery()), name)
 		require.False(t, follower.Accept(current), name)
-		require.True(t, follower.AcceptConfirmation(NewConfirmation(environment.lastQuery, current)), name)
+		require.True(t, follower.AcceptConfirmation(NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), current)), name)
 		require.False(t, follower.Accept(lost) || follower.AcceptConfirmation(delayed), name)
 		require.Same(t, current, follower.Current(), name)
 		require.Equal(t, current.LogId == lost.LogId, Lacks(current, GetPosition(lost)), name)

@@ -1,9 +1,7 @@
 package regional
 
 import (
-	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +35,7 @@ func (n *adoptingNode) Send(envelope *peerpb.Envelope) {
 	}
 	if query := envelope.GetDirectoryQuery(); query.GetChallenge() != nil && n.confirmed != nil {
 		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, n.confirmed)}
-		n.postEvent(n.name, func(r *Replica) { r.Receive(&peerpb.Envelope{Body: body}) })
+		n.postEvent(n.Node().Name, func(r *Replica) { r.Receive(&peerpb.Envelope{Body: body}) })
 	}
 }
 
@@ -48,10 +46,8 @@ func (n *adoptingNode) pushDirectory(pushed *meridianv1.Directory) {
 
 // startAdoptingNode returns a replica that serves a pinned namespace, and its directory.
 func startAdoptingNode(t *testing.T) (*adoptingNode, *meridianv1.Directory) {
-	n := &adoptingNode{upgradingNode: upgradingNode{name: "a", upgradingGroup: &upgradingGroup{
-		t: t, now: clock.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)),
-		config: config.Config{Timing: config.DefaultTiming(), Nodes: []config.Node{{Name: "a", Group: "east", Voter: true, DataDirectory: "/data"}}},
-	}}}
+	group := newUpgradingGroup(t, config.Node{Name: "a", Group: "east", Voter: true, DataDirectory: "/data"})
+	n := &adoptingNode{upgradingNode: group.addNode("a")}
 	fs := vfs.NewMemory()
 	require.NoError(t, Initialize(fs, &n.config, n.Node()))
 	replica, err := Open(n, n.Node().Group, fs, replication.Tuning{})

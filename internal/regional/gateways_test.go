@@ -1,7 +1,6 @@
 package regional
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -29,10 +28,8 @@ type soleLeader struct {
 }
 
 func startSoleLeader(t *testing.T) *soleLeader {
-	group := &upgradingGroup{t: t, now: clock.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)), config: config.Config{
-		Timing: config.DefaultTiming(), Nodes: []config.Node{{Name: "a", Group: "east", DataDirectory: "/data"}},
-	}}
-	leader, fs := &soleLeader{upgradingNode: upgradingNode{group, "a"}}, vfs.NewMemory()
+	group := newUpgradingGroup(t, config.Node{Name: "a", Group: "east", DataDirectory: "/data"})
+	leader, fs := &soleLeader{upgradingNode: group.addNode("a")}, vfs.NewMemory()
 	err := Initialize(fs, &group.config, leader.Node())
 	require.NoError(t, err)
 	leader.replica, err = Open(leader, leader.Node().Group, fs, replication.Tuning{})

@@ -1,7 +1,6 @@
 package regional
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
@@ -21,42 +21,46 @@ import (
 
 // upgradingGroup runs replicas on a simulated clock, with instant messages and disks.
 type upgradingGroup struct {
-	t        *testing.T
-	config   config.Config
-	now      clock.Instant
-	random   *rand.Rand
-	replicas map[string]*Replica
-	events   []func()
-	// oldNode sends no VersionReport, like release 0.1.0.
+	t            *testing.T
+	config       config.Config
+	now          clock.Instant
+	random       *rand.Rand
+	replicas     map[string]*Replica
+	environments map[string]*actortest.Environment
+	events       []func()
+	// oldNode sends no VersionReport.
 	oldNode string
+}
+
+func newUpgradingGroup(t *testing.T, nodes ...config.Node) *upgradingGroup {
+	return &upgradingGroup{
+		t: t, config: config.Config{Timing: config.DefaultTiming(), Nodes: nodes}, now: clock.Instant(time.Hour),
+		random: actortest.NewRandom(), replicas: map[string]*Replica{}, environments: map[string]*actortest.Environment{},
+	}
 }
 
 type upgradingNode struct {
 	*upgradingGroup
-	name string
+	*actortest.Environment
 }
 
-func (n upgradingNode) Node() *config.Node     { return n.config.FindNode(n.name) }
-func (n upgradingNode) Config() *config.Config { return &n.config }
-func (n upgradingNode) Now() clock.Instant     { return n.now }
-func (n upgradingNode) Random() *rand.Rand     { return n.random }
-func (upgradingNode) Logger() *slog.Logger     { return slog.New(slog.DiscardHandler) }
-func (n upgradingNode) Fail(err error)         { n.t.Fatal(err) }
-
-func (n upgradingNode) RunInBackground(work func() error, done func(error)) {
-	n.postEvent(n.name, func(*Replica) { done(work()) })
-}
-
-func (n upgradingNode) Send(envelope *peerpb.Envelope) {
-	if envelope.From = n.name; n.name != n.oldNode || envelope.GetVersionReport() == nil {
-		n.postEvent(envelope.To, func(r *Replica) { r.Receive(envelope) })
+func (g *upgradingGroup) addNode(name string) upgradingNode {
+	environment := actortest.NewEnvironment(name, &g.config, &g.now, g.random)
+	environment.OnSend = func(envelope *peerpb.Envelope) {
+		if name != g.oldNode || envelope.GetVersionReport() == nil {
+			g.postEvent(envelope.To, func(r *Replica) { r.Receive(envelope) })
+		}
 	}
+	g.environments[name] = environment
+	return upgradingNode{g, environment}
 }
 
 func (g *upgradingGroup) postEvent(node string, handleEvent func(*Replica)) {
 	g.events = append(g.events, func() {
 		handleEvent(g.replicas[node])
-		g.replicas[node].Flush()
+		for g.replicas[node].Flush(); g.environments[node].CountBackgroundWork() > 0; g.replicas[node].Flush() {
+			g.environments[node].RunBackgroundWork()
+		}
 	})
 }
 
@@ -80,14 +84,12 @@ func (g *upgradingGroup) requireSettledVersion(expected uint32) string {
 func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
 	snapshot, err := os.ReadFile("lockstate/testdata/snapshot-v1")
 	require.NoError(t, err)
-	g := &upgradingGroup{
-		t: t, config: config.Config{Timing: config.DefaultTiming()}, now: clock.Instant(time.Hour),
-		random: rand.New(rand.NewPCG(1, 1)), replicas: map[string]*Replica{}, oldNode: "c",
-	}
+	g := newUpgradingGroup(t)
+	g.oldNode = "c"
 	names := []string{"a", "b", "c"}
 	for _, name := range names {
 		g.config.Nodes = append(g.config.Nodes, config.Node{Name: name, Group: "east", DataDirectory: "/data"})
-		node, fs := upgradingNode{g, name}, vfs.NewMemory()
+		node, fs := g.addNode(name), vfs.NewMemory()
 		require.NoError(t, replication.Initialize(fs, GetStoreDirectory(node.Node(), "east"), storage.Identity{Group: "east", Node: name}, names, snapshot))
 		g.replicas[name], err = Open(node, node.Node().Group, fs, replication.Tuning{})
 		require.NoError(t, err)

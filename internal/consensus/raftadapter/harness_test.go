@@ -2,8 +2,6 @@ package raftadapter
 
 import (
 	"cmp"
-	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -24,18 +23,13 @@ const (
 	testTerm = 2
 )
 
-// testNode is member 1, with its Host and its environment. The test plays the other members.
+// testNode is member 1, with its Host and its clock. The test plays the other members.
 type testNode struct {
 	*Node
-	random *rand.Rand
-	now    clock.Instant
-	sent   []*peerpb.RaftMessage
-	state  string
+	now   clock.Instant
+	sent  []*peerpb.RaftMessage
+	state string
 }
-
-func (n *testNode) Random() *rand.Rand { return n.random }
-func (n *testNode) Now() clock.Instant { return n.now }
-func (*testNode) Logger() *slog.Logger { return slog.New(slog.DiscardHandler) }
 
 func (n *testNode) SendMessage(message *peerpb.RaftMessage)    { n.sent = append(n.sent, message) }
 func (n *testNode) ApplyEntry(_ raftlog.Position, data []byte) { n.state += string(data) }
@@ -53,8 +47,9 @@ func (n *testNode) RestoreSnapshot(position raftlog.Position, data []byte) error
 // startNode returns a follower in term 1 with a snapshot at index 1. Each of
 // entries follows it, and is not known to be committed.
 func startNode(voterCount uint64, entries ...string) *testNode {
-	n := &testNode{random: rand.New(rand.NewPCG(1, 1)), now: clock.Instant(time.Hour)}
-	n.Node = New(Options{Host: n, Environment: n, ElectionTimeout: testTimeout}, storage.HardState{MemberID: 1, Term: 1, Commit: 1})
+	n := &testNode{now: clock.Instant(time.Hour)}
+	environment := actortest.NewEnvironment("", nil, &n.now, actortest.NewRandom())
+	n.Node = New(Options{Host: n, Environment: environment, ElectionTimeout: testTimeout}, storage.HardState{MemberID: 1, Term: 1, Commit: 1})
 	membership := &peerpb.Membership{}
 	for index := range voterCount {
 		membership.Members = append(membership.Members, &peerpb.Member{Id: index + 1})

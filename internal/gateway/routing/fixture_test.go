@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -20,18 +19,15 @@ import (
 // fixture runs a router on east-1 with a simulated clock. The groups "east" and
 // "west" each own the namespace with their name.
 type fixture struct {
-	// The embedded nil interface supplies the methods that a router never calls.
-	actor.Environment
+	*actortest.Environment
 	t      testing.TB
 	config *config.Config
 	now    clock.Instant
 	router *Router
-	sent   []*peerpb.Envelope
 	// leaders maps the replicas that answer queries, as leaders, to their terms.
 	leaders        map[string]uint64
 	directoryIndex uint64
-	// callbacks are those of RunInBackground. They run after each frame, unless holdsCallbacks is set.
-	callbacks      []func(error)
+	// Background work runs after each frame, unless holdsCallbacks is set.
 	holdsCallbacks bool
 }
 
@@ -43,6 +39,7 @@ func newEmptyFixture(t testing.TB) *fixture {
 		{Name: "east-1", Region: "us-east", Group: "east", ClientAddress: "127.0.0.1:1"},
 		{Name: "east-2", Region: "us-east", Group: "east", Voter: true},
 	}}
+	f.Environment = actortest.NewEnvironment("east-1", f.config, &f.now, actortest.NewRandom())
 	f.router = NewRouter(f)
 	return f
 }
@@ -54,20 +51,9 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (f *fixture) Node() *config.Node             { return f.config.FindNode("east-1") }
-func (f *fixture) Config() *config.Config         { return f.config }
-func (f *fixture) Logger() *slog.Logger           { return slog.New(slog.DiscardHandler) }
-func (f *fixture) Random() *rand.Rand             { return rand.New(rand.NewPCG(1, 2)) }
-func (f *fixture) Now() clock.Instant             { return f.now }
-func (f *fixture) Send(envelope *peerpb.Envelope) { f.sent = append(f.sent, envelope) }
-
-func (f *fixture) RunInBackground(_ func() error, done func(error)) {
-	f.callbacks = append(f.callbacks, done)
-}
-
 func (f *fixture) runCallbacks() {
-	for ; len(f.callbacks) > 0 && !f.holdsCallbacks; f.callbacks = f.callbacks[1:] {
-		f.callbacks[0](nil)
+	if !f.holdsCallbacks {
+		f.DrainBackgroundWork()
 	}
 }
 
@@ -112,7 +98,7 @@ func (f *fixture) advanceClock(duration time.Duration) {
 
 // takeSent removes and returns the sent envelopes with the given body type.
 func takeSent[Body any](f *fixture) (taken []*peerpb.Envelope) {
-	f.sent = slices.DeleteFunc(f.sent, func(envelope *peerpb.Envelope) bool {
+	f.Sent = slices.DeleteFunc(f.Sent, func(envelope *peerpb.Envelope) bool {
 		_, matches := envelope.Body.(Body)
 		if matches {
 			taken = append(taken, envelope)

@@ -2,12 +2,12 @@ package steering
 
 import (
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -26,9 +26,9 @@ type region struct {
 	moveCount  int
 }
 
-// testGateway implements the methods of actor.Environment that a balancer calls.
+// testGateway is a balancer and its machine.
 type testGateway struct {
-	actor.Environment
+	*actortest.Environment
 	region   *region
 	index    int
 	balancer *Balancer
@@ -50,13 +50,7 @@ func (g *testGateway) getRunTime(now clock.Instant) clock.Instant {
 	return now
 }
 
-func (g *testGateway) Node() *config.Node     { return &g.region.config.Nodes[g.index] }
-func (g *testGateway) Config() *config.Config { return &g.region.config }
-func (g *testGateway) Logger() *slog.Logger   { return slog.New(slog.DiscardHandler) }
-func (g *testGateway) Random() *rand.Rand     { return g.region.random }
-func (g *testGateway) Now() clock.Instant     { return g.region.now }
-
-func (g *testGateway) Send(envelope *peerpb.Envelope) {
+func (g *testGateway) sendReport(envelope *peerpb.Envelope) {
 	r, to := g.region, g.region.findGateway(envelope.To+":2")
 	if !g.isIsolated && !to.isIsolated {
 		dueAt := to.getRunTime(r.now.Add((g.delay + time.Duration(r.random.Float64()*float64(g.jitter))).Round(time.Millisecond)))
@@ -79,6 +73,8 @@ func newRegion(gatewayCount int) *region {
 		name := fmt.Sprint("gateway", index)
 		r.config.Nodes = append(r.config.Nodes, config.Node{Name: name, PeerAddress: name + ":1", ClientAddress: ":2"})
 		g := &testGateway{region: r, index: index, delay: time.Millisecond, routes: Routes{Local: reachable, Remote: reachable}}
+		g.Environment = actortest.NewEnvironment(name, &r.config, &r.now, r.random)
+		g.OnSend = g.sendReport
 		g.balancer, r.gateways = NewBalancer(g), append(r.gateways, g)
 	}
 	return r

@@ -1,14 +1,13 @@
 package acceptor
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
@@ -27,23 +26,15 @@ var promiseDuration = testDrift.Stretch(leaseDuration)
 // fixture hosts the acceptor of replica "peer", and is its environment and its log.
 // Group "owner" has the only lease.
 type fixture struct {
-	actor.Environment
+	*actortest.Environment
 	acceptor    *Acceptor
 	directory   *meridianv1.Directory
 	now         clock.Instant
-	sent        *peerpb.Envelope
 	finishReads []func(confirmed bool)
 }
 
-func (f *fixture) Now() clock.Instant             { return f.now }
-func (f *fixture) Logger() *slog.Logger           { return slog.New(slog.DiscardHandler) }
-func (f *fixture) Send(envelope *peerpb.Envelope) { f.sent = envelope }
-func (f *fixture) Leader() string                 { return "peer" }
-func (f *fixture) ReadIndex(done func(bool))      { f.finishReads = append(f.finishReads, done) }
-
-func (f *fixture) Config() *config.Config {
-	return &config.Config{Nodes: []config.Node{{Name: "owner", Group: "owner", Voter: true}, {Name: "peer", Group: "peer"}}}
-}
+func (f *fixture) Leader() string            { return "peer" }
+func (f *fixture) ReadIndex(done func(bool)) { f.finishReads = append(f.finishReads, done) }
 
 // newFixture returns an acceptor that has caught up, and whose promise at its start has expired.
 func newFixture() *fixture {
@@ -55,6 +46,8 @@ func newFixture() *fixture {
 		Version: directory.LatestVersion, LogId: 7, Index: 10, DurationMs: terms.DurationMs, LongestDurationMs: terms.DurationMs,
 		Groups: []*meridianv1.Group{{Name: "owner", Leases: []*meridianv1.Lease{{Policy: anyPeer, Epoch: 5, Terms: terms}}}, {Name: "peer"}},
 	}}
+	cfg := &config.Config{Nodes: []config.Node{{Name: "owner", Group: "owner", Voter: true}, {Name: "peer", Group: "peer"}}}
+	f.Environment = actortest.NewEnvironment("peer", cfg, &f.now, actortest.NewRandom())
 	f.restartAcceptor()
 	f.catchUp(true)
 	f.advanceClock(2 * promiseDuration)
@@ -94,12 +87,12 @@ func (f *fixture) renewLease(edits ...func(*peerpb.Envelope)) (isAcknowledged bo
 		edit(envelope)
 	}
 	f.acceptor.AnswerLeaseRequest(envelope)
-	return len(f.sent.GetLeaseReply().GetLeases()) > 0
+	return len(f.GetLastSent().GetLeaseReply().GetLeases()) > 0
 }
 
 func (f *fixture) sendReport() *peerpb.PromiseReport {
 	f.acceptor.SendReport("owner", nil, f.now)
-	return f.sent.GetAcceptorReport().Promises[0]
+	return f.GetLastSent().GetAcceptorReport().Promises[0]
 }
 
 func TestPromiseOutlastsTheLeaseByTheDrift(t *testing.T) {
