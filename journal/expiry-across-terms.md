@@ -58,3 +58,28 @@ one was elected again 130 ms after its start. It replayed a report that was abou
 | Store the wall clock with a report | Safety would depend on wall clocks. Not built. |
 | Repeat up to 1,024 reports every second | Each such election adds up to 1 s plus the restart. The worst of six runs was 2.3 s late. |
 | **Repeat up to 512 reports every 0.5 s in each group** | Chosen. Eight runs were 0.4 to 1.1 s late. About 10 KB/s at most in one namespace. Only a mass death keeps the longer delay. |
+
+## Renewals on heartbeats
+
+Two faults remained. Above 512 silent sessions in a group, a replica that was elected right after its restart delayed an expiry by up to 5 s, which
+broke the documented bound. And a late round of renewals still wrote the log. Both came from keeping knowledge of time in the log.
+
+| Option | Assessment |
+|---|---|
+| Send the marks outside the log, and void them with one small entry | Still a log write, and constant under a trickle of late renewals. Not built. |
+| The leader promises its followers not to renew a session for a second | No query is needed, but any election that outlasts the promise gives a full TTL. Not built. |
+| Share only late renewals, beside marks outside the log | Needs the majority query of the next row, and the marks too. Not built. |
+| **A majority sees every renewal, in memory** | Chosen. This is the first row of this entry. |
+
+Rejecting that option was a **wrong guess**. A group has 20,000 renewals/s, not 100,000, and the heartbeats that confirm them are sent anyway, so sharing needs
+no message. Restarts need no rule either: a replica that loads its state records every session at that moment, which is only late. The marks, silence reports,
+their budget and their repetition were deleted.
+
+Three things were missing from the first sketch.
+
+- A follower that took its leader's older value could forget a renewal that it had confirmed, but that the leader had not answered yet. The leader now records a renewal before it shares it.
+- A token validation counted from the leader's answer, which is later than the followers' records. It now counts from the sharing.
+- After two removals, a majority can lack every replica that confirmed a renewal. Without that guard, `renewals-of-removed-voters` gives two holders with its first seed.
+
+The price is one more case that gives dead sessions a full TTL: a majority that is down or restarting at once. A replica's marks used to suffice there.
+A rolling upgrade also gives a full TTL at each election, because a leader of the new release writes no marks.

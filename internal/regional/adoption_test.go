@@ -35,7 +35,7 @@ func (n *adoptingNode) Send(envelope *peerpb.Envelope) {
 	}
 	if query := envelope.GetDirectoryQuery(); query.GetChallenge() != nil && n.confirmed != nil {
 		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, n.confirmed)}
-		n.postEvent(n.Node().Name, func(r *Replica) { r.Receive(&peerpb.Envelope{Body: body}) })
+		n.postEvent(n.name, func(r *Replica) { r.Receive(&peerpb.Envelope{Body: body}) })
 	}
 }
 

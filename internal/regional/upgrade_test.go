@@ -42,6 +42,7 @@ func newUpgradingGroup(t *testing.T, nodes ...config.Node) *upgradingGroup {
 type upgradingNode struct {
 	*upgradingGroup
 	*actortest.Environment
+	name string
 }
 
 func (g *upgradingGroup) addNode(name string) upgradingNode {
@@ -52,7 +53,7 @@ func (g *upgradingGroup) addNode(name string) upgradingNode {
 		}
 	}
 	g.environments[name] = environment
-	return upgradingNode{g, environment}
+	return upgradingNode{g, environment, name}
 }
 
 func (g *upgradingGroup) postEvent(node string, handleEvent func(*Replica)) {

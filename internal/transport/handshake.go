@@ -19,11 +19,12 @@ const (
 	handshakeTimeout      = 15 * time.Second
 	maxHandshakeFrameSize = 4096
 	processIDPrefix       = "\x00"
+	obsoletePeerFormat    = "node %.80q sent no process ID, so it runs a release before 0.4.0, which cannot be a peer of this one"
 )
 
 // hello is the dialler's first frame, as JSON. The acceptor's first frame gives the
-// reason for a rejection as text. Otherwise it is empty or, if the hello has a ProcessID,
-// processIDPrefix and the acceptor's own. A preface precedes each.
+// reason for a rejection as text. Otherwise it is processIDPrefix and the acceptor's
+// ProcessID. A preface precedes each.
 type hello struct {
 	Cluster    string      `json:"cluster"`
 	Generation uint32      `json:"generation"`
@@ -77,11 +78,13 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 		return err
 	}
 	stream.roundTrip = min(time.Since(sentAt), maxHealthyRoundTrip)
-	if id, isAccepted := strings.CutPrefix(string(reason), processIDPrefix); isAccepted {
-		stream.peerProcessID = id
-	} else if len(reason) > 0 {
+	id, isAccepted := strings.CutPrefix(string(reason), processIDPrefix)
+	if len(reason) == 0 {
+		return fmt.Errorf(obsoletePeerFormat, request.To)
+	} else if !isAccepted {
 		return fmt.Errorf("rejected by the peer: %#q", reason)
 	}
+	stream.peerProcessID = id
 	return stream.socket.SetDeadline(time.Time{})
 }
 
@@ -100,12 +103,8 @@ func (t *Transport) answerHello(stream *stream) (*peer, hello, error) {
 		_ = writeFirstFrame(stream, []byte(err.Error())) // The rejection is the error to report.
 		return nil, hello{}, err
 	}
-	stream.secret = request.Secret
-	var answer []byte
-	if stream.peerProcessID = request.ProcessID; request.ProcessID != "" {
-		answer = []byte(processIDPrefix + t.processID)
-	}
-	return sender, request, writeFirstFrame(stream, answer)
+	stream.secret, stream.peerProcessID = request.Secret, request.ProcessID
+	return sender, request, writeFirstFrame(stream, []byte(processIDPrefix+t.processID))
 }
 
 func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
@@ -130,6 +129,8 @@ func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
 		err = fmt.Errorf("the peer_address of node %.80q leads to node %q", request.To, t.name)
 	case sender == nil:
 		err = fmt.Errorf("node %.80q is not a peer in the configuration of node %q", request.From, t.name)
+	case request.ProcessID == "":
+		err = fmt.Errorf(obsoletePeerFormat, request.From)
 	case request.Lane < 0 || request.Lane >= laneCount:
 		err = fmt.Errorf("lane (%d) is unknown", request.Lane)
 	}

@@ -34,8 +34,7 @@ type sessionSet struct {
 // when c ends. Where UDP is blocked the handshake lasts until then, and TCP works alone.
 func (c *connection) startSession() (stopHandshake func()) {
 	t, p, isDialler := c.link.transport, c.link.peer, c.signals == diallerSignals
-	// A release without process IDs has no sessions either.
-	if c.stream.secret == nil || c.stream.peerProcessID == "" || t.endpoint == nil || p.copier == nil {
+	if c.stream.secret == nil || t.endpoint == nil || p.copier == nil {
 		return func() {}
 	}
 	handshakeCtx, stopHandshake := context.WithCancel(p.ctx)

@@ -80,7 +80,7 @@ func TestDiallerThatDoesNotShareGetsOnlyEmptyFrames(t *testing.T) {
 	socket, err := net.Dial("tcp", dialler.findPeer("a2").address)
 	require.NoError(t, err)
 	stream := newStream(t.Context(), socket)
-	require.NoError(t, dialler.sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane}))
+	require.NoError(t, dialler.sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane, ProcessID: "first"}))
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	for range 2 {
 		require.NoError(t, stream.writeAll(protocol.AppendFrame(nil, nil)))
@@ -102,4 +102,13 @@ func TestSecondProcessWithANodeNameReceivesNoMessage(t *testing.T) {
 	_, err = stream.frames.ReadFrame()
 	require.NoError(t, err)
 	nodes[0].waitForEnvelopes(t, nodes[1].sendData(nodes[0], dataLane, []byte("x")))
+}
+
+func TestPeerOfAnObsoleteReleaseIsRejected(t *testing.T) {
+	t.Parallel()
+	dialler := startCluster(t, "a1", "a2")[0]
+	socket, err := net.Dial("tcp", dialler.findPeer("a2").address)
+	require.NoError(t, err)
+	err = dialler.sendHello(newStream(t.Context(), socket), hello{Cluster: "test", From: "a1", To: "a2"})
+	require.ErrorContains(t, err, "a release before 0.4.0")
 }

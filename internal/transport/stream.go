@@ -53,7 +53,7 @@ func allocateResidentBuffer(capacity int) []byte {
 
 // stream is a TCP connection with optional TLS. It allows one reader and one writer.
 type stream struct {
-	// peerProcessID is set by the handshake. It is empty for a release without process IDs.
+	// peerProcessID is set by the handshake.
 	peerProcessID string
 	// secret is set on a control connection between regions.
 	secret *datagram.Secret
