@@ -22,6 +22,7 @@ type reportFlags struct {
 
 func (f *reportFlags) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as JSON")
+	flags.DurationSliceVar(&f.PhaseStarts, "phases", nil, "also summarize the phases that begin at these `OFFSETS`, such as 0s,30s,90s")
 	flags.BoolVar(&f.IncludeTimelines, "timeline", false, "include each second of each region")
 }
 

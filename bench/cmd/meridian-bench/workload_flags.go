@@ -23,6 +23,8 @@ func addWorkloadFlags(flags *pflag.FlagSet) func(regions []string) load.Workload
 	flags.Float64Var(&population.RemoteShare, "remote-share", population.RemoteShare, "fraction of sessions that use another region's namespace")
 	flags.DurationVar(&traffic.Warmup, "warmup", traffic.Warmup, "unmeasured load before the start time")
 	flags.DurationVar(&traffic.Duration, "duration", traffic.Duration, "measured time, in whole seconds")
+	flags.DurationVar(&traffic.JoinOffset, "join-after", 0, "this worker's traffic begins so long after the start time, with no warm-up")
+	flags.DurationVar(&traffic.SendInterval, "send-interval", 0, "send the open loop's due requests together at this interval; latency includes the delay")
 	flags.Float64Var(&traffic.Rate, "rate", traffic.Rate, "open-loop acquires plus releases per second of the whole fleet")
 	flags.IntVar(&traffic.Concurrency, "concurrency", 0, "closed-loop requests in flight in the whole fleet; makes --rate default to 0")
 	flags.DurationVar(&traffic.HoldTime, "hold", traffic.HoldTime, "open-loop time from a grant to its release")

@@ -181,3 +181,15 @@ func BenchmarkEngine(b *testing.B) {
 		})
 	}
 }
+
+func TestJoiningWorkerSendsNothingBeforeItsOffset(t *testing.T) {
+	t.Parallel()
+	traffic := newTestWorkload().Traffic
+	traffic.Duration, traffic.JoinOffset, traffic.SendInterval = time.Minute, 58*time.Second, time.Millisecond
+	measured, err := prepareWorker(t, &fakeService{tokenStep: 1}, 0, 1).Run(t.Context(), traffic, time.Now().Add(2*time.Second-traffic.JoinOffset))
+	require.NoError(t, err)
+	report := measured.BuildReport(result.ReportOptions{PhaseStarts: []time.Duration{0, traffic.JoinOffset}})
+	require.NoError(t, report.Err())
+	require.Zero(t, report.Phases[0].OperationsPerSecond)
+	require.Positive(t, report.Phases[1].OperationsPerSecond)
+}

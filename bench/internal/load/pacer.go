@@ -57,7 +57,7 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 	for range pacerCount {
 		p := &pacer{run: r, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
 			traffic: &r.traffic, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			meanInterval: float64(time.Second) * float64(pacerCount) / arrivalRate, virtualTime: float64(min(r.readClock(), 0)),
+			meanInterval: float64(time.Second) * float64(pacerCount) / arrivalRate, virtualTime: float64(min(r.readClock(), r.traffic.JoinOffset)),
 		}}
 		// A pacer counts as outstanding until it has sent its last arrival.
 		r.outstandingCount.Add(1)
@@ -66,12 +66,14 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 }
 
 func (p *pacer) sendRequests(ctx context.Context) {
-	// The thread ends with the goroutine, and its timer slack with it. If the slack
-	// stays at its default, the scheduling lag shows it.
-	runtime.LockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
-
-	traffic := &p.run.traffic
+	traffic, sleep := &p.run.traffic, time.Sleep
+	if traffic.SendInterval == 0 {
+		// The thread ends with the goroutine, and its timer slack with it. If the slack
+		// stays at its default, the scheduling lag shows it.
+		runtime.LockOSThread()
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
+		sleep = sleepPrecisely
+	}
 	arrival := p.drawArrival()
 	for ctx.Err() == nil {
 		now := p.run.readClock()
@@ -91,11 +93,15 @@ func (p *pacer) sendRequests(ctx context.Context) {
 				// No release that is queued during the sleep is due before it ends.
 				delay = min(delay, traffic.HoldTime)
 			}
-			duration := unix.NsecToTimespec(int64(max(delay, minPacerSleep)))
-			_ = unix.Nanosleep(&duration, nil) // After EINTR the loop sleeps again.
+			sleep(max(delay, minPacerSleep, traffic.SendInterval))
 		}
 	}
 	p.run.recorder.updateResult(func(outcome *result.Result) { outcome.SchedulingLag.Merge(p.lag) })
+}
+
+func sleepPrecisely(delay time.Duration) {
+	duration := unix.NsecToTimespec(int64(delay))
+	_ = unix.Nanosleep(&duration, nil) // After EINTR the caller sleeps again.
 }
 
 // drawArrival returns the next arrival's time, or the greatest duration after the last.

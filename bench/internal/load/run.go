@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -40,7 +41,7 @@ type run struct {
 }
 
 // Run sends traffic from traffic.Warmup before startTime until traffic.Duration
-// after it. All workers of a fleet pass equal arguments. Violations and losses
+// after it. All workers of a fleet pass equal arguments, except for JoinOffset. Violations and losses
 // are part of the result, not errors: see result.Result.BuildReport. Calls must
 // not overlap.
 func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) (*result.Result, error) {
@@ -48,14 +49,14 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 		return nil, err
 	}
 	now := time.Now()
-	if lateness := now.Sub(startTime); lateness > 0 {
-		return nil, fmt.Errorf("start time %s passed %v ago; it must allow for the setup", startTime.Format(time.RFC3339), lateness)
+	if lateness := now.Sub(startTime) - traffic.JoinOffset; lateness > 0 {
+		return nil, fmt.Errorf("start time %s passed %v ago; it must allow for the setup", startTime.Add(traffic.JoinOffset).Format(time.RFC3339), lateness)
 	}
 	r := &run{
 		worker: w, traffic: traffic, origin: now.Add(startTime.Sub(now)), keys: newKeySpace(w, traffic),
 		recorder: &recorder{result: result.New(startTime, traffic.Duration, w.options.Population.Regions)},
 	}
-	SleepUntil(ctx, r.origin.Add(-traffic.Warmup))
+	SleepUntil(ctx, r.origin.Add(cmp.Or(traffic.JoinOffset, -traffic.Warmup)))
 
 	trafficContext, stopTraffic := context.WithCancel(ctx)
 	pacerContext, stopPacers := context.WithCancel(ctx)
@@ -69,10 +70,10 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 	r.startPacers(pacerContext, &tasks)
 	tasks.Go(func() { r.monitorSessions(trafficContext) })
 
-	r.collectWhile(ctx, func() bool { return r.readClock() < 0 })
+	r.collectWhile(ctx, func() bool { return r.readClock() < traffic.JoinOffset })
 	initialCPUTime := readProcessCPUTime()
 	r.collectWhile(ctx, func() bool { return r.readClock() < traffic.Duration })
-	usedCores := float64(readProcessCPUTime()-initialCPUTime) / float64(traffic.Duration)
+	usedCores := float64(readProcessCPUTime()-initialCPUTime) / float64(traffic.Duration-traffic.JoinOffset)
 	r.stopped.Store(true)
 	stopTraffic()
 	r.collectWhile(ctx, func() bool { return r.outstandingCount.Load() > 0 && r.readClock() < traffic.Duration+drainTimeout })

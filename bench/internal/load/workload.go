@@ -38,6 +38,12 @@ type Population struct {
 type Traffic struct {
 	// Warmup precedes the measured Duration, which is a whole number of seconds.
 	Warmup, Duration time.Duration
+	// JoinOffset, unless it is 0, is how long after the start time this worker's traffic begins.
+	// It replaces Warmup. Workers with different values make a load that grows.
+	JoinOffset time.Duration
+	// SendInterval is the least time for which the open loop sleeps. The requests that become
+	// due meanwhile are sent together, and that delay is part of their latency.
+	SendInterval time.Duration
 	// Rate is the open-loop mean of acquires plus releases per second.
 	Rate float64
 	// Concurrency is the number of closed loops, each with one request in flight.
@@ -150,6 +156,8 @@ func (t Traffic) Validate() error {
 		CheckRange("warm-up", t.Warmup, 0, time.Hour),
 		CheckRange("duration", t.Duration, time.Second, 24*time.Hour),
 		CheckRange("fractional second of the duration", t.Duration%time.Second, 0, 0),
+		CheckRange("join offset", t.JoinOffset, 0, max(t.Duration-time.Second, 0)),
+		CheckRange("send interval", t.SendInterval, 0, maxPacerSleep),
 		CheckRange("rate", t.Rate, 0, 1e9),
 		CheckRange("concurrency", t.Concurrency, 0, 1<<24),
 		CheckRange("hold time", t.HoldTime, 0, drainTimeout/2),

@@ -82,6 +82,13 @@ func (s *Summary) setMeasurements(measurements *Measurements) {
 	}
 }
 
+// Phase describes the clients of all regions from offset From until offset To.
+type Phase struct {
+	From time.Duration `json:"from_ns"`
+	To   time.Duration `json:"to_ns"`
+	Summary
+}
+
 // Report is the checked summary of a run.
 type Report struct {
 	Total         Summary            `json:"total"`
@@ -93,6 +100,7 @@ type Report struct {
 	CohortCounts    map[string]int64       `json:"cohort_counts,omitempty"`
 	// Timelines has one summary per second for each region, if requested.
 	Timelines map[string][]Summary `json:"timelines,omitempty"`
+	Phases    []Phase              `json:"phases,omitempty"`
 	// SharedGrantCount is the number of grants that were compared across workers.
 	SharedGrantCount int                  `json:"shared_grant_count"`
 	ClockTolerance   time.Duration        `json:"clock_tolerance_ns"`
@@ -106,6 +114,8 @@ type ReportOptions struct {
 	// ClockTolerance bounds the offset between the wall clocks of two workers.
 	ClockTolerance   time.Duration
 	IncludeTimelines bool
+	// PhaseStarts has the offsets at which the phases begin. Each lasts until the next.
+	PhaseStarts []time.Duration
 	// AllowPartial accepts a result that lacks some of the run's workers.
 	AllowPartial bool
 }
@@ -125,6 +135,10 @@ func (r *Result) BuildReport(options ReportOptions) *Report {
 		if err := r.checkWorkers(region.Name); err != nil && !options.AllowPartial {
 			report.Failures = append(report.Failures, err.Error())
 		}
+	}
+	bounds := append(slices.Sorted(slices.Values(options.PhaseStarts)), r.Duration)
+	for index, to := range bounds[1:] {
+		report.Phases = append(report.Phases, Phase{bounds[index], to, r.SummarizePhase(bounds[index], to)})
 	}
 	for _, intervals := range r.History {
 		report.SharedGrantCount += len(intervals)

@@ -15,6 +15,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, region := range regions {
 		writeTimeline(table, region, r.Timelines[region])
 	}
+	writePhases(table, r.Phases)
 	fmt.Fprintln(table, "REGION\tCLASS\tCOUNT\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS")
 	for _, region := range regions {
 		writeLatencies(table, region, r.Regions[region])
@@ -76,11 +77,28 @@ func writeTimeline(table io.Writer, region string, timeline []Summary) {
 	if len(timeline) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "REGION\tSECOND\tOPS/S\tLOCAL P50 MS\tLOCAL P99 MS\tLOCAL MAX MS\tREMOTE P99 MS\tERRORS\tLOST GRANTS")
+	fmt.Fprintln(table, "REGION\tSECOND\t"+periodColumns)
 	for second, summary := range timeline {
-		local := summary.GetLatency(LocalAcquire)
-		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\t%d\n", region, second, summary.OperationsPerSecond,
-			local.P50, local.P99, local.Max, summary.GetLatency(RemoteAcquire).P99, summary.CountErrors(), summary.LostGrants)
+		fmt.Fprintf(table, "%s\t%d\t%s\n", region, second, formatPeriod(summary))
 	}
 	fmt.Fprintln(table)
+}
+
+func writePhases(table io.Writer, phases []Phase) {
+	if len(phases) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "FROM\tTO\t"+periodColumns)
+	for _, phase := range phases {
+		fmt.Fprintf(table, "%v\t%v\t%s\n", phase.From, phase.To, formatPeriod(phase.Summary))
+	}
+	fmt.Fprintln(table)
+}
+
+const periodColumns = "OPS/S\tLOCAL P50 MS\tLOCAL P99 MS\tLOCAL MAX MS\tREMOTE P99 MS\tERRORS\tLOST GRANTS"
+
+func formatPeriod(summary Summary) string {
+	local := summary.GetLatency(LocalAcquire)
+	return fmt.Sprintf("%.0f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\t%d", summary.OperationsPerSecond,
+		local.P50, local.P99, local.Max, summary.GetLatency(RemoteAcquire).P99, summary.CountErrors(), summary.LostGrants)
 }
