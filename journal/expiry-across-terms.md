@@ -75,10 +75,11 @@ Rejecting that option was a **wrong guess**. A group has 20,000 renewals/s, not 
 no message. Restarts need no rule either: a replica that loads its state records every session at that moment, which is only late. The marks, silence reports,
 their budget and their repetition were deleted.
 
-Three things were missing from the first sketch.
+Four things were missing from the first sketch.
 
 - A follower that took its leader's older value could forget a renewal that it had confirmed, but that the leader had not answered yet. The leader now records a renewal before it shares it.
 - A token validation counted from the leader's answer, which is later than the followers' records. It now counts from the sharing.
+- A review found that a follower can apply a forced release before its leader, and then skip a renewal that the leader acknowledges. A forced release is now recorded too.
 - After two removals, a majority can lack every replica that confirmed a renewal. Without that guard, `renewals-of-removed-voters` gives two holders with its first seed.
 
 The price is one more case that gives dead sessions a full TTL: a majority that is down or restarting at once. A replica's marks used to suffice there.

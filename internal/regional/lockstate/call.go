@@ -46,6 +46,7 @@ func (t *Table) applyRequest(c *call) {
 	case meridianv1.Operation_OPERATION_RENEW:
 		t.renewSessions(c)
 	case meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		t.recordRevocation(c)
 		if t.revokeHolder(&c.command) {
 			c.response.State = t.describeLock(c.request.Name, c.Region)
 		}

@@ -65,6 +65,16 @@ func (t *Table) recordRenewals(request *meridianv1.Request, identity protocol.Id
 	}
 }
 
+// recordRevocation precedes a FORCE_RELEASE. This replica then records no renewal of the holder, but a
+// leader that has not applied the entry may still acknowledge one. It has shared that one before the commit.
+func (t *Table) recordRevocation(c *call) {
+	if index := t.findHeldLock(c.request.Name, c.getToken()); index != 0 {
+		if holder := t.locks.get(index).holder; !t.sessions.get(holder).isRevoked {
+			t.liveness[holder].recordedAt = c.Now
+		}
+	}
+}
+
 // RecordAllSessions is for a replica that may lack renewals which it is counted on to have.
 func (s *State) RecordAllSessions(now clock.Instant) {
 	for _, table := range s.tables {

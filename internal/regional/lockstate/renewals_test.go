@@ -139,6 +139,19 @@ func TestRenewalByAnotherIdentityIsNotRecorded(t *testing.T) {
 	leader.requireSessionAge(5 * time.Second)
 }
 
+func TestRevocationCoversARenewalThatItOvertakes(t *testing.T) {
+	leader := newFixture(t)
+	grant := leader.acquire(1, "a")
+	successor, follower := leader.newFollower(), leader.newFollower()
+	leader.advanceClock(2 * time.Second)
+	leader.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "a", Token: grant.Token})
+	follower.catchUpWith(leader)
+	leader.shareRequest(buildRenewal(1, grant.Incarnation), follower)
+	successor.catchUpWith(leader)
+	successor.startTerm(3, follower)
+	successor.requireSessionAge(0)
+}
+
 func TestLateRenewalsAreLoggedOnlyForThePreviousRelease(t *testing.T) {
 	for version, expectedEntryCount := range map[uint32]int{sharedRenewalVersion - 1: 1, sharedRenewalVersion: 0} {
 		f := newFixture(t)
