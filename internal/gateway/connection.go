@@ -153,6 +153,10 @@ func (c *connection) readRemainingFrames(resumed <-chan struct{}, next *reader) 
 			case <-c.gateway.lifetime.Done():
 			}
 		}
+		if !c.output.isOpen() { // The connection was aborted.
+			c.finish(nil)
+			return
+		}
 		pause, isOpen, violation := c.readFrames(&requests, time.Now())
 		c.gateway.submitRequestBuffer(&requests)
 		if !isOpen {

@@ -141,6 +141,12 @@ func (q *outputQueue) getCongestion() <-chan struct{} {
 
 func (q *outputQueue) isCongested() bool { return q.getCongestion() != nil }
 
+func (q *outputQueue) isOpen() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.isClosed
+}
+
 func (q *outputQueue) exceedsSize(size int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
