@@ -2,6 +2,7 @@ import gc
 import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -91,6 +92,16 @@ def test_watch_continues_after_a_timeout(client, path):
         client.create_session().campaign(path, "first").proclaim(b"second")
         assert any(state.value == b"second" for state in watch)
     assert list(watch) == []
+
+
+def test_prefix_update_that_is_taken_late_is_stale(client, path):
+    grant = client.create_session().acquire(path + "/a")
+    with client.watch_prefix(path) as watch:
+        wait_until(lambda: watch._watch._call._pending)
+        grant.release()
+        time.sleep(2)
+        assert next(watch).stale
+        assert [state.held for state in next(update for update in watch if update.locks).locks] == [False]
 
 
 def test_unreferenced_watch_ends(client, path):

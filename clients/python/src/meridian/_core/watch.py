@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import copy
+import math
 import weakref
 from abc import abstractmethod
 from dataclasses import dataclass, replace
 from typing import Any, Generic, Self, TypeVar
 
+from meridian._clock import read_clock
 from meridian._core.call import MIN_RETRY_DELAY, Call
 from meridian._core.channel import Channel
 from meridian._core.read import LockState
@@ -75,6 +77,7 @@ class WatchCall(Call, Generic[Item]):
         super().__init__(monitor.channel)
         self._monitor, self._names, self._wait_for_availability = monitor, names, wait_for_availability
         self._pending: Item | None = None
+        self._pending_stale_at = math.inf
         self._repetition: Item | None = None
         """What to deliver if only the stale flag changes, with the flag as it was last delivered."""
         self._is_stale = self._is_requested = False
@@ -94,6 +97,8 @@ class WatchCall(Call, Generic[Item]):
         """Returns None once the watch is closed."""
         while not self.is_finished:
             item, self._pending = self._pending, None
+            if item and read_clock() >= self._pending_stale_at:
+                self.set_stale(True)
             if not item and self._repetition and self._repetition.stale != self._is_stale:
                 item = self._repetition
             if item:
@@ -189,6 +194,8 @@ class PrefixWatchCall(WatchCall[PrefixUpdate]):
         if response.HasField("prefix_update"):
             self._cursor, locks = update.cursor, tuple(map(LockState.from_message, update.locks))
             self._pending = PrefixUpdate(update.restart, locks, update.complete, update.revision)
+            # No later change arrives until the application has taken this update.
+            self._pending_stale_at = read_clock() + INTERRUPTION_TIMEOUT
         else:
             self._request_items()
 

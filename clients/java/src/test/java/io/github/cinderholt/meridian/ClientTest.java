@@ -97,6 +97,20 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
+  void prefixUpdateThatIsTakenLateIsStale() throws Exception {
+    // A slow server can deliver the update during the sleep, so the watch may have to be repeated.
+    waitUntil(
+        () -> {
+          try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
+            Thread.sleep(2500);
+            boolean isStale = watch.take().stale();
+            waitUntil(() -> !isStale || !watch.take().stale());
+            return isStale;
+          }
+        });
+  }
+
+  @Test
   void malformedInputIsRejected() {
     assertFails(Code.INVALID_ARGUMENT, () -> client.get(path + "\ud800"));
     assertFails(Code.INVALID_ARGUMENT, () -> ClientConfig.of("127.0.0.1:65536"));

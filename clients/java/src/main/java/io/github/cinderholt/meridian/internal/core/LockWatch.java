@@ -39,7 +39,7 @@ public final class LockWatch extends WatchCall<LockState> {
   }
 
   @Override
-  Optional<LockState> takeItem(boolean isStale) {
+  Optional<LockState> takeItem() {
     if (latest == null
         || delivered != null
             && delivered.stale() == isStale

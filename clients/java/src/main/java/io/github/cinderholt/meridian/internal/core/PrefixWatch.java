@@ -15,6 +15,7 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
   private final LockNames prefix;
   private String cursor = "";
   private Wire.PrefixUpdate pending;
+  private long receivedAt;
   private PrefixUpdate delivered;
 
   public PrefixWatch(SilenceMonitor monitor, String pathPrefix) {
@@ -37,6 +38,7 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
     if (response.hasPrefixUpdate()) {
       pending = response.getPrefixUpdate();
       cursor = pending.getCursor();
+      receivedAt = BootClock.now();
     } else {
       requestItems();
     }
@@ -44,8 +46,10 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
   }
 
   @Override
-  Optional<PrefixUpdate> takeItem(boolean isStale) {
+  Optional<PrefixUpdate> takeItem() {
     if (pending != null) {
+      // No later change arrives until the application has taken this update.
+      isStale |= BootClock.now() - receivedAt >= INTERRUPTION_TIMEOUT_MS;
       List<LockState> locks =
           pending.getLocksList().stream().map(state -> Read.convertState(state, false)).toList();
       delivered =

@@ -16,16 +16,17 @@ import meridian.v1.Wire.Status;
  * {@link Watch} take the mutex.
  */
 public abstract class WatchCall<T> extends Call implements Watch<T> {
-  private static final long INTERRUPTION_TIMEOUT_MS = 2000;
+  static final long INTERRUPTION_TIMEOUT_MS = 2000;
 
   /** Whether a request should be in flight. */
   boolean isRequested;
+
+  boolean isStale;
 
   private final SilenceMonitor monitor;
   private final Condition changed = scheduler.createCondition();
   private final Outcome<Void> establishment = new Outcome<>(scheduler);
   private boolean survivesOutage;
-  private boolean isStale;
   private Scheduler.Timer interruptionTimer;
   private MeridianException endCause;
 
@@ -41,7 +42,7 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   abstract boolean storeItem(Response response);
 
   /** Returns the stored item or, if only {@code isStale} has changed, a repetition of the last. */
-  abstract Optional<T> takeItem(boolean isStale);
+  abstract Optional<T> takeItem();
 
   public final Watch<T> start(CallOptions options) {
     survivesOutage = options.waitForAvailability();
@@ -144,7 +145,7 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
     if (endCause != null) {
       throw new MeridianException(endCause);
     }
-    Optional<T> item = takeItem(isStale);
+    Optional<T> item = takeItem();
     if (item.isEmpty()) {
       requestItems();
     }
