@@ -7,6 +7,7 @@ const REVOCATION_CHECK_INTERVAL_MS = 50;
 /** One period of leadership of one election. */
 export interface Term {
   election: string;
+  /** The elector releases it once the work has stopped. */
   grant: Grant;
   /** Aborts when the work must stop. If the reason's code is HANDOVER or CLOSED, grant stays valid until it has. */
   signal: AbortSignal;
@@ -21,6 +22,9 @@ export type Lead = (term: Term) => Promise<void>;
  */
 export type Prepare = (election: string, signal: AbortSignal) => Promise<Lead>;
 
+/** Takes the reason with which lead or prepare has rejected. */
+export type ErrorHandler = (error: unknown, election: string) => void;
+
 /** One election's preparation, acquisition and work. */
 export class Campaign {
   /** The label that the release names. */
@@ -31,13 +35,16 @@ export class Campaign {
   readonly #work = new AbortController();
   #releaseRevoked: (() => void) | undefined;
 
-  constructor(private readonly election: string) {}
+  constructor(
+    private readonly election: string,
+    private readonly onError: ErrorHandler = logError,
+  ) {}
 
   /** Resolves to whether a callback failed, once all have settled. Rejects with the error of acquire. */
   async run(prepare: Prepare, acquire: (signal: AbortSignal) => Promise<Grant>, onWin: () => void): Promise<boolean> {
     const { signal } = this.#lifetime;
     try {
-      const lead = await callSafely(() => prepare(this.election, signal));
+      const lead = await this.#runCallback(signal, () => prepare(this.election, signal));
       signal.throwIfAborted();
       if (!lead) return true;
       const grant = await acquire(signal);
@@ -46,7 +53,10 @@ export class Campaign {
         onWin();
         await this.#runWork(lead, grant);
       }
-      const hasFailed = !signal.aborted && !this.#work.signal.aborted && grant.isValid();
+      grant.isValid(); // A deadline that has passed unnoticed now aborts the work.
+      const stopCause = this.#work.signal.reason as MeridianError | undefined;
+      // NOT_HELD means that the work has released the grant unasked.
+      const hasFailed = !signal.aborted && (!stopCause || stopCause.code === "NOT_HELD");
       // A release retries by itself, and a lost grant needs none.
       grant.release({ successor: this.successor }).catch(() => undefined);
       this.#releaseRevoked?.();
@@ -83,15 +93,23 @@ export class Campaign {
     const stopWork = () => this.#work.abort(grant.signal.reason);
     if (grant.signal.aborted) stopWork();
     else grant.signal.addEventListener("abort", stopWork);
-    await callSafely(() => lead({ election: this.election, grant, signal: this.#work.signal }));
+    const { signal } = this.#work;
+    await this.#runCallback(signal, () => lead({ election: this.election, grant, signal }));
+  }
+
+  /** The error of an application's callback only ends its campaign. It is reported unless signal has caused it. */
+  async #runCallback<Result>(signal: AbortSignal, callback: () => Promise<Result>): Promise<Result | undefined> {
+    try {
+      return await callback();
+    } catch (error) {
+      const isAbort = error === signal.reason || (error instanceof Error && error.name === "AbortError");
+      // In a microtask, an exception of onError cannot prevent the release.
+      if (!signal.aborted || !isAbort) queueMicrotask(() => this.onError(error, this.election));
+      return undefined;
+    }
   }
 }
 
-/** The error of an application's callback only ends its campaign. */
-async function callSafely<Result>(callback: () => Promise<Result>): Promise<Result | undefined> {
-  try {
-    return await callback();
-  } catch {
-    return undefined;
-  }
+function logError(error: unknown, election: string): void {
+  console.error("The campaign for election %j has failed:", election, error);
 }

@@ -61,6 +61,7 @@ export class Client {
 
   /** Returns the milliseconds for which the grant of path under token cannot expire, or rejects with NOT_HELD. */
   async validateToken(path: string, token: bigint, options: CallOptions = {}): Promise<number> {
+    if (typeof token === "number") throw new MeridianError("INVALID_ARGUMENT", "token must be a bigint: numbers round");
     checkRange("token", token, 1, MAX_TOKEN);
     const request = { operation: Operation.VALIDATE_TOKEN, token, ...parsePath(path) };
     const { response, sentAt } = await this.#runRead(request, options);

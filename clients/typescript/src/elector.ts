@@ -1,4 +1,4 @@
-import { Campaign, type Lead, type Prepare } from "./campaign.js";
+import { Campaign, type ErrorHandler, type Lead, type Prepare } from "./campaign.js";
 import type { Channel } from "./channel.js";
 import { readClock } from "./clock.js";
 import { ElectorPoll, type MemberState } from "./elector-poll.js";
@@ -28,6 +28,8 @@ export interface ElectorOptions {
   label: string;
   lead?: Lead;
   prepare?: Prepare;
+  /** By default, the errors of lead and prepare go to console.error. */
+  onError?: ErrorHandler;
   /** This instance's share of the elections, relative to the others: 1 by default. */
   weight?: number;
   /** Only an election's candidates with the highest priority lead it: 0 by default. */
@@ -206,7 +208,7 @@ export class Elector {
   }
 
   async #runCampaign(election: string): Promise<void> {
-    const campaign = new Campaign(election);
+    const campaign = new Campaign(election, this.options.onError);
     const reportChange = () => this.#poll.sendWithin(REPORT_DELAY_MS);
     const acquire = (signal: AbortSignal) =>
       this.session.campaign(`${this.options.set}/${election}`, this.#value, { signal, waitForAvailability: true });

@@ -1,5 +1,5 @@
 export type { CallOptions } from "./call.js";
-export type { Lead, Prepare, Term } from "./campaign.js";
+export type { ErrorHandler, Lead, Prepare, Term } from "./campaign.js";
 export { Client } from "./client.js";
 export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.js";
 export type { Elector, ElectorOptions } from "./elector.js";

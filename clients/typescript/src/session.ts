@@ -106,6 +106,8 @@ export class Session {
   }
 
   #getAttachment(namespace: string): Attachment {
+    // After a pause, the server could still grant on an attachment that is past its deadline here.
+    this.#attachmentsByNamespace.get(namespace)?.checkDeadline();
     if (this.#closeCause) throw this.#closeCause;
     this.client.closed.throwIfAborted();
     const existing = this.#attachmentsByNamespace.get(namespace);

@@ -83,6 +83,7 @@ export function parsePaths(paths: string | readonly string[]): LockNames {
 
 /** Returns the distinct elections in byte order. A list that the gateway rejected would end its elector. */
 export function sortElections(setName: string, elections: readonly string[]): string[] {
+  if (typeof elections === "string") throw new MeridianError("INVALID_ARGUMENT", "elections must be an array of names");
   const encoded = [...new Set(elections)].map((election) => {
     checkText("election", election, MAX_NAME_SIZE - Buffer.byteLength(setName) - 1);
     if (/^$|\p{Control}/u.test(election)) {
