@@ -1,4 +1,5 @@
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -58,10 +59,13 @@ def test_client_close_does_not_release_an_election_whose_work_continues(server, 
         may_return.wait()
 
     other = meridian.Client.connect(server.config)
-    other.start_elector(ElectorConfig(path, ["a"], label="worker"), run_campaign)
-    wait_until(lambda: terms)
-    with pytest.raises(meridian.UnavailableError):
-        other.close()
+    elector = other.start_elector(ElectorConfig(path, ["a"], label="worker", shutdown_timeout=3600), run_campaign)
+    with ThreadPoolExecutor() as pool:
+        termination = pool.submit(elector.wait_until_closed)
+        wait_until(lambda: terms)
+        with pytest.raises(meridian.UnavailableError):
+            other.close()
+    assert isinstance(termination.exception(), meridian.ShutdownTimeoutError | meridian.ClosedError)
     assert not terms[0].is_valid()
     assert client.get(terms[0].path).token == terms[0].token
     may_return.set()

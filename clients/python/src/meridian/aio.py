@@ -128,6 +128,8 @@ class Client:
         finally:
             state.renewer.close(cause)
             self._link.close()
+            for elector in self._electors:
+                elector.abandon_session(_CLOSE_TIMEOUT)
 
     async def _run_read(
         self, request: wire.Request, path: str, timeout: float | None, wait_for_availability: bool

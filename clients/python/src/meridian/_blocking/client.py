@@ -1,12 +1,13 @@
 """The blocking client."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable
 from functools import partial
 from typing import Generic, Self
 
 from meridian import aio
-from meridian._blocking.elector import Campaign, Elector, run_on_thread
+from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION, Campaign, Elector, run_on_thread
 from meridian._blocking.loop_thread import LoopThread
 from meridian._blocking.session import Session
 from meridian._clock import read_clock
@@ -122,7 +123,7 @@ class Client:
 
         A callback that returns or raises unasked resigns. Calls for one election never overlap.
         """
-        callback = partial(run_on_thread, self._thread, run_campaign)
+        callback = partial(run_on_thread, self._thread, asyncio.Semaphore(THREAD_STARTS_PER_ITERATION), run_campaign)
         elector = self._thread.run_coroutine(lambda: self._client.start_elector(config, callback, timeout=timeout))
         return Elector(self._thread, elector)
 

@@ -11,6 +11,9 @@ from meridian import aio
 from meridian._blocking.loop_thread import LoopThread
 from meridian.errors import MeridianError
 
+THREAD_STARTS_PER_ITERATION = 64
+"""Starting thousands of threads in one iteration of the event loop would delay renewals by seconds."""
+
 
 class Leadership:
     """The grant of a campaign. The elector releases it after the campaign's callback has returned."""
@@ -55,7 +58,9 @@ class Campaign:
         return Leadership(self._thread, self._thread.run_coroutine(self._campaign.wait_for_leadership))
 
 
-async def run_on_thread(thread: LoopThread, run_campaign: Callable[[Campaign], None], campaign: aio.Campaign) -> None:
+async def run_on_thread(
+    thread: LoopThread, starts: asyncio.Semaphore, run_campaign: Callable[[Campaign], None], campaign: aio.Campaign
+) -> None:
     """Turns the elector's one cancellation into a request to stop, and waits for run_campaign to return."""
     stop_requested = threading.Event()
     outcome: Future[None] = Future()
@@ -69,7 +74,9 @@ async def run_on_thread(thread: LoopThread, run_campaign: Callable[[Campaign], N
             if not outcome.done():
                 outcome.set_result(None)
 
-    threading.Thread(target=run_callback, name=f"meridian-campaign-{campaign.election}", daemon=True).start()
+    async with starts:
+        await asyncio.sleep(0)
+        threading.Thread(target=run_callback, name=f"meridian-campaign-{campaign.election}", daemon=True).start()
     result = asyncio.wrap_future(outcome)
     with contextlib.suppress(asyncio.CancelledError):
         await asyncio.wait([result])

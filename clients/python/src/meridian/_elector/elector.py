@@ -70,7 +70,7 @@ class ElectorState:
         self._apply_assignment(ElectionAssignment())
         self._poll.send_within(0)
         self._loop.call_later(self._config.shutdown_timeout / 2, self.stop, None)
-        self._loop.call_later(self._config.shutdown_timeout, self._abandon_session)
+        self._loop.call_later(self._config.shutdown_timeout, self.abandon_session, self._config.shutdown_timeout)
 
     def stop(self, cause: MeridianError | None) -> None:
         """Ends all campaigns without waiting for the planner. cause becomes the result."""
@@ -161,11 +161,11 @@ class ElectorState:
         if self._poll.is_finished and not self._campaigns:
             self.session.start_close().add_done_callback(finish_elector)
 
-    def _abandon_session(self) -> None:
+    def abandon_session(self, timeout: float) -> None:
         """Closing the session would free elections whose work still runs."""
         if not self._campaigns:
             return
-        timeout, running = self._config.shutdown_timeout, sorted(self._campaigns)
+        running = sorted(self._campaigns)
         error = ShutdownTimeoutError(f"{len(running)} campaigns still run after {timeout} s, among them {running[:10]}")
         if attachment := self.session.find_attachment(self._names.namespace):
             attachment.end(error)

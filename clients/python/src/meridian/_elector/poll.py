@@ -44,9 +44,11 @@ class Poll(Call):
 
     def set_elections(self, elections: list[str]) -> asyncio.Future[None]:
         """Polls with a sorted list. The result is the planner's first answer."""
-        self.elections, self._assignment, self._unknown_digest_count = elections, None, 0
-        self._declaration.member_id += 1
-        self._declaration.elections_digest = hashlib.sha256("\0".join([*elections, ""]).encode()).digest()
+        digest = hashlib.sha256("\0".join([*elections, ""]).encode()).digest()
+        if digest != self._declaration.elections_digest:
+            self.elections, self._assignment, self._unknown_digest_count = elections, None, 0
+            self._declaration.member_id += 1
+            self._declaration.elections_digest = digest
         self._pending_changes.append(result := self.channel.loop.create_future())
         self.transmit()
         return result

@@ -64,13 +64,15 @@ final class Poll extends Call implements Channel.Listener {
 
   /** Polls with a sorted list. The result is the planner's first answer. */
   Outcome<Void> setElections(List<String> elections) {
-    this.elections = elections;
-    assignment = null;
-    unknownDigestCount = 0;
     String terminatedNames =
         elections.stream().map(name -> name + "\0").collect(Collectors.joining());
-    declaration.setMemberId(declaration.getMemberId() + 1);
-    declaration.setElectionsDigest(ByteString.copyFrom(Digests.computeSha256(terminatedNames)));
+    ByteString digest = ByteString.copyFrom(Digests.computeSha256(terminatedNames));
+    if (!digest.equals(declaration.getElectionsDigest())) {
+      this.elections = elections;
+      assignment = null;
+      unknownDigestCount = 0;
+      declaration.setMemberId(declaration.getMemberId() + 1).setElectionsDigest(digest);
+    }
     Outcome<Void> result = new Outcome<>(scheduler);
     pendingChanges.add(result);
     transmit();

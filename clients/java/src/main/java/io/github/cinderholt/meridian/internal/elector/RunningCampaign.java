@@ -12,6 +12,10 @@ import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A campaign and its thread. It lasts until the handler has returned. The methods of {@link
@@ -19,6 +23,16 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RunningCampaign implements Campaign {
   private static final System.Logger LOGGER = System.getLogger(Elector.class.getName());
+
+  /** Starting thousands of threads under the mutex would delay renewals by seconds. */
+  private static final Executor THREAD_STARTER =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          task -> Scheduler.createThread("campaign-starter", task));
 
   private final SetMember member;
   private final Scheduler scheduler;
@@ -37,7 +51,7 @@ final class RunningCampaign implements Campaign {
     this.election = election;
     leadership = new Outcome<>(scheduler);
     thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
-    thread.start();
+    THREAD_STARTER.execute(this::startThread);
   }
 
   @Override
@@ -127,16 +141,29 @@ final class RunningCampaign implements Campaign {
     member.reportChange();
   }
 
+  private void startThread() {
+    try {
+      thread.start();
+    } catch (OutOfMemoryError error) { // The process has reached its limit of threads.
+      logFailure(error);
+      scheduler.runLocked(() -> member.finishCampaign(this));
+    }
+  }
+
+  private void logFailure(Throwable error) {
+    LOGGER.log(
+        System.Logger.Level.ERROR, "The campaign for election " + election + " has failed", error);
+  }
+
   private void runHandler(Handler handler) {
     try {
-      handler.runCampaign(this);
+      if (!stopCause.isDone()) { // An interruption before the thread's start may have no effect.
+        handler.runCampaign(this);
+      }
     } catch (Exception error) {
       boolean isStop = error instanceof InterruptedException || error instanceof MeridianException;
       if (!isStop || !stopCause.isDone()) {
-        LOGGER.log(
-            System.Logger.Level.ERROR,
-            "The campaign for election " + election + " has failed",
-            error);
+        logFailure(error);
       }
     } finally {
       scheduler.runLocked(() -> member.finishCampaign(this));
