@@ -83,7 +83,15 @@ func TestDatagramsBypassStalledTCPWithoutDuplicates(t *testing.T) {
 	setTCPStalled(nodes, true)
 	retryUntilDelivered(t, nodes[0], nodes[1], controlLane)
 	for lane := range laneCount {
-		nodes[1].waitForEnvelopes(t, nodes[0].sendData(nodes[1], lane, bytes.Repeat(confidentialText, 1000)))
+		// An envelope is copied for 3 s at most, so a starved sender must repeat it, as every caller does.
+		var sent []*peerpb.Envelope
+		var sentAt time.Time
+		polltest.WaitUntil(t, testTimeout, func() bool {
+			if time.Since(sentAt) > 3*time.Second {
+				sent, sentAt = append(sent, nodes[0].sendData(nodes[1], lane, bytes.Repeat(confidentialText, 1000))), time.Now()
+			}
+			return slices.ContainsFunc(sent, nodes[1].hasReceived)
+		})
 	}
 	setTCPStalled(nodes, false)
 	polltest.WaitUntil(t, testTimeout, func() bool { return nodes[1].counters.receivedBytes.Load() > uint64(1000*len(confidentialText)) })
