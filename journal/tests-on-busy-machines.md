@@ -19,3 +19,9 @@ Raising a priority needs root, so an unprivileged run on a starved machine can s
 sends no datagrams for at least 5 s, and by then the sender copies nothing until a probe is answered. The restarted peer could not answer: the test had stalled TCP before
 that peer opened its own session. Marking the sender as saturated for 6 s reproduced the same log. Every datagram test depended on an idle machine in that way.
 They now ignore the measured delay and wait for both sessions, and a new test sets the saturation itself.
+
+## A lost Ctrl-C
+
+Running twelve test packages at once on two cores failed a supervisor test: a script did not get the Ctrl-C that its command had handled. My first guess was that the observer
+process had not started within the test's sleep of 1 s. With an explicit wait for it, 2 of 1,000 runs still failed beside eight spinning processes, so the fault was the product's. The kernel
+had queued SIGINT for a thread that was not scheduled, and another thread ended the process. The observer now sends itself a higher signal and waits for that: 0 of 2,500.

@@ -60,11 +60,21 @@ func runObserverIfRequested() {
 	}
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
-		signal.Stop(signals) // It first delivers the signals that are pending.
+		waitForPendingSignals()
+		signal.Stop(signals) // It first delivers the signals whose handler has started.
 		close(signals)
 	}()
 	for received := range signals {
 		_ = json.NewEncoder(os.Stdout).Encode(received) // A dead watchdog also ends the input.
 	}
 	os.Exit(0)
+}
+
+// waitForPendingSignals returns once the kernel has delivered any pending SIGINT and SIGQUIT. The
+// thread that it chose for them may not have run yet. It delivers the lowest number first.
+func waitForPendingSignals() {
+	alarms := make(chan os.Signal, 1)
+	signal.Notify(alarms, unix.SIGALRM)
+	_ = unix.Kill(os.Getpid(), unix.SIGALRM)
+	<-alarms
 }
