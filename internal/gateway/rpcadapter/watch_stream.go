@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -32,8 +33,9 @@ type watchStream struct {
 	view          watchView
 	hasHeartbeats bool
 	isEstablished bool
-	// heartbeat runs from the last message, if hasHeartbeats is set.
+	// heartbeat runs from sentAt, the time of the last message, if hasHeartbeats is set.
 	heartbeat *time.Timer
+	sentAt    clock.Instant
 	// rejectionCount counts the rejections since the last OK.
 	rejectionCount int
 }
@@ -66,12 +68,12 @@ func (s *watchStream) followRequest(ctx context.Context, request *meridianv1.Req
 		if isOK {
 			s.rejectionCount, err = 0, s.updateView(response)
 		}
-		if err != nil {
+		if err != nil || !isOK {
 			// Send fails only on a closed connection, which has no watches.
 			_ = s.connection.local.Send(context.WithoutCancel(ctx), &meridianv1.Request{Id: request.Id, Operation: meridianv1.Operation_OPERATION_UNWATCH, WatchId: request.Id})
-			return nil, err
+			return response, err
 		}
-		if !isOK || request.Operation == meridianv1.Operation_OPERATION_POLL_PREFIX {
+		if request.Operation == meridianv1.Operation_OPERATION_POLL_PREFIX {
 			return response, nil
 		}
 	}
@@ -100,7 +102,11 @@ func (s *watchStream) awaitResponse(ctx context.Context, responses mailbox, time
 		case <-timeout:
 			return response, nil
 		case <-s.heartbeat.C:
-			s.heartbeat.Reset(heartbeatInterval)
+			silence := clock.Now().Sub(s.sentAt)
+			if s.scheduleHeartbeat(); silence > protocol.MaxWatchLag {
+				// The process was paused, and the router may not have marked the watch as stale yet.
+				return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE}, nil
+			}
 			err = s.view.sendHeartbeat()
 		case <-s.connection.closed:
 			err = convertGatewayError(gateway.ErrClosed)
@@ -114,7 +120,12 @@ func (s *watchStream) awaitResponse(ctx context.Context, responses mailbox, time
 func (s *watchStream) updateView(response *meridianv1.Response) error {
 	hasSent, err := s.view.acceptResponse(response)
 	if s.isEstablished = s.isEstablished || hasSent; hasSent && s.hasHeartbeats {
-		s.heartbeat.Reset(heartbeatInterval)
+		s.scheduleHeartbeat()
 	}
 	return err
+}
+
+func (s *watchStream) scheduleHeartbeat() {
+	s.sentAt = clock.Now()
+	s.heartbeat.Reset(heartbeatInterval)
 }
