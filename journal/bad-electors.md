@@ -38,6 +38,8 @@ Balancing after a change would move other leaders, since the first instance to l
 - Preferring proven standbys meant that the first of 19 new instances to pass its trial would replace the others as standby: 4,571 campaigns for 1,000 elections, against
   the test's limit of 4,000. A new standby is no longer replaced for being new.
 
+A `Lead` that resigned before it returned bypassed all of this, because only the elector's own release counted as a failure. Any release does now.
+
 The 5 s after eight crashes came from the grace period for overload, which took eight silent members of ten for a slow leader. The planner is now told when a session ends.
 
 ## Redeploys
@@ -48,6 +50,22 @@ moved goes to an instance that has joined since, and balancing takes the electio
 A redeploy can be faster than probation. Giving untried instances nothing piled the elections onto the last old one: 2.76 handovers per election, and at most 5, when
 ten instances were replaced with no pause. Letting them take elections once the others have 1.5 shares gave 1.92 and 4. The seven paces of `TestRedeploySpreadsItsHandovers`
 give 1.60 to 2.16, and at most 3 or 4. The bound of 4 is measured, not proved.
+
+### Leader changes during a redeploy
+
+On saturated cores one election moved up to 7 times. The guess was late polls. But a run with the servers on one core and 50 instances on another
+had 6 moves and four changes of the regional leader, and each new planner took every election for unmoved. The most moves in a model of 50 instances:
+
+| Planner | No change of leader | One | Five | Pauses of 0.25 s | Of 0.7 s, for 40% of the time |
+|---|---|---|---|---|---|
+| Before | 3 | 5 | 7 | 4 | 5 |
+| A new planner assumes one move, and balancing takes the oldest terms | 4 | 5 | 6 | 4 | 5 |
+| **Every replica counts the releases that name a successor** | 3 | 3 | 3 | 3 | 6 |
+
+In both later rows, "joined since" compares a session's incarnation with the election's token, which no leader change resets. The count is not replicated state,
+so a namespace move loses it. In the last column, 7 of 5,000 elections exceeded 4 moves. Some pauses there are long enough to count as failures, and that was left.
+
+With all 117 processes on two cores, the group changed its leader every 3 s and sessions expired, in both of two runs. No promise was violated.
 
 ## Revoking one grant
 
@@ -69,7 +87,7 @@ virtual CPUs waited 52 s for the host, against about 20 s in the other two.
 - Those runs moved one election 5, 5 and 6 times, which the tests had missed because they started from a set that had never moved. After a scale-out every election has
   moved once. The planner sent many to the few redeployed instances, and balancing, which prefers pending handovers, sent them back. A model of 100 instances had 77 elections
   with 4 or 5 moves, and none since an often-moved pending handover counts as expensive. On 32 cores the most is [now 3](loopback-comparison.md#election-sets).
-- On three saturated cores, the most moves were then 4, and 7 with the polling change below. The cause of the 7 was not established.
+- On three saturated cores, the most moves were then 4, and 7 with the polling change below. [Leader changes](#leader-changes-during-a-redeploy) can cause that.
 - 79 kills leave about 7,600 elections with neither leader nor standby, so each needs a plan, a poll and an acquire. That takes about 100 ms, and was not profiled.
 - During a redeploy the p99 of plain acquires doubles. The likely cause is that probation keeps some handover pending at all times, so a pass runs about 20 times a
   second, and takes 2.6 ms on a stand-in table. An incremental pass was not built.

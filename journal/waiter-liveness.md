@@ -28,6 +28,17 @@ At about 150, the medians were 7 and 10 ms and the p99s 10 and 35 ms; to the nex
 A waiter whose round trip exceeds 440 ms would always be passed over. Exempting every client that had once missed a probe would have left
 a client that was only paused without protection. The leader therefore probes a returning client once more, and exempts it only if that answer is late too.
 
+### Live waiters that miss a probe
+
+On saturated cores, [an independent check](independent-check.md#failures) saw waiters granted out of order. Pausing a live waiter over its turn reproduces that, in the
+scenario `skipped-waiter` and on real processes: it is skipped, and then went to the back of the queue. That run itself was not repeated.
+
+| Option | Result |
+|---|---|
+| A probe timeout that grows with the leader's latency | Gives up the bound of 500 ms, and the slow machine may be the client's. Not built. |
+| Keep a skipped waiter in the queue | Every grant would scan the dead waiters before it, and multi-lock acquisitions rely on being first. Not built. |
+| **The session re-enters at the front**, like one whose `CANCEL` crossed its grant | Chosen. No new stored field. Waiters that are skipped together may change their order, and a session remembers one lock. |
+
 ### The second commit
 
 A waiter is stale after 250 ms but renews every 2 s, so most handovers took two commits in a row.

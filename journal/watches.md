@@ -61,7 +61,14 @@ That gives staleness for each feed at no further cost. Only responses have new f
 An old gateway still reads a prefix from a new leader in pages, but finds a change to an idle prefix only with its next read, within 2 s. A new gateway
 polls an old leader every 100 ms.
 
-gRPC and HTTP streams still end when the owner is unreachable. A released caller knows no `stale`, so for it that error is the only sign.
+gRPC and HTTP streams at first still ended when the owner was unreachable, because a released caller knows no `stale`. That made every such caller
+write a resume loop, so the streams now wait like the libraries. Making that depend on `heartbeats` was considered, but would have left the default wrong.
+The two adapters had separate loops, and a review of them found four more faults, which one shared loop removes:
+
+- A prefix stream sent no heartbeat during retries, and a lock stream's timer restarted with each response, even one that it did not forward.
+- A prefix stream that resumed at the latest cursor sent nothing, or heartbeats that were never `complete` and had revision 0.
+- A canceled prefix stream left its poll at the gateway, where it counted toward `max_watches` for up to 1 s.
+- `heartbeats=false` in a URL meant true.
 
 ### What was not obvious
 

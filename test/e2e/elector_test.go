@@ -27,7 +27,7 @@ type hangingElector struct {
 	leaderships sync.Map
 }
 
-func (c *testCluster) startHangingElector(set, label string, elections ...string) *hangingElector {
+func (c *testCluster) startHangingElector(connection *client.Client, set, label string, elections ...string) *hangingElector {
 	e, testEnded := &hangingElector{}, c.t.Context().Done()
 	config := client.ElectorConfig{Set: set, Elections: elections, Label: label, TTL: 4 * time.Second, ShutdownTimeout: time.Second}
 	config.Prepare = func(campaignCtx context.Context, _ string) (client.LeadFunc, error) {
@@ -43,9 +43,22 @@ func (c *testCluster) startHangingElector(set, label string, elections ...string
 	var ctx context.Context
 	var err error
 	ctx, e.stop = context.WithCancel(c.ctx)
-	e.Elector, err = c.newClient(usEast).StartElector(ctx, config)
+	e.Elector, err = connection.StartElector(ctx, config)
 	require.NoError(c.t, err)
 	return e
+}
+
+// startIdentityElector returns once the elector leads. The certificate of identity must exist.
+func (c *testCluster) startIdentityElector(identity, set string) *hangingElector {
+	settings := c.copyCredentials(identity)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(c.t, err)
+	connection, err := client.Connect(c.ctx, client.Config{Endpoints: settings.Endpoints, TLS: tlsConfig})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	elector := c.startHangingElector(connection, set, identity, "a")
+	elector.waitForLeadership(c.t, "a")
+	return elector
 }
 
 func (e *hangingElector) waitForLeadership(t *testing.T, election string) (leadership *client.Leadership) {
@@ -60,12 +73,12 @@ func (e *hangingElector) waitForLeadership(t *testing.T, election string) (leade
 
 func testElectionMoveAndRevocation(t *testing.T, c *testCluster) {
 	const set = "us-east/operated"
-	cli, first := c.newCLI(usEast), c.startHangingElector(set, "first", "kept", "moved")
+	cli, first := c.newCLI(usEast), c.startHangingElector(c.newClient(usEast), set, "first", "kept", "moved")
 	kept := first.waitForLeadership(t, "kept")
 	require.ErrorIs(t, first.SetElections(c.ctx, []string{"a\n"}), client.ErrInvalidArgument)
 	require.NoError(t, first.SetElections(c.ctx, []string{"hung", "kept"}))
 	hung := first.waitForLeadership(t, "hung")
-	second := c.startHangingElector(set, "second")
+	second := c.startHangingElector(c.newClient(usEast), set, "second")
 	require.NoError(t, second.SetElections(c.ctx, []string{"hung", "moved"}))
 	second.waitForLeadership(t, "moved")
 
@@ -90,7 +103,7 @@ func testElectionMoveAndRevocation(t *testing.T, c *testCluster) {
 func testElectorReportsDeletedNamespace(t *testing.T, c *testCluster) {
 	cli := c.newCLI(usEast)
 	cli.runCommand("namespace", "create", "deleted", "--region", usEast)
-	elector := c.startHangingElector("deleted/set", "only", "a")
+	elector := c.startHangingElector(c.newClient(usEast), "deleted/set", "only", "a")
 	elector.waitForLeadership(t, "a")
 	cli.runCommand("namespace", "delete", "deleted", "--confirm", "deleted")
 	require.ErrorIs(t, elector.Wait(), client.ErrNotFound)

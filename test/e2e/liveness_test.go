@@ -20,6 +20,30 @@ func TestUnresponsiveClientsBlockNoLock(t *testing.T) {
 	c.runStep("frozen and dead candidates are skipped", testUnresponsiveCandidates)
 	c.runStep("a grant that crosses its cancellation keeps its turn", testMissedTurn)
 	c.runStep("leader changes do not prolong a frozen holder", testFrozenHolderUnderLeaderChanges)
+	c.runStep("frozen candidates are skipped after a move", testFrozenCandidatesAfterMove)
+}
+
+func testFrozenCandidatesAfterMove(t *testing.T, c *testCluster) {
+	const path, frozenCount = "us-east/moved-candidates", 30
+	cli, leader := c.newCLI(usEast), c.acquireLock(euCentral, path)
+	var candidates []*process
+	for range frozenCount {
+		candidates = append(candidates, cli.startCommand("elect", path, "frozen"))
+	}
+	c.waitForWaiterCount(path, frozenCount)
+	successor := c.startAcquire(c.newSession(euCentral), path)
+	c.waitForWaiterCount(path, frozenCount+1)
+	for _, candidate := range candidates {
+		candidate.sendSignal(syscall.SIGSTOP)
+	}
+	cli.runCommand("namespace", "move", usEast, "--to", euCentral)
+	time.Sleep(time.Second)
+
+	releasedAt := time.Now()
+	require.NoError(t, leader.Release(c.ctx))
+	receiveValue(t, successor).requireGrant(t)
+	t.Logf("the handover took %s", time.Since(releasedAt))
+	require.Less(t, time.Since(releasedAt), client.DefaultTTL/5)
 }
 
 func testFrozenHolderUnderLeaderChanges(t *testing.T, c *testCluster) {

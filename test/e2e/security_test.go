@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/platform/pki"
@@ -42,9 +43,13 @@ func TestSecurity(t *testing.T) {
 	c.runStep("revocation", func(t *testing.T, c *testCluster) {
 		holder := c.newIdentityCLI("revoked").startCommand("lock", "--ttl", shortTTL.String(), "us-east/revoked", "--", "sh", "-c", "echo held; exec sleep 600")
 		holder.waitForLine("held")
+		c.newCLI(usEast).runCommand("namespace", "create", "us-revoked")
+		elector := c.startIdentityElector("revoked", "us-revoked/set")
 		delete(rights, "revoked")
 		require.NoError(t, c.ReloadConfig(c.ctx))
 		holder.requireExit(exitLockLost)
+		require.ErrorIs(t, elector.Wait(), client.ErrPermissionDenied)
+		c.newCLI(usEast).runCommand("namespace", "delete", "us-revoked", "--confirm", "us-revoked")
 		c.acquireLock(usEast, "us-east/revoked")
 	})
 	c.runStep("reissued client certificate", testReissueRevokesClientCertificate)

@@ -101,9 +101,13 @@ func (f *electionFleet) numberElections(first, count int) {
 	}
 }
 
-// changeElections draws a list, which each member adopts after its own delay.
 func (f *electionFleet) changeElections() {
 	f.numberElections(f.random.IntN(4), 1+f.random.IntN(24))
+	f.declareElections()
+}
+
+// declareElections makes each member adopt the list after its own delay.
+func (f *electionFleet) declareElections() {
 	for _, m := range f.members {
 		m.runStepAt(f.now+f.random.drawLogDuration(time.Millisecond, 2*time.Second), func() {
 			if m.elector.SetElections(f.elections, nil) == nil {
