@@ -25,6 +25,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Recovering the global log without the operator's memory](global-log-recovery.md)
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
 - [Recovery by a majority](majority-recovery.md)
+- [The fencing quorum](fencing-quorum.md)
 
 ## Locks, sessions and elections
 

@@ -104,5 +104,4 @@ All three have one root: a reply shows that a node runs, not that it has stopped
 should replace these rules, and needs a model first. Separately, a group that is restored to an earlier global log while the voters merely reboot sets `rolled_back`
 although they lost nothing. That costs availability only: the recovery then waits for every replica.
 
-The last two rules have a cost in liveness: with them, seed 4081813 of `random-rollbacks` waits for every replica of one group until the run ends. Seeds 4071530, 4071832 and
-4081646 leave a group without a leader or a member without a vote, with or without those rules. All four are among 800 seeds, and none is diagnosed.
+[The fencing quorum](fencing-quorum.md) has since replaced these rules and the flag.

@@ -11,6 +11,7 @@ export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
 export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
+export fence_parameters='VALIDITY'
 quick_cases='
 renewals 0                2
 renewals RENEWAL_SHARED   2
@@ -18,6 +19,18 @@ renewals RECORD_ALL       2
 renewals AGE_MAJORITY     2
 renewals AGE_BEFORE_QUERY 2
 renewals AGE_TERM         2
+fence 0                 1
+fence FENCE_TIMELINE    1
+fence FENCE_ACTIVATION  1
+fence FENCE_INSTANT     1
+fence FENCE_ALL_BUT_ONE 1
+fence FENCE_REPORT      1
+fence FENCE_AGE_QUORUM  1
+fence FENCE_REPLICA_SET 1
+fence FENCE_VOTER_AGE   1
+fence FENCE_CHALLENGE   1
+fence THREE_VOTERS      1
+fence COMPLETE_FILE     1
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3
 revocation REVOCATION_WAITS             3
@@ -116,6 +129,7 @@ recovery UNPROVEN_VOTE       2 2 2 0
 recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
+fence 0 2
 history 0 7 4 2 0
 history 0 7 3 2 2
 history 0 3 2 2 3

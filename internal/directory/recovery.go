@@ -61,9 +61,6 @@ func DescribeRecovery(recovery *meridianv1.Recovery) string {
 	for _, group := range ListAwaitedGroups(recovery) {
 		names = append(names, group.Name)
 	}
-	if len(names) > 0 && recovery.RolledBack {
-		return cause + "for every replica of these groups, because the global log was rolled back: " + strings.Join(names, ", ")
-	}
 	if len(names) > 0 {
 		return cause + "for a report from these groups: " + strings.Join(names, ", ")
 	}

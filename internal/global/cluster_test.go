@@ -199,7 +199,7 @@ func (c *testCluster) reportRecovery() (isRecovering bool) {
 	}
 	recovery := leader.voter.Directory().GetRecovery()
 	for _, group := range directory.ListAwaitedGroups(recovery) {
-		report := &peerpb.RecoveryReport{Recovery: recovery, Group: group}
+		report := &peerpb.RecoveryReport{Recovery: recovery, Group: group, FencedNodes: c.config.ListReplicas(group.Name), Challenge: leader.voter.leader.getReportChallenge()}
 		c.nodes[group.Name].Send(&peerpb.Envelope{To: leader.name, Body: &peerpb.Envelope_RecoveryReport{RecoveryReport: report}})
 	}
 	return recovery != nil

@@ -23,10 +23,6 @@ func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
 	sender, isAcceptor := acceptor.IdentifySender(l.environment.Config(), envelope)
 	isInLog := report.GetGlobalLogId() == l.Directory().LogId && report.GetDirectoryIndex() <= l.Directory().Index
-	if fence := report.GetRecoveryFence(); fence != nil {
-		report = report.CloneVT()
-		report.RecoveryFence = l.limitRecoveryFence(sender.Group, fence)
-	}
 	if isAcceptor && isInLog && l.reports.Record(sender, report, l.environment.Now()) {
 		l.nextPlanAt = 0
 	}
@@ -43,7 +39,7 @@ func (l *leader) announceLeadership(now clock.Instant) (started bool) {
 		if !confirmed || !l.member.IsLeader() {
 			return
 		}
-		body := &peerpb.Envelope_LeaderInfo{LeaderInfo: &peerpb.LeaderInfo{Group: groupName, Leader: l.environment.Node().Name}}
+		body := &peerpb.Envelope_LeaderInfo{LeaderInfo: &peerpb.LeaderInfo{Group: groupName, Leader: l.environment.Node().Name, ReportChallenge: l.getReportChallenge()}}
 		for _, node := range l.environment.Config().Nodes {
 			if node.IsReplica() {
 				l.environment.Send(&peerpb.Envelope{To: node.Name, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: actor.AllGroups, Body: body})

@@ -3,9 +3,8 @@ package global
 // This file connects the rules of delegation/recovery.go to the log and the network.
 
 import (
-	"slices"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -41,49 +40,52 @@ func (l *leader) proposeTermStart() bool {
 	return l.isTermStartProposed
 }
 
-// isConfiguredMajority reports whether nodes can answer for group. If the voters were restored
-// together with a replica, only their configuration file shows that the group has grown since.
-// The previous release names no nodes.
-func (l *leader) isConfiguredMajority(group string, nodes []string) bool {
-	silentCount := l.countSilentReplicas(group, nodes)
-	return len(nodes) == 0 || silentCount == 0 || 2*silentCount < len(l.environment.Config().ListReplicas(group))
+// fencedNodesVersion is the first format version at which every replica sets RecoveryReport.FencedNodes.
+const fencedNodesVersion = 3
+
+// replicaSet has the instant since which this process has had the replicas of config.
+// A replica that config omits may have served until then.
+type replicaSet struct {
+	config *config.Config
+	hash   uint64
+	since  clock.Instant
 }
 
-func (v *Voter) observeConfig() {
-	current := v.environment.Config()
-	if v.observedConfig != nil && current != v.observedConfig {
-		v.configReloadedAt = v.environment.Now()
+func (v *Voter) refreshReplicaSet(now clock.Instant) {
+	if current := v.environment.Config(); current != v.replicaSet.config {
+		v.replicaSet.config = current
+		if hash := current.HashReplicaSet(); hash != v.replicaSet.hash {
+			v.replicaSet.hash, v.replicaSet.since = hash, now
+		}
 	}
-	v.observedConfig = current
 }
 
-// limitRecoveryFence returns the part of fence that counts toward the wait, or nil. A replica
-// that was deleted from the configuration may have served until the reload.
-func (l *leader) limitRecoveryFence(group string, fence *peerpb.RecoveryFence) *peerpb.RecoveryFence {
-	if !l.isConfiguredMajority(group, fence.RespondingNodes) {
+// describeRecoveryFence returns the voters' part of the measurement of a wait, or nil.
+func (v *Voter) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence {
+	v.refreshReplicaSet(now)
+	recovery := v.Directory().GetRecovery()
+	if recovery == nil {
 		return nil
 	}
-	if l.observeConfig(); l.configReloadedAt == 0 {
-		return fence
-	}
-	configAge := l.observedConfig.Timing.MaxClockDrift.Shrink(l.environment.Now().Sub(l.configReloadedAt))
-	return &peerpb.RecoveryFence{RecoveryId: fence.RecoveryId, AgeMs: clock.ToMilliseconds(min(clock.FromMilliseconds(fence.AgeMs), configAge))}
+	age := v.environment.Config().Timing.MaxClockDrift.Shrink(now.Sub(v.replicaSet.since))
+	return &peerpb.RecoveryFence{RecoveryId: recovery.Id, AgeMs: clock.ToMilliseconds(age), ReplicaSetHash: v.replicaSet.hash}
 }
 
-// countSilentReplicas returns the number of configured replicas of group that nodes omits.
-func (l *leader) countSilentReplicas(group string, nodes []string) int {
-	configured := slices.Clone(l.environment.Config().ListReplicas(group))
-	return len(slices.DeleteFunc(configured, func(node string) bool { return slices.Contains(nodes, node) }))
+// getReportChallenge rejects a report that was delayed from before a deletion of replicas.
+// Its nodes may since have rejoined a history that those replicas served.
+func (l *leader) getReportChallenge() uint64 {
+	l.refreshReplicaSet(l.environment.Now())
+	return l.branchID + uint64(l.replicaSet.since)
 }
 
-// hasReportQuorum reports whether the responding nodes of report can answer for its group. After
-// a rollback, lost entries may have shrunk the group, so any silent replica may still serve.
+// hasReportQuorum reports whether no other replicas can serve as the group of report. Lost entries
+// may have changed its members, so only the configuration file shows which nodes those can be.
 func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
-	group, nodes := report.Group.GetName(), report.RespondingNodes
-	if l.Directory().GetRecovery().GetRolledBack() && report.Contradicted == nil && len(nodes) > 0 {
-		return l.countSilentReplicas(group, nodes) == 0
+	if len(report.FencedNodes) == 0 && l.promises.State().Version < fencedNodesVersion {
+		return true
 	}
-	return l.isConfiguredMajority(group, nodes)
+	return report.Challenge == l.getReportChallenge() && // Guard FENCE_CHALLENGE
+		l.environment.Config().HasFencingQuorum(report.Group.GetName(), report.FencedNodes) // Guard FENCE_REPORT
 }
 
 func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {

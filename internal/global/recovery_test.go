@@ -1,12 +1,14 @@
 package global
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -52,9 +54,14 @@ func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsAdopted(t *testing.T
 	require.Equal(t, longestMilliseconds, leader.voter.Directory().LongestDurationMs)
 }
 
-func TestGroupAnswersARecoveryOnlyWithAMajorityOfItsConfiguredNodes(t *testing.T) {
-	leader := startCluster(t).findLeader().voter.leader
-	configured := leader.environment.Config().ListReplicas("a")
-	require.True(t, leader.isConfiguredMajority("a", configured))
-	require.False(t, leader.isConfiguredMajority("a", append(configured[:len(configured)/2], "removed")))
+func TestReportFromBeforeAChangeOfReplicasIsRejected(t *testing.T) {
+	c := startCluster(t)
+	leader := c.findLeader().voter.leader
+	report := &peerpb.RecoveryReport{Group: &meridianv1.RecoveryGroup{Name: "a"}, FencedNodes: []string{"a"}, Challenge: leader.getReportChallenge()}
+	c.addVoterNode("witness-3", "site")
+	require.True(t, leader.hasReportQuorum(report))
+	reloaded := *c.config
+	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: "d", Group: "d"})
+	c.config, c.now = &reloaded, c.now.Add(time.Second)
+	require.False(t, leader.hasReportQuorum(report))
 }

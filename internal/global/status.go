@@ -40,7 +40,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		Counters:       counters,
 	}
 	if v.leader != nil {
-		status.RecoveryRemainingMs = clock.ToMilliseconds(v.leader.coordinator.GetRecoveryRemainder(v.promises.State(), v.environment.Config().Timing.MaxClockDrift, v.environment.Now()))
+		status.RecoveryRemainingMs = clock.ToMilliseconds(v.leader.coordinator.GetRecoveryRemainder(v.promises.State(), v.environment.Config(), v.environment.Now()))
 	}
 	return status
 }

@@ -57,9 +57,7 @@ type Voter struct {
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
 	hasFailed   bool
 	publication publicationState
-	// observedConfig has been the configuration since configReloadedAt, or since the start if that is 0.
-	observedConfig   *config.Config
-	configReloadedAt clock.Instant
+	replicaSet  replicaSet
 }
 
 // Open starts the voter from its data directory.
@@ -143,7 +141,7 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 
 // Tick implements actor.Actor.
 func (v *Voter) Tick() {
-	v.observeConfig()
+	v.refreshReplicaSet(v.environment.Now())
 	v.member.Tick()
 	if v.mayCatchUp() {
 		v.acceptor.RequestCatchUp()
@@ -156,7 +154,7 @@ func (v *Voter) Flush() {
 	v.member.Flush()
 	v.publishDirectory()
 	if leader, now := v.member.Leader(), v.environment.Now(); v.acceptor.IsReportDue(leader, now) {
-		v.acceptor.SendReport(leader, nil, now)
+		v.acceptor.SendReport(leader, &peerpb.AcceptorReport{RecoveryFence: v.describeRecoveryFence(now)}, now)
 	}
 	// The second flush sends the proposals that follow from what the first applied.
 	if v.leader != nil {

@@ -17,8 +17,9 @@ import (
 type acceptorHost struct {
 	*acceptor.Acceptor
 	// globalLeader is the sender of the last announcement, which arrived at announcedAt.
-	globalLeader string
-	announcedAt  clock.Instant
+	globalLeader    string
+	announcedAt     clock.Instant
+	reportChallenge uint64
 }
 
 func (r *Replica) startAcceptor() {
@@ -58,6 +59,7 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
 	if envelope.FromRole == meridianv1.Role_ROLE_VOTER {
 		r.acceptor.globalLeader, r.acceptor.announcedAt = envelope.From, r.environment.Now()
+		r.acceptor.reportChallenge = envelope.GetLeaderInfo().GetReportChallenge()
 	} else if group := actor.GetSenderGroup(r.environment.Config(), envelope); group != "" {
 		r.spread.recordClaim(group, envelope.From, r.environment.Now())
 	}
@@ -69,6 +71,9 @@ func (r *Replica) checkMemberRemoval(removedNode string) error {
 	members := r.member.Membership().GetNodes()
 	if slices.Contains(members, removedNode) && slices.Contains(r.member.ListVoters(), removedNode) && !r.mayChangeVoters(removedNode) {
 		return fmt.Errorf("replica %q cannot be removed until the global group has recorded the log and the latest members of group %q", removedNode, r.group)
+	}
+	if err := r.checkRemainingVoters(removedNode); err != nil {
+		return err
 	}
 	for id, lease := range directory.IterateLeases(r.state.View()) {
 		canConfirm := func(id quorum.AcceptorID) bool {

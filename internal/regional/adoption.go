@@ -4,8 +4,6 @@ package regional
 // the recovery of the global log (delegation/recovery.go).
 
 import (
-	"slices"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -68,36 +66,6 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed
 }
 
-// recoveryFence has the instant since which the group has served no table that a fencing round drops.
-type recoveryFence struct {
-	recoveryID uint64
-	fenceStart
-}
-
-func (r *Replica) refreshRecoveryFence(now clock.Instant) {
-	switch recovery := r.state.View().Recovery; {
-	case recovery == nil || recovery.Verifying || !r.mayReportRecovery():
-		r.recoveryFence = recoveryFence{}
-	case recovery.RolledBack:
-		// Silent replicas may serve until the report, so the global leader counts the whole wait.
-		r.recoveryFence = recoveryFence{}
-	case recovery.Id != r.recoveryFence.recoveryID:
-		r.recoveryFence = recoveryFence{recovery.Id, r.fence.fenceStart}
-		if r.fence.since == 0 {
-			r.recoveryFence.fenceStart = fenceStart{now, r.member.ListRespondingNodes()}
-		}
-	}
-}
-
-func (r *Replica) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence {
-	if r.recoveryFence.recoveryID == 0 {
-		return nil
-	}
-	return &peerpb.RecoveryFence{
-		RecoveryId: r.recoveryFence.recoveryID, AgeMs: r.toClientMilliseconds(now.Sub(r.recoveryFence.since)), RespondingNodes: r.recoveryFence.respondingNodes,
-	}
-}
-
 // reportRecovery tells the global leader that the group has adopted a round of recovery.
 func (r *Replica) reportRecovery() {
 	recovery := r.state.View().Recovery
@@ -106,21 +74,12 @@ func (r *Replica) reportRecovery() {
 	}
 }
 
-// listReportedNodes returns the responding nodes of a report. After a rollback of the global log, it
-// omits the voters that have not joined this leader's term: they may serve under another membership.
-func (r *Replica) listReportedNodes() []string {
-	return slices.DeleteFunc(r.member.ListRespondingNodes(), func(node string) bool {
-		return r.state.View().Recovery.GetRolledBack() && slices.Contains(r.member.ListVoters(), node) && !r.member.HasAcknowledgedTerm(node)
-	})
-}
-
 func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 	adoption, now := &r.leadership.adoption, r.environment.Now()
 	if now.Sub(adoption.reportedAt) < reportInterval {
 		return
 	}
-	r.member.QuerySilentNodes()
-	adoption.reportedAt, report.RespondingNodes = now, r.listReportedNodes()
+	adoption.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered()}
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {

@@ -44,14 +44,8 @@ type fenceKey struct {
 // historyFence measures for how long the registered history has been unable to commit.
 // Followers keep it too, so that it outlasts a change of leader.
 type historyFence struct {
-	key fenceKey
-	fenceStart
-}
-
-// fenceStart is the beginning of a measurement. A node that responded later may have served until then.
-type fenceStart struct {
-	since           clock.Instant
-	respondingNodes []string
+	key   fenceKey
+	since clock.Instant
 }
 
 // refreshHistoryFence restarts the measurement whenever another history may have served.
@@ -62,7 +56,7 @@ func (r *Replica) refreshHistoryFence(now clock.Instant) {
 	case !isReplacing || !r.member.IsHistoryProven() || !r.hasRecordedMajority(): // Guard RECORDED_MAJORITY
 		r.fence = historyFence{}
 	case key != r.fence.key:
-		r.fence = historyFence{key, fenceStart{now, r.member.ListRespondingNodes()}}
+		r.fence = historyFence{key, now}
 	}
 }
 

@@ -52,16 +52,27 @@ func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
 	}
 }
 
-func TestFencingRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregistered(t *testing.T) {
-	for registeredHistoryID, isUnregistered := range []bool{false, true} {
-		n, current := startAdoptingNode(t)
-		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.HistoryId = uint64(registeredHistoryID) })
-		n.now = n.now.Add(time.Hour)
-		current = current.CloneVT()
-		current.Recovery = &meridianv1.Recovery{Id: 7}
-		n.pushGroupChange(current, func(*meridianv1.Group) {})
-		require.Equal(t, isUnregistered, n.replica.describeRecoveryFence(n.now).AgeMs > clock.ToMilliseconds(time.Minute))
+// measureFencingRound returns whether the age of a new round includes the 15 s before interrupt.
+func measureFencingRound(t *testing.T, registeredHistoryID uint64, interrupt func(*adoptingNode)) bool {
+	n, current := startAdoptingNode(t)
+	current.Recovery = &meridianv1.Recovery{Id: 6, Verifying: true}
+	for range 3 {
+		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.HistoryId = registeredHistoryID })
 	}
+	interrupt(n)
+	current = current.CloneVT()
+	current.Recovery = &meridianv1.Recovery{Id: 7}
+	n.pushGroupChange(current, func(*meridianv1.Group) {})
+	return n.replica.describeRecoveryFence(n.now).AgeMs > clock.ToMilliseconds(10*time.Second)
+}
+
+func TestFencingRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregisteredAndFenced(t *testing.T) {
+	require.True(t, measureFencingRound(t, 1, func(*adoptingNode) {}))
+	require.False(t, measureFencingRound(t, 0, func(*adoptingNode) {}), "registered")
+	require.False(t, measureFencingRound(t, 1, func(n *adoptingNode) { n.now = n.now.Add(time.Minute) }), "paused")
+	require.False(t, measureFencingRound(t, 1, func(n *adoptingNode) {
+		n.config.Nodes[0].AdditionalGroups = []string{"west"}
+	}), "reloaded")
 }
 
 func TestUnregisteredGroupOnlyRegainsItsRecordedVoters(t *testing.T) {

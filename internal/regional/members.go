@@ -8,10 +8,12 @@ package regional
 // of its majorities intersects each majority of the record.
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
@@ -42,6 +44,18 @@ func (r *Replica) mayChangeVoters(node string) bool {
 		return r.countUnrecordedChanges() == 0 && r.state.View().Index != 0
 	}
 	return slices.Contains(recorded, node) && !slices.Contains(r.member.ListVoters(), node)
+}
+
+// checkRemainingVoters rejects a removal that would leave a sole voter, if a fencing quorum could omit it.
+func (r *Replica) checkRemainingVoters(removedNode string) error {
+	members, configured := r.member.Membership().GetNodes(), r.environment.Config().ListReplicas(r.group)
+	remaining := slices.DeleteFunc(r.member.ListVoters(), func(node string) bool { return node == removedNode || !slices.Contains(members, node) })
+	if slices.Contains(members, removedNode) && slices.Contains(r.member.ListVoters(), removedNode) &&
+		len(remaining) == 1 && len(configured) >= config.MinFaultTolerantSize {
+		return fmt.Errorf("replica %q would be the only voter of group %q, while the configuration lists %v: delete the nodes that are not members from it, and reload",
+			remaining[0], r.group, configured)
+	}
+	return nil
 }
 
 // describeMembers returns the record that a registered leader asks for. Its index follows

@@ -1,15 +1,16 @@
 package main
 
-// A name in upper case is a guard of spec/recovery.pml or spec/history.pml.
+// A name in upper case is a guard of a model in spec/.
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MARKER_TERM", "consensus/replication/marker.go", "state.Term == writtenTerm", "(state.Term == writtenTerm || true)"},
-		{"every-replica-after-rollback", "global/recovery.go", "l.countSilentReplicas(group, nodes) == 0", "l.isConfiguredMajority(group, nodes)"},
-		{"rollback-flag-in-next-round", "global/delegation/recovery.go", "t.Directory.Recovery.GetRolledBack()", "false"},
-		{"nodes-at-fence-start", "regional/adoption.go", "r.recoveryFence.respondingNodes", "r.member.ListRespondingNodes()"},
-		{"newer-membership-reply", "consensus/replication/recovery.go", "!m.recovery.IsInNewerMembership(m.describeLocal(), node)", "true"},
-		{"fence-since-reload", "global/recovery.go", "l.configReloadedAt == 0", "true"},
-		{"whole-wait-after-rollback", "regional/adoption.go", "case recovery.RolledBack:", "case false:"},
+		{"FENCE_TIMELINE", "consensus/replication/fence.go", "reply.HasMarker && !isInTimeline", "false && !isInTimeline"},
+		{"FENCE_ALL_BUT_ONE", "config/fencing.go", "omittedCount == 1 &&", "2*omittedCount < len(replicas) &&"},
+		{"FENCE_REPORT", "global/recovery.go", "l.environment.Config().HasFencingQuorum(report.Group.GetName(), report.FencedNodes)", "true"},
+		{"FENCE_AGE_QUORUM", "regional/recovery_fence.go", "r.listFencedNodes(now)) {", "r.listFencedNodes(now)) && false {"},
+		{"FENCE_REPLICA_SET", "global/delegation/recovery_wait.go", "fence.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
+		{"sole-voter", "regional/members.go", "len(remaining) == 1", "false"},
+		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},
@@ -29,16 +30,20 @@ func init() {
 		{"validity-of-earlier-format", "global/delegation/recovery_wait.go", "if version < shortValidityVersion {", "if version < 2 {"},
 		{"validity-before-init", "global/delegation/bootstrap.go", "getMaxValidity(firstVersion)", "0"},
 		{"floor-with-missing-clocks", "global/leader.go", "l.getWallClockForFloor()", "l.getWallClock()"},
-		{"running-predecessor", "global/delegation/registration.go", "|| isReported &&", "|| false && isReported &&"},
+		{"running-predecessor", "global/delegation/registration.go", "isReported && now", "false && isReported && now"},
 		{"pending-membership", "consensus/recovery/history.go", "return mayHaveChanged || ", "return "},
 		{"report-of-obsolete-members", "regional/members.go", "return r.hasRecordedVoters || ", "return true || "},
 		{"RECORDED_MAJORITY", "regional/history.go", " || !r.hasRecordedMajority()", ""},
 		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
-		{"report-of-configured-minority", "global/recovery.go", "len(nodes) == 0 || ", "true || "},
+		{"renewal-before-election", "global/delegation/registration.go", "c.reports.hasValidRenewal(registration.Group, now)", "false"},
+		{"FENCE_CHALLENGE", "global/recovery.go", " + uint64(l.replicaSet.since)", ""},
+		{"FENCE_ACTIVATION", "consensus/replication/fence.go", " && reply.ActivationId == interval.activationID", ""},
+		{"FENCE_INSTANT", "consensus/replication/fence.go", "instant < intervals[node].since || ", ""},
+		{"age-per-replica-set", "regional/recovery_fence.go", "hash, since: now}", "hash, since: cmp.Or(r.quorumFence.since, now)}"},
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
-		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recoveryID", ""},
+		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recovery.GetId()", ""},
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},
-		{"fence-after-verification", "regional/adoption.go", "fenceStart{now, ", "fenceStart{1, "},
+		{"fence-after-verification", "regional/recovery_fence.go", "cmp.Or(r.fence.since, now)", "cmp.Or(r.fence.since, 1)"},
 		{"rejected-marker", "consensus/replication/marker.go", "m.marker.storeValue()", ""},
 		{"wait-per-history", "regional/history.go", "case key != r.fence.key:", "case r.fence.since == 0:"},
 		{"RECORD_CONFIRMED", "regional/history.go", "!r.directory.IsConfirmedSince(r.fence.since)", "false"},

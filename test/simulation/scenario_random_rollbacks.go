@@ -45,8 +45,8 @@ func (s *simulation) runRandomRollbacks() {
 	s.runFor(time.Second)
 
 	o := &rollbackOperator{simulation: s}
-	if g := s.groups[0]; s.random.drawBool(0.4) {
-		o.setMembers(g, g.nodes[:1])
+	if g := s.groups[0]; s.random.drawBool(0.4) && len(g.nodes) > 1 {
+		s.shrinkToFounder(g)
 		o.saveImage()
 		o.setMembers(g, g.nodes)
 	}

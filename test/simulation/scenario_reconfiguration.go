@@ -5,40 +5,62 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // directedReconfigurations change configuration files and partitions during a global recovery.
 var directedReconfigurations = []Scenario{
 	{"reload-after-rollback", (*simulation).runReloadAfterRollback},
 	{"reload-during-fence", (*simulation).runReloadDuringFence},
+	{"restart-during-fence", (*simulation).runRestartDuringFence},
+	{"removal-of-second-voter", (*simulation).runRemovalOfSecondVoter},
 	{"reply-from-serving-member", (*simulation).runReplyFromServingMember},
 	{"restored-founders-after-healing", (*simulation).runRestoredFoundersAfterHealing},
 	{"backup-with-stopped-replica", (*simulation).runBackupWithStoppedReplica},
 }
 
+// buildConfigWithout returns a configuration in which the nodes called names are no replicas.
 func (s *simulation) buildConfigWithout(names ...string) *config.Config {
 	edited := *s.config
-	edited.Nodes = slices.DeleteFunc(slices.Clone(edited.Nodes), func(n config.Node) bool { return slices.Contains(names, n.Name) })
+	edited.Nodes = slices.Clone(edited.Nodes)
+	for _, name := range names {
+		edited.FindNode(name).Group = ""
+	}
 	return &edited
 }
 
-// runReloadAfterRollback deletes a destroyed replica from the voters' configuration.
+func reloadConfig(nodes []*node, edited *config.Config) {
+	for _, n := range nodes {
+		n.config = edited
+	}
+}
+
+func (s *simulation) waitForGlobalRecovery() {
+	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
+}
+
+// runReloadAfterRollback restores the voters while one or two of five replicas are destroyed.
+// Two block the recovery, until one of them is deleted from the voters' configuration.
 func (s *simulation) runReloadAfterRollback() {
-	s.startThreeGroupScript()
-	image := s.saveClusterImage()
+	s.configureScript(5, 3, 3)
+	s.needsWallClocks = true
+	s.startScript()
+	g, image, destroyedCount := s.groups[0], s.saveClusterImage(), 1+s.random.IntN(2)
 	s.removeMembers(s.groups[1], s.groups[1].nodes[2:])
 	s.runFor(2 * scriptDuration)
-	s.groups[0].nodes[2].destroy()
-	s.rebootNodes(s.groups[0].nodes[:2]...)
+	for _, n := range g.nodes[5-destroyedCount:] {
+		n.destroy()
+	}
+	s.rebootNodes(g.nodes...)
 	s.rollBackDisks(s.global.nodes, image, true)
 	s.runFor(s.getRecoveryTime())
-	if !s.directory.Recovery.GetRolledBack() {
-		s.failCheck(checkLiveness, "Recovery is %v while a2 is destroyed, expected RolledBack", s.directory.Recovery)
+	if destroyedCount == 2 {
+		if s.directory.Recovery == nil {
+			s.failCheck(checkHandover, "the global log recovered without a3 and a4")
+		}
+		reloadConfig(s.global.nodes, s.buildConfigWithout("a4"))
 	}
-	for _, n := range s.global.nodes {
-		n.config = s.buildConfigWithout("a2")
-	}
-	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
+	s.waitForGlobalRecovery()
 	s.holdLock("b", scriptDuration)
 }
 
@@ -48,6 +70,7 @@ func (s *simulation) runReloadAfterRollback() {
 func (s *simulation) restoreFoundersBehindPartition() (running, others []*node, cuts []*rule) {
 	s.configureScript(5, 1, 1)
 	s.policies, s.needsWallClocks = []string{"pinned"}, true
+	s.timing.DelegationDuration = 2 * scriptDuration // A grant outlasts a restart of the voters.
 	s.startScript()
 	g, founding := s.groups[0], s.buildConfigWithout("a3", "a4")
 	s.removeMembers(g, g.nodes[3:])
@@ -59,7 +82,7 @@ func (s *simulation) restoreFoundersBehindPartition() (running, others []*node, 
 	}
 	s.transferLeadership(g, g.nodes[3])
 	s.runFor(4 * scriptDuration)
-	s.holdLock("a", scriptDuration)
+	s.holdLock("a", s.timing.DelegationDuration)
 	running = slices.Concat(g.nodes[2:], s.listGateways("a"))
 	others = slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(running, n) })
 	cuts = s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
@@ -69,46 +92,59 @@ func (s *simulation) restoreFoundersBehindPartition() (running, others []*node, 
 	return running, others, cuts
 }
 
-// runRestoredFoundersAfterHealing reconnects a2. The time until then must not count toward the wait.
+// runRestoredFoundersAfterHealing ends the partition as the serving replicas reboot. The time until
+// then must not count toward the wait, whichever configuration a0 and a1 have had.
 func (s *simulation) runRestoredFoundersAfterHealing() {
-	running, others, cuts := s.restoreFoundersBehindPartition()
+	_, _, cuts := s.restoreFoundersBehindPartition()
+	g := s.groups[0]
+	if s.random.drawBool(0.5) {
+		reloadConfig(g.nodes[:2], s.config)
+		s.runFor(s.getRecoveryTime())
+	}
+	s.rebootNodes(g.nodes[2:]...)
 	s.removeRules(cuts...)
-	s.separateNodes(newNodeSet(running[1:]...), newNodeSet(others...), allKinds)
+	s.separateNodes(newNodeSet(s.listGateways("a")...), allNodes, allKinds)
+	reloadConfig([]*node{g.findLeader().node}, s.config)
 	s.addRemoteContendersFor(4 * scriptDuration)
-	s.runFor(s.getRecoveryTime())
+	s.waitForGlobalRecovery()
 	s.addRemoteContendersFor(2 * scriptDuration)
 }
 
-// runReloadDuringFence destroys a3 and a4, and deletes them from the voters' configuration.
-func (s *simulation) runReloadDuringFence() {
+func (s *simulation) runReloadDuringFence() { s.deleteServingMembers(func(*node) {}) }
+
+func (s *simulation) runRestartDuringFence() {
+	s.deleteServingMembers(drawItem(s.random, func(n *node) { n.kill(s.now) }, func(n *node) { s.rebootNodes(n) }))
+}
+
+// deleteServingMembers destroys a3 and a4, and deletes them from the voters' configuration. Every
+// group has measured a whole wait against that set of replicas.
+func (s *simulation) deleteServingMembers(restartVoter func(*node)) {
 	s.restoreFoundersBehindPartition()
+	founding := s.groups[0].nodes[0].config
+	reloadConfig(slices.Concat(s.groups[1].nodes, s.groups[2].nodes), founding)
+	s.runFor(s.timing.MaxClockDrift.Stretch(protocol.MaxValidity) + 2*scriptDuration)
 	for _, n := range s.groups[0].nodes[3:] {
 		n.destroy()
 	}
+	reloadConfig(s.global.nodes, founding)
 	for _, n := range s.global.nodes {
-		n.config = s.buildConfigWithout("a3", "a4")
+		restartVoter(n)
 	}
 	s.addRemoteContendersFor(4 * scriptDuration)
-	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
+	s.waitForGlobalRecovery()
 }
 
-// runReplyFromServingMember gives a0 and a1 the current configuration, and reconnects only a4.
+// runReplyFromServingMember gives a0 and a1 the current configuration, and lets them query a3 and a4.
 func (s *simulation) runReplyFromServingMember() {
 	running, others, cuts := s.restoreFoundersBehindPartition()
 	g := s.groups[0]
-	g.nodes[0].config, g.nodes[1].config = s.config, s.config
+	reloadConfig(g.nodes[:2], s.config)
 	s.removeRules(cuts...)
-	s.separateNodes(newNodeSet(running...)&^newNodeSet(g.nodes[4]), newNodeSet(others...), allKinds)
+	s.separateNodes(newNodeSet(running...)&^newNodeSet(g.nodes[3:]...), newNodeSet(others...), allKinds)
+	s.separateNodes(newNodeSet(g.nodes[3:]...), newNodeSet(others...)&^newNodeSet(g.nodes[:2]...), allKinds)
+	s.separateNodes(newNodeSet(running...), newNodeSet(others...), raftKinds)
 	s.runFor(s.getRecoveryTime())
 	s.addRemoteContendersFor(2 * scriptDuration)
-}
-
-func (s *simulation) requireNoRollbackFlagFor(duration time.Duration) {
-	for endsAt := s.now + duration; s.now < endsAt; s.runFor(time.Second) {
-		if s.directory.Recovery.GetRolledBack() {
-			s.failCheck(checkLiveness, "Recovery.RolledBack is true, expected false")
-		}
-	}
 }
 
 // runBackupWithStoppedReplica initializes the voters from a backup, and then cuts all power repeatedly.
@@ -120,9 +156,22 @@ func (s *simulation) runBackupWithStoppedReplica() {
 	s.groups[0].nodes[2].destroy()
 	s.reinitializeNodes(s.global.nodes, backup)
 	for range 4 {
-		s.requireNoRollbackFlagFor(s.random.drawLogDuration(time.Second, 2*s.getRecoveryTime()))
+		s.runFor(s.random.drawLogDuration(time.Second, 2*s.getRecoveryTime()))
 		s.rebootNodes(s.nodes...)
 	}
-	s.requireNoRollbackFlagFor(s.getRecoveryTime())
+	s.runFor(s.getRecoveryTime())
 	s.holdLock("b", scriptDuration)
+}
+
+// runRemovalOfSecondVoter must leave no sole voter, because a fencing quorum of three replicas could omit it.
+func (s *simulation) runRemovalOfSecondVoter() {
+	s.configureScript(3, 1, 1)
+	s.startScript()
+	g := s.groups[0]
+	s.removeMembers(g, g.nodes[2:])
+	s.runFor(3 * scriptDuration)
+	s.removeMember(g, g.nodes[1])
+	if s.runFor(scriptDuration); !g.isMember(g.nodes[1]) {
+		s.failCheck(checkDurability, "a0 is the only voter of 3 configured replicas")
+	}
 }

@@ -80,15 +80,26 @@ func (s *simulation) removeMembers(g *group, nodes []*node) {
 	}
 }
 
+// shrinkToFounder leaves g with its first node, as if that node had founded it alone.
+func (s *simulation) shrinkToFounder(g *group) {
+	s.removeMembers(g, g.nodes[2:])
+	var removedNames []string
+	for _, n := range g.nodes[2:] {
+		removedNames = append(removedNames, n.Name)
+	}
+	reloadConfig(g.nodes[:2], s.buildConfigWithout(removedNames...))
+	s.removeMembers(g, g.nodes[1:2])
+	reloadConfig(g.nodes[:2], s.config)
+}
+
 // growFromOneReplica reduces group a to one replica, and adds two. It returns the
 // founder's configuration, and an image from before the growth.
 func (s *simulation) growFromOneReplica() (*config.Config, clusterImage) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{drawItem(s.random, "any-peer", "pinned")}
 	s.startScript()
-	g, founding := s.groups[0], *s.config
-	founding.Nodes = slices.DeleteFunc(slices.Clone(founding.Nodes), func(n config.Node) bool { return n.Name == "a1" || n.Name == "a2" })
-	s.removeMembers(g, g.nodes[1:])
+	g, founding := s.groups[0], s.buildConfigWithout("a1", "a2")
+	s.shrinkToFounder(g)
 	s.runFor(scriptDuration)
 	image := s.saveClusterImage()
 	for _, n := range g.nodes[1:] {
@@ -97,7 +108,7 @@ func (s *simulation) growFromOneReplica() (*config.Config, clusterImage) {
 	}
 	s.transferLeadership(g, g.nodes[1])
 	s.runFor(4 * scriptDuration)
-	return &founding, image
+	return founding, image
 }
 
 // restoreIsolatedFounder restores the founder of group a, and separates it from the other
@@ -188,8 +199,9 @@ func (s *simulation) runRestoredRemovedMembers() {
 	running := slices.Concat(g.nodes[3:], s.listGateways("a"))
 	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(running, n) })
 	cuts := s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
-	s.rollBackDisks(slices.Concat(g.nodes[:3], s.global.nodes), image, true)
-	if s.random.drawBool(0.5) { // The next round must keep Recovery.RolledBack.
+	// If the other groups are restored too, none of them reveals the rollback.
+	s.rollBackDisks(drawItem(s.random, others, slices.Concat(g.nodes[:3], s.global.nodes)), image, true)
+	if s.random.drawBool(0.5) {
 		s.runFor(4 * scriptDuration)
 		s.rebootNodes(s.global.nodes...)
 	}

@@ -362,10 +362,7 @@ type Recovery struct {
 	// How long a grant can outlast the report of its group.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// At least every token that is known from a backup or a report.
-	TokenFloor int64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
-	// A group has adopted an entry that the log has lost, so the recorded memberships may be
-	// obsolete. A report that is not intact then needs every configured replica of its group.
-	RolledBack    bool `protobuf:"varint,120,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	TokenFloor    int64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,13 +430,6 @@ func (x *Recovery) GetTokenFloor() int64 {
 		return x.TokenFloor
 	}
 	return 0
-}
-
-func (x *Recovery) GetRolledBack() bool {
-	if x != nil {
-		return x.RolledBack
-	}
-	return false
 }
 
 type RecoveryGroup struct {
@@ -1405,16 +1395,14 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xc7\x01\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xa6\x01\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tverifying\x18\x02 \x01(\bR\tverifying\x122\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x06groups\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vtoken_floor\x18\x05 \x01(\x03R\n" +
-	"tokenFloor\x12\x1f\n" +
-	"\vrolled_back\x18x \x01(\bR\n" +
-	"rolledBack\"\xaf\x01\n" +
+	"tokenFloor\"\xaf\x01\n" +
 	"\rRecoveryGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +

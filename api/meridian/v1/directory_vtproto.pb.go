@@ -101,7 +101,6 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.Verifying = m.Verifying
 	r.WaitMs = m.WaitMs
 	r.TokenFloor = m.TokenFloor
-	r.RolledBack = m.RolledBack
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*RecoveryGroup, len(rhs))
 		for k, v := range rhs {
@@ -561,9 +560,6 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		return false
 	}
 	if this.TokenFloor != that.TokenFloor {
-		return false
-	}
-	if this.RolledBack != that.RolledBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1213,18 +1209,6 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RolledBack {
-		i--
-		if m.RolledBack {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.TokenFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenFloor))
@@ -2218,9 +2202,6 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.TokenFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenFloor))
 	}
-	if m.RolledBack {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3130,26 +3111,6 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RolledBack", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5849,26 +5810,6 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RolledBack", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,7 +143,7 @@ func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, repl
 		m.leaderExpiresAt = now.Add(m.options.ElectionTimeout)
 	}
 	m.recordReport(local, now, reply)
-	if m.isActive && reply.IsLeader && reply.Proof == ProofCurrent {
+	if (m.isActive || m.hasMarker && m.IsJoining(local)) && reply.IsLeader && reply.Proof == ProofCurrent {
 		m.leaveOtherTimeline(local, reply.Term) // That leader sends nothing to a member ID that it does not know.
 	}
 	m.adoptCommitIndex(local)

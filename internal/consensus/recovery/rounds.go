@@ -69,20 +69,13 @@ func (m *Machine) ListAwaitedNodes(local Local) []string {
 }
 
 func (m *Machine) listUnresponsiveConfiguredNodes() []string {
-	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), m.HasHeardFrom)
+	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), m.hasHeardFrom)
 }
 
-// HasHeardFrom reports whether node is this one, or has answered a query of this process.
-func (m *Machine) HasHeardFrom(node string) bool {
+// hasHeardFrom reports whether node is this one, or has answered a query of this process.
+func (m *Machine) hasHeardFrom(node string) bool {
 	_, hasReply := m.lastReplies[node]
 	return hasReply || node == m.options.Node
-}
-
-// IsInNewerMembership reports whether the last reply of node lists it in a membership that is
-// newer than local.Membership, which omits it. No leader of local.Membership stops such a node.
-func (m *Machine) IsInNewerMembership(local Local, node string) bool {
-	reported, isNode := m.lastReplies[node].Membership, func(member Member) bool { return member.Node == node }
-	return reported.Index > local.Membership.Index && reported.findMember(isNode) != nil && local.Membership.findMember(isNode) == nil
 }
 
 // hasConfiguredMajority is a condition for starting an unproven history. The membership

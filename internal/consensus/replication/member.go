@@ -115,6 +115,7 @@ type Member struct {
 	isLeader             bool
 	hasFailed            bool
 	pendingDiskWorkCount int
+	activationCount      uint64
 
 	marker    markerFile
 	writer    writerState
@@ -122,6 +123,7 @@ type Member struct {
 	sender    snapshotSender
 	receiver  snapshotReceiver
 	changes   changeState
+	fences    fenceState
 	tickets   map[uint64]*ticket
 	counters  counters
 }

@@ -80,20 +80,8 @@ func (m *Member) listConfiguredNodes() []string {
 	return m.environment.Config().ListReplicas(m.options.Group)
 }
 
-func (m *Member) hasUsableReply(node string) bool {
-	return m.recovery.HasHeardFrom(node) && !m.recovery.IsInNewerMembership(m.describeLocal(), node)
-}
-
-// QuerySilentNodes queries the configured nodes that ListRespondingNodes may omit.
-func (m *Member) QuerySilentNodes() {
-	for _, node := range m.listConfiguredNodes() {
-		if !m.hasUsableReply(node) {
-			m.performActions(m.recovery.ExchangeIncarnations(node, m.environment.Now()))
-		}
-	}
-}
-
 func (m *Member) activate(action recovery.Activate) {
+	m.activationCount++
 	if action.Rule == recovery.RuleRejoin {
 		m.counters.rejoins++
 	}

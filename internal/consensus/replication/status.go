@@ -65,11 +65,6 @@ func (m *Member) HasAcknowledgedTerm(node string) bool {
 // IsEmpty reports whether the member has neither founded nor started to join a group.
 func (m *Member) IsEmpty() bool { return m.getID() == 0 && m.node.LastPosition().Index == 0 }
 
-// ListRespondingNodes returns the configured nodes that this member has heard from.
-func (m *Member) ListRespondingNodes() []string {
-	return slices.DeleteFunc(m.listConfiguredNodes(), func(node string) bool { return !m.hasUsableReply(node) && !m.HasAcknowledgedTerm(node) })
-}
-
 // GetStatus describes the member to an operator.
 func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 	status := &meridianv1.ConsensusStatus{

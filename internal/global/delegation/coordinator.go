@@ -88,7 +88,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	}
 	p.planTakeovers()
 	if state.Restoring {
-		p.planRestore()
+		p.planRestore(cfg)
 	} else {
 		p.planNamespaces()
 		p.planBalancingMoves(cfg.GetRebalanceThreshold())

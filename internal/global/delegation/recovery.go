@@ -34,9 +34,6 @@ import (
 // lastingAttestationVersion is the first format version in which an attestation also covers the next fencing round.
 const lastingAttestationVersion = 3
 
-// rollbackFlagVersion is the first format version that sets Recovery.RolledBack.
-const rollbackFlagVersion = 3
-
 // hasLogID is false from init until the first leader has drawn the log's ID.
 func (s *State) hasLogID() bool { return s.Directory.Recovery == nil || s.Directory.Recovery.Id != 0 }
 
@@ -88,7 +85,6 @@ func (t *transition) startRound(isVerifying bool) {
 	if !isVerifying && t.Version >= lastingAttestationVersion {
 		recovery.Groups = t.listAttestedGroups()
 	}
-	recovery.RolledBack = t.Directory.Recovery.GetRolledBack()
 	directory.OutlastDirectory(recovery, t.Directory)
 	if !isVerifying {
 		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
@@ -146,7 +142,6 @@ func (t *transition) applyRecoveryReport(report *peerpb.RecoveryReport) *Rejecti
 	}
 	if report.Contradicted != nil {
 		t.startLog()
-		t.Directory.Recovery.RolledBack = t.Version >= rollbackFlagVersion
 		return nil
 	}
 	group := directory.FindRecoveryGroup(t.Directory.Recovery, report.Group.Name)

@@ -4,12 +4,14 @@ package delegation
 //
 // Each group measures for how long it has been unable to extend such a grant. So the wait
 // overlaps that of a group whose own history is unproven, and outlasts a global election.
+// A measurement says nothing about replicas that its sender's configuration omits. So it counts
+// only for the leader's set of replicas, and only for as long as some voter has had that set.
 
 import (
-	"cmp"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -34,44 +36,45 @@ func getMaxValidity(version uint32) uint32 {
 
 // planRestore runs while State.Restoring is set and the log is not frozen. A log
 // that was restored under format version 1 has no Recovery.
-func (p *planner) planRestore() {
+func (p *planner) planRestore(cfg *config.Config) {
 	id := p.state.Directory.Recovery.GetId()
 	p.completedRounds.observeKey(id, p.now)
 	p.completedRounds.finishRound()
-	if p.GetRecoveryRemainder(p.state, p.timing.MaxClockDrift, p.now) == 0 {
+	if p.GetRecoveryRemainder(p.state, cfg, p.now) == 0 {
 		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: id}})
 	}
 }
 
 // GetRecoveryRemainder returns the rest of the wait for earlier grants, or 0 if it is not running.
-func (c *Coordinator) GetRecoveryRemainder(state *State, drift clock.Drift, now clock.Instant) time.Duration {
+func (c *Coordinator) GetRecoveryRemainder(state *State, cfg *config.Config, now clock.Instant) time.Duration {
 	recovery := state.GetDirectory().GetRecovery()
 	round, isWaiting := c.completedRounds[recovery.GetId()]
 	if !isWaiting || !state.Restoring || state.IsFrozen() || state.HasNoPredecessor {
 		return 0
 	}
 	validity := clock.FromMilliseconds(max(recovery.GetWaitMs(), state.Directory.LongestDurationMs))
-	var measuredEnd clock.Instant
+	drift, replicaSetHash := cfg.Timing.MaxClockDrift, cfg.HashReplicaSet()
+	// getFenceEnd returns the earliest end that an acceptor of group has measured, or clock.Never.
+	getFenceEnd := func(group string) clock.Instant {
+		end := clock.Never
+		for sender, entry := range c.reports.reports {
+			fence := entry.report.GetRecoveryFence()
+			if sender.Group == group && fence != nil && fence.RecoveryId == recovery.GetId() &&
+				fence.ReplicaSetHash == replicaSetHash { // Guard FENCE_REPLICA_SET.
+				end = min(end, entry.receivedAt.Add(drift.Stretch(max(validity-clock.FromMilliseconds(fence.AgeMs), 0))))
+			}
+		}
+		return end
+	}
+	measuredEnd := getFenceEnd("") // Guard FENCE_VOTER_AGE: a voter's acceptor has no group.
 	for _, group := range recovery.GetGroups() {
-		measuredEnd = max(measuredEnd, c.reports.getFenceEnd(group.Name, recovery.Id, validity, drift))
+		measuredEnd = max(measuredEnd, getFenceEnd(group.Name))
 	}
 	// A round omits a group that was attested before it. No other group's measurement covers that one.
 	for _, group := range state.Directory.Groups {
-		measuredEnd = max(measuredEnd, c.reports.getFenceEnd(group.Name, recovery.GetId(), validity, drift))
+		measuredEnd = max(measuredEnd, getFenceEnd(group.Name))
 	}
-	return max(min(round.since.Add(drift.Stretch(validity)), cmp.Or(measuredEnd, clock.Never)).Sub(now), 0)
-}
-
-// getFenceEnd returns when the grants that group gave before the round recoveryID have
-// expired, or clock.Never if it has not measured that.
-func (r *ReportTable) getFenceEnd(group string, recoveryID uint64, validity time.Duration, drift clock.Drift) clock.Instant {
-	end := clock.Never
-	for sender, entry := range r.reports {
-		if fence := entry.report.GetRecoveryFence(); sender.Group == group && fence != nil && fence.RecoveryId == recoveryID {
-			end = min(end, entry.receivedAt.Add(drift.Stretch(max(validity-clock.FromMilliseconds(fence.AgeMs), 0))))
-		}
-	}
-	return end
+	return max(min(round.since.Add(drift.Stretch(validity)), measuredEnd).Sub(now), 0)
 }
 
 // getTokenMargin returns by how much the first token after a recovery must exceed the wall

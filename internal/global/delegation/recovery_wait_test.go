@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -22,13 +23,18 @@ func (f *fixture) cutClusterPower() {
 	}
 }
 
-// reportFences returns the remainder of the wait after each of groups has reported age.
+func (f *fixture) reportFence(sender quorum.AcceptorID, recoveryID uint64, age time.Duration) time.Duration {
+	fence := &peerpb.RecoveryFence{RecoveryId: recoveryID, AgeMs: clock.ToMilliseconds(age), ReplicaSetHash: f.config.HashReplicaSet()}
+	f.coordinator.reports.Record(sender, &peerpb.AcceptorReport{RecoveryFence: fence}, f.now)
+	return f.coordinator.GetRecoveryRemainder(f.state, f.config, f.now)
+}
+
+// reportFences returns the remainder of the wait after each of groups, and a voter, has reported age.
 func (f *fixture) reportFences(recoveryID uint64, age time.Duration, groups ...string) time.Duration {
 	for _, group := range groups {
-		fence := &peerpb.RecoveryFence{RecoveryId: recoveryID, AgeMs: clock.ToMilliseconds(age)}
-		f.coordinator.reports.Record(getReplicaID(group), &peerpb.AcceptorReport{RecoveryFence: fence}, f.now)
+		f.reportFence(getReplicaID(group), recoveryID, age)
 	}
-	return f.coordinator.GetRecoveryRemainder(f.state, testDrift, f.now)
+	return f.reportFence(quorum.AcceptorID{Node: "voter"}, recoveryID, age)
 }
 
 func TestWaitCountsFromTheLatestFenceOfAnyGroup(t *testing.T) {
@@ -91,14 +97,28 @@ func TestRegistrationVoidsTheReplacedHistorysReportOfMembers(t *testing.T) {
 }
 
 func TestNewHistoryWaitsForTheLastRenewalOfTheOneThatItReplaces(t *testing.T) {
-	f := newFixture(t)
-	registration := &peerpb.LogRegistration{Group: "a", HistoryId: 1}
-	isRunning := func() bool { return f.coordinator.IsReplacedHistoryRunning(f.state, registration, testDrift, f.now) }
-	f.runFor(time.Minute)
-	require.True(t, isRunning())
-	f.stoppedGroups = []string{"a"}
-	f.runFor(clock.FromMilliseconds(f.state.Directory.DurationMs))
-	require.True(t, isRunning())
-	f.runFor(f.state.getLongestWait(testDrift) - clock.FromMilliseconds(f.state.Directory.DurationMs))
-	require.False(t, isRunning())
+	for name, injectFault := range map[string]func(*fixture){
+		"global election": (*fixture).changeLeader,
+		"acceptor restarts": func(f *fixture) {
+			for region := range f.replicas {
+				f.restartReplica(region, f.state.Directory)
+			}
+			for node := range f.voters {
+				f.restartVoter(node)
+			}
+		},
+	} {
+		f := newFixture(t)
+		registration, duration := &peerpb.LogRegistration{Group: "a", HistoryId: 1}, clock.FromMilliseconds(f.state.Directory.DurationMs)
+		isRunning := func() bool { return f.coordinator.IsReplacedHistoryRunning(f.state, registration, testDrift, f.now) }
+		f.runFor(time.Minute)
+		require.True(t, isRunning())
+		f.stoppedGroups = []string{"a"}
+		f.runFor(duration - 2*time.Second)
+		injectFault(f)
+		f.runFor(2 * time.Second)
+		require.True(t, isRunning(), name)
+		f.runFor(f.state.getLongestWait(testDrift) - duration)
+		require.False(t, isRunning(), name)
+	}
 }

@@ -68,7 +68,8 @@ func (c *Coordinator) IsReplacedHistoryRunning(state *State, registration *peerp
 	}
 	reportedAt, isReported := c.reports.renewingAt[registration.Group]
 	reportDuration := acceptor.RenewingIntervalCount * protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(state.Directory.DurationMs))
-	return !c.HasCollectedReports(now) || isReported && now.Sub(reportedAt)+reportDuration < state.getLongestWait(drift)
+	return !c.HasCollectedReports(now) || c.reports.hasValidRenewal(registration.Group, now) ||
+		isReported && now.Sub(reportedAt)+reportDuration < state.getLongestWait(drift)
 }
 
 // hasHistoryIDs is false for format version 1, whose rules ignore them.

@@ -102,3 +102,16 @@ func (r *ReportTable) getRenewingUntil(sender quorum.AcceptorID, id LeaseID) clo
 	}
 	return 0
 }
+
+// hasValidRenewal covers the renewals of group that preceded this table, and so this leader's term.
+func (r *ReportTable) hasValidRenewal(group string, now clock.Instant) bool {
+	for _, entry := range r.reports {
+		isValid := func(policy meridianv1.Policy) bool {
+			return entry.promises[LeaseID{group, policy}].GetHasValidRenewal()
+		}
+		if now.Sub(entry.receivedAt) <= maxRenewalReportAge && slices.ContainsFunc(policies, isValid) {
+			return true
+		}
+	}
+	return false
+}

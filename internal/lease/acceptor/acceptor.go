@@ -100,10 +100,10 @@ func (a *Acceptor) IsReportDue(globalLeader string, now clock.Instant) bool {
 		(globalLeader != a.reportedTo || now >= min(a.reportChangesAt, a.reportedAt.Add(ReportInterval)))
 }
 
-// SendReport reports to globalLeader. ofGroup has the fields that a replica adds, or is nil.
-func (a *Acceptor) SendReport(globalLeader string, ofGroup *peerpb.AcceptorReport, now clock.Instant) {
+// SendReport reports to globalLeader. ofHost has the fields that the host adds.
+func (a *Acceptor) SendReport(globalLeader string, ofHost *peerpb.AcceptorReport, now clock.Instant) {
 	report := a.BuildReport(now)
-	report.Members, report.RoundTrips, report.RecoveryFence = ofGroup.GetMembers(), ofGroup.GetRoundTrips(), ofGroup.GetRecoveryFence()
+	report.Members, report.RoundTrips, report.RecoveryFence = ofHost.GetMembers(), ofHost.GetRoundTrips(), ofHost.GetRecoveryFence()
 	a.reportedTo, a.reportedAt = globalLeader, now
 	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
 }

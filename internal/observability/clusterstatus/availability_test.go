@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -100,4 +101,12 @@ func TestAnyGatewayNamesTheLargestIdentityName(t *testing.T) {
 	cluster := newFakeCluster()
 	cluster.getReplica("b1").StateSize = &meridianv1.StateSize{Bytes: 75, MaxBytes: 100, LargestIdentityName: "0000000000000abc"}
 	require.Contains(t, cluster.buildReport(t).Warnings[0].Message, "identity reports has")
+}
+
+func TestGlobalRecoveryNamesTheReplicasThatBlockIt(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.directory.Recovery = &meridianv1.Recovery{Id: 7, Groups: []*meridianv1.RecoveryGroup{{Name: "b"}, {Name: "c"}}}
+	warnings := cluster.buildReport(t, "b2", "b3", "c3").Warnings
+	index := slices.IndexFunc(warnings, func(warning Warning) bool { return warning.Code == "global_recovery" })
+	require.Contains(t, warnings[index].Action, "start b2, b3;")
 }

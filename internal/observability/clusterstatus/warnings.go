@@ -70,9 +70,7 @@ func (b *builder) checkRecovery() {
 		return
 	}
 	severity, cause := SeverityCritical, "the global log may have been rolled back, because a majority of the voters rebooted or were restored"
-	if b.directory.Recovery.RolledBack {
-		cause = "the global log was rolled back"
-	} else if b.isNewCluster() {
+	if b.isNewCluster() {
 		severity, cause = SeverityWarning, "the cluster is newly initialized"
 	}
 	var awaitedGroups []string
@@ -86,15 +84,30 @@ func (b *builder) checkRecovery() {
 	if len(awaitedGroups) > 0 {
 		progress = "it waits for a report from these groups: " + strings.Join(awaitedGroups, ", ")
 		action = "start or reconnect those groups; if one is destroyed, " + attestationAdvice
-		if b.directory.Recovery.RolledBack {
-			progress = "it waits for every configured replica of these groups: " + strings.Join(awaitedGroups, ", ")
-			action = "start or reconnect those replicas; delete the [[node]] table of a destroyed one from the voters' configuration file, and reload; " +
-				"if a whole group is destroyed, " + attestationAdvice
+		if replicas := b.listBlockingReplicas(awaitedGroups); len(replicas) > 0 {
+			action = "each group may lack only one replica: start " + strings.Join(replicas, ", ") +
+				"; or, if they are certain to be stopped, delete their [[node]] tables and run `systemctl reload meridian@NODE` on every server"
 		}
 	} else if b.report.RecoveryRemainingMs > 0 {
 		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"
 	}
 	b.addWarning(severity, "global_recovery", "global", cause+"; "+progress, action)
+}
+
+// listBlockingReplicas returns the silent replicas of those groups that have a leader, but lack several.
+func (b *builder) listBlockingReplicas(groups []string) (replicas []string) {
+	for _, group := range groups {
+		var silent []string
+		for _, target := range listTargets(b.gateway) {
+			if target.group == group && b.statuses[target] == nil {
+				silent = append(silent, target.node)
+			}
+		}
+		if len(silent) > 1 && b.leaders[group] != nil {
+			replicas = append(replicas, silent...)
+		}
+	}
+	return replicas
 }
 
 func (b *builder) checkLinks() {

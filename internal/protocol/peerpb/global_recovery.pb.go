@@ -209,10 +209,12 @@ type RecoveryReport struct {
 	Recovery *v1.Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Set instead of recovery: the group has adopted entries that this directory lacks.
 	Contradicted *DirectoryPosition `protobuf:"bytes,3,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
-	// The nodes of the group that the sender has heard from. The global log does not store it.
-	RespondingNodes []string `protobuf:"bytes,120,rep,name=responding_nodes,json=respondingNodes,proto3" json:"responding_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The nodes that can serve no other history of the group. The global log does not store it.
+	FencedNodes []string `protobuf:"bytes,120,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
+	// The last LeaderInfo.report_challenge. The global log does not store it either.
+	Challenge     uint64 `protobuf:"fixed64,121,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
@@ -266,22 +268,31 @@ func (x *RecoveryReport) GetContradicted() *DirectoryPosition {
 	return nil
 }
 
-func (x *RecoveryReport) GetRespondingNodes() []string {
+func (x *RecoveryReport) GetFencedNodes() []string {
 	if x != nil {
-		return x.RespondingNodes
+		return x.FencedNodes
 	}
 	return nil
 }
 
-// RecoveryFence is a group's measurement of the wait of a fencing round.
+func (x *RecoveryReport) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+// RecoveryFence is a measurement of the wait of a fencing round.
 type RecoveryFence struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RecoveryId uint64                 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
-	// For this long on every client's clock, the group has extended no grant of a table that the round drops.
-	AgeMs           uint32   `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	RespondingNodes []string `protobuf:"bytes,3,rep,name=responding_nodes,json=respondingNodes,proto3" json:"responding_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A time on every client's clock. From a replica: for this long, its group has extended no grant of a
+	// table that the round drops. From a voter: for this long, its configuration has had the set of replicas.
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The configured set of replicas against which the sender has measured.
+	ReplicaSetHash uint64 `protobuf:"fixed64,4,opt,name=replica_set_hash,json=replicaSetHash,proto3" json:"replica_set_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryFence) Reset() {
@@ -328,11 +339,11 @@ func (x *RecoveryFence) GetAgeMs() uint32 {
 	return 0
 }
 
-func (x *RecoveryFence) GetRespondingNodes() []string {
+func (x *RecoveryFence) GetReplicaSetHash() uint64 {
 	if x != nil {
-		return x.RespondingNodes
+		return x.ReplicaSetHash
 	}
-	return nil
+	return 0
 }
 
 // WallClockQuery goes from the global leader to the other voters.
@@ -447,17 +458,18 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x15DirectoryConfirmation\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12<\n" +
 	"\bposition\x18\x02 \x01(\v2 .meridian.peer.DirectoryPositionR\bposition\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\"\xe6\x01\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\"\xfc\x01\n" +
 	"\x0eRecoveryReport\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
-	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\x12)\n" +
-	"\x10responding_nodes\x18x \x03(\tR\x0frespondingNodes\"r\n" +
+	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\x12!\n" +
+	"\ffenced_nodes\x18x \x03(\tR\vfencedNodes\x12\x1c\n" +
+	"\tchallenge\x18y \x01(\x06R\tchallenge\"w\n" +
 	"\rRecoveryFence\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12)\n" +
-	"\x10responding_nodes\x18\x03 \x03(\tR\x0frespondingNodes\"H\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12(\n" +
+	"\x10replica_set_hash\x18\x04 \x01(\x06R\x0ereplicaSetHashJ\x04\b\x03\x10\x04\"H\n" +
 	"\x0eWallClockQuery\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"s\n" +
 	"\x0eWallClockReply\x126\n" +

@@ -90,6 +90,7 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 	}
 	r := new(RecoveryReport)
 	r.Contradicted = m.Contradicted.CloneVT()
+	r.Challenge = m.Challenge
 	if rhs := m.Group; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RecoveryGroup }); ok {
 			r.Group = vtpb.CloneVT()
@@ -104,10 +105,10 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 			r.Recovery = proto.Clone(rhs).(*v1.Recovery)
 		}
 	}
-	if rhs := m.RespondingNodes; rhs != nil {
+	if rhs := m.FencedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.RespondingNodes = tmpContainer
+		r.FencedNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -127,11 +128,7 @@ func (m *RecoveryFence) CloneVT() *RecoveryFence {
 	r := new(RecoveryFence)
 	r.RecoveryId = m.RecoveryId
 	r.AgeMs = m.AgeMs
-	if rhs := m.RespondingNodes; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RespondingNodes = tmpContainer
-	}
+	r.ReplicaSetHash = m.ReplicaSetHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -277,14 +274,17 @@ func (this *RecoveryReport) EqualVT(that *RecoveryReport) bool {
 	if !this.Contradicted.EqualVT(that.Contradicted) {
 		return false
 	}
-	if len(this.RespondingNodes) != len(that.RespondingNodes) {
+	if len(this.FencedNodes) != len(that.FencedNodes) {
 		return false
 	}
-	for i, vx := range this.RespondingNodes {
-		vy := that.RespondingNodes[i]
+	for i, vx := range this.FencedNodes {
+		vy := that.FencedNodes[i]
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Challenge != that.Challenge {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -308,14 +308,8 @@ func (this *RecoveryFence) EqualVT(that *RecoveryFence) bool {
 	if this.AgeMs != that.AgeMs {
 		return false
 	}
-	if len(this.RespondingNodes) != len(that.RespondingNodes) {
+	if this.ReplicaSetHash != that.ReplicaSetHash {
 		return false
-	}
-	for i, vx := range this.RespondingNodes {
-		vy := that.RespondingNodes[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -567,11 +561,19 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RespondingNodes) > 0 {
-		for iNdEx := len(m.RespondingNodes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RespondingNodes[iNdEx])
-			copy(dAtA[i:], m.RespondingNodes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RespondingNodes[iNdEx])))
+	if m.Challenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Challenge))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc9
+	}
+	if len(m.FencedNodes) > 0 {
+		for iNdEx := len(m.FencedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FencedNodes[iNdEx])
+			copy(dAtA[i:], m.FencedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FencedNodes[iNdEx])))
 			i--
 			dAtA[i] = 0x7
 			i--
@@ -665,14 +667,11 @@ func (m *RecoveryFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RespondingNodes) > 0 {
-		for iNdEx := len(m.RespondingNodes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RespondingNodes[iNdEx])
-			copy(dAtA[i:], m.RespondingNodes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RespondingNodes[iNdEx])))
-			i--
-			dAtA[i] = 0x1a
-		}
+	if m.ReplicaSetHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaSetHash))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.AgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
@@ -872,11 +871,14 @@ func (m *RecoveryReport) SizeVT() (n int) {
 		l = m.Contradicted.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.RespondingNodes) > 0 {
-		for _, s := range m.RespondingNodes {
+	if len(m.FencedNodes) > 0 {
+		for _, s := range m.FencedNodes {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Challenge != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -894,11 +896,8 @@ func (m *RecoveryFence) SizeVT() (n int) {
 	if m.AgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
 	}
-	if len(m.RespondingNodes) > 0 {
-		for _, s := range m.RespondingNodes {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.ReplicaSetHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1427,7 +1426,7 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RespondingNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodes", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1455,8 +1454,18 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RespondingNodes = append(m.RespondingNodes, string(dAtA[iNdEx:postIndex]))
+			m.FencedNodes = append(m.FencedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1537,38 +1546,16 @@ func (m *RecoveryFence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RespondingNodes", wireType)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaSetHash", wireType)
 			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			m.ReplicaSetHash = 0
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RespondingNodes = append(m.RespondingNodes, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
+			m.ReplicaSetHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2276,7 +2263,7 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RespondingNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodes", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2308,8 +2295,18 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.RespondingNodes = append(m.RespondingNodes, stringValue)
+			m.FencedNodes = append(m.FencedNodes, stringValue)
 			iNdEx = postIndex
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2390,42 +2387,16 @@ func (m *RecoveryFence) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RespondingNodes", wireType)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaSetHash", wireType)
 			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			m.ReplicaSetHash = 0
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.RespondingNodes = append(m.RespondingNodes, stringValue)
-			iNdEx = postIndex
+			m.ReplicaSetHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

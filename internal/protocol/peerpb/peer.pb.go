@@ -1341,8 +1341,10 @@ type LeaderInfo struct {
 	LinkEpoch int64 `protobuf:"fixed64,7,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	// See flowcontrol.Demand.
 	IsUncontended bool `protobuf:"varint,100,opt,name=is_uncontended,json=isUncontended,proto3" json:"is_uncontended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by the global leader. It changes with the term, and with the configured set of replicas.
+	ReportChallenge uint64 `protobuf:"fixed64,120,opt,name=report_challenge,json=reportChallenge,proto3" json:"report_challenge,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaderInfo) Reset() {
@@ -1429,6 +1431,13 @@ func (x *LeaderInfo) GetIsUncontended() bool {
 		return x.IsUncontended
 	}
 	return false
+}
+
+func (x *LeaderInfo) GetReportChallenge() uint64 {
+	if x != nil {
+		return x.ReportChallenge
+	}
+	return 0
 }
 
 // DirectoryQuery asks a voter for its Directory, which it sends
@@ -1750,7 +1759,7 @@ type AcceptorReport struct {
 	// Set by the leader of a regional group.
 	Members    *v1.GroupMembers `protobuf:"bytes,22,opt,name=members,proto3" json:"members,omitempty"`
 	RoundTrips []*RoundTrip     `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	// Set by a replica that has adopted a fencing round.
+	// Set by an acceptor that has applied a fencing round.
 	RecoveryFence *RecoveryFence `protobuf:"bytes,120,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1894,9 +1903,11 @@ type PromiseReport struct {
 	// Every promise that the acceptor made before it applied epoch has expired.
 	PreviousLapsed bool `protobuf:"varint,6,opt,name=previous_lapsed,json=previousLapsed,proto3" json:"previous_lapsed,omitempty"`
 	// The acceptor has recently acknowledged a renewal.
-	Renewing      bool `protobuf:"varint,7,opt,name=renewing,proto3" json:"renewing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Renewing bool `protobuf:"varint,7,opt,name=renewing,proto3" json:"renewing,omitempty"`
+	// A renewal that this process has acknowledged may still be valid.
+	HasValidRenewal bool `protobuf:"varint,120,opt,name=has_valid_renewal,json=hasValidRenewal,proto3" json:"has_valid_renewal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PromiseReport) Reset() {
@@ -1974,6 +1985,13 @@ func (x *PromiseReport) GetPreviousLapsed() bool {
 func (x *PromiseReport) GetRenewing() bool {
 	if x != nil {
 		return x.Renewing
+	}
+	return false
+}
+
+func (x *PromiseReport) GetHasValidRenewal() bool {
+	if x != nil {
+		return x.HasValidRenewal
 	}
 	return false
 }
@@ -2678,7 +2696,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bhas_more\x18f \x01(\bR\ahasMore\"N\n" +
 	"\vLeaderQuery\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12&\n" +
-	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xf8\x01\n" +
+	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xa3\x02\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -2689,7 +2707,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12bulk_gateway_count\x18\x06 \x01(\rR\x10bulkGatewayCount\x12\x1d\n" +
 	"\n" +
 	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\x12%\n" +
-	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\"\xa1\x01\n" +
+	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12)\n" +
+	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xa1\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x126\n" +
@@ -2728,7 +2747,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xdf\x01\n" +
+	"durationMs\"\x8b\x02\n" +
 	"\rPromiseReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -2736,7 +2755,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x16\n" +
 	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\x12'\n" +
 	"\x0fprevious_lapsed\x18\x06 \x01(\bR\x0epreviousLapsed\x12\x1a\n" +
-	"\brenewing\x18\a \x01(\bR\brenewing\"z\n" +
+	"\brenewing\x18\a \x01(\bR\brenewing\x12*\n" +
+	"\x11has_valid_renewal\x18x \x01(\bR\x0fhasValidRenewal\"z\n" +
 	"\n" +
 	"LoadReport\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x12<\n" +

@@ -511,6 +511,7 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.BulkGatewayCount = m.BulkGatewayCount
 	r.LinkEpoch = m.LinkEpoch
 	r.IsUncontended = m.IsUncontended
+	r.ReportChallenge = m.ReportChallenge
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -687,6 +688,7 @@ func (m *PromiseReport) CloneVT() *PromiseReport {
 	r.Lapsed = m.Lapsed
 	r.PreviousLapsed = m.PreviousLapsed
 	r.Renewing = m.Renewing
+	r.HasValidRenewal = m.HasValidRenewal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1932,6 +1934,9 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 	if this.IsUncontended != that.IsUncontended {
 		return false
 	}
+	if this.ReportChallenge != that.ReportChallenge {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2204,6 +2209,9 @@ func (this *PromiseReport) EqualVT(that *PromiseReport) bool {
 		return false
 	}
 	if this.Renewing != that.Renewing {
+		return false
+	}
+	if this.HasValidRenewal != that.HasValidRenewal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3836,6 +3844,14 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportChallenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReportChallenge))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.IsUncontended {
 		i--
 		if m.IsUncontended {
@@ -4360,6 +4376,18 @@ func (m *PromiseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasValidRenewal {
+		i--
+		if m.HasValidRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Renewing {
 		i--
@@ -5632,6 +5660,9 @@ func (m *LeaderInfo) SizeVT() (n int) {
 	if m.IsUncontended {
 		n += 3
 	}
+	if m.ReportChallenge != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5828,6 +5859,9 @@ func (m *PromiseReport) SizeVT() (n int) {
 	}
 	if m.Renewing {
 		n += 2
+	}
+	if m.HasValidRenewal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8733,6 +8767,16 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUncontended = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportChallenge", wireType)
+			}
+			m.ReportChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9873,6 +9917,26 @@ func (m *PromiseReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Renewing = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasValidRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasValidRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13881,6 +13945,16 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUncontended = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportChallenge", wireType)
+			}
+			m.ReportChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15033,6 +15107,26 @@ func (m *PromiseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Renewing = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasValidRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasValidRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,6 +89,8 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_JoinRequest
 	//	*ReplicationMessage_SnapshotChunkRequest
 	//	*ReplicationMessage_SnapshotChunk
+	//	*ReplicationMessage_FenceQuery
+	//	*ReplicationMessage_FenceReply
 	Body          isReplicationMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -192,6 +194,24 @@ func (x *ReplicationMessage) GetSnapshotChunk() *SnapshotChunk {
 	return nil
 }
 
+func (x *ReplicationMessage) GetFenceQuery() *FenceQuery {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_FenceQuery); ok {
+			return x.FenceQuery
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetFenceReply() *FenceReply {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_FenceReply); ok {
+			return x.FenceReply
+		}
+	}
+	return nil
+}
+
 type isReplicationMessage_Body interface {
 	isReplicationMessage_Body()
 }
@@ -221,6 +241,14 @@ type ReplicationMessage_SnapshotChunk struct {
 	SnapshotChunk *SnapshotChunk `protobuf:"bytes,7,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
 }
 
+type ReplicationMessage_FenceQuery struct {
+	FenceQuery *FenceQuery `protobuf:"bytes,120,opt,name=fence_query,json=fenceQuery,proto3,oneof"`
+}
+
+type ReplicationMessage_FenceReply struct {
+	FenceReply *FenceReply `protobuf:"bytes,121,opt,name=fence_reply,json=fenceReply,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Raft) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_RecoveryQuery) isReplicationMessage_Body() {}
@@ -232,6 +260,10 @@ func (*ReplicationMessage_JoinRequest) isReplicationMessage_Body() {}
 func (*ReplicationMessage_SnapshotChunkRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_SnapshotChunk) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_FenceQuery) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_FenceReply) isReplicationMessage_Body() {}
 
 // RaftMessage mirrors the Raft library's message, without its allocation per
 // field, and keeps the wire format independent of the library's version.
@@ -1315,11 +1347,142 @@ func (x *Member) GetRejoinTerm() uint64 {
 	return 0
 }
 
+// FenceQuery asks a configured node which history it can still take part in.
+type FenceQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the start of the sender, whose clock sent_at is from.
+	StartId       uint64 `protobuf:"fixed64,1,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	SentAt        int64  `protobuf:"varint,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceQuery) Reset() {
+	*x = FenceQuery{}
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceQuery) ProtoMessage() {}
+
+func (x *FenceQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceQuery.ProtoReflect.Descriptor instead.
+func (*FenceQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FenceQuery) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *FenceQuery) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+type FenceReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Query *FenceQuery            `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	// Changes whenever the sender starts or recovers.
+	ActivationId  uint64 `protobuf:"fixed64,2,opt,name=activation_id,json=activationId,proto3" json:"activation_id,omitempty"`
+	HasMarker     bool   `protobuf:"varint,3,opt,name=has_marker,json=hasMarker,proto3" json:"has_marker,omitempty"`
+	SyncedTerm    uint64 `protobuf:"varint,4,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
+	Lineage       uint64 `protobuf:"fixed64,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceReply) Reset() {
+	*x = FenceReply{}
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceReply) ProtoMessage() {}
+
+func (x *FenceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceReply.ProtoReflect.Descriptor instead.
+func (*FenceReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FenceReply) GetQuery() *FenceQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *FenceReply) GetActivationId() uint64 {
+	if x != nil {
+		return x.ActivationId
+	}
+	return 0
+}
+
+func (x *FenceReply) GetHasMarker() bool {
+	if x != nil {
+		return x.HasMarker
+	}
+	return false
+}
+
+func (x *FenceReply) GetSyncedTerm() uint64 {
+	if x != nil {
+		return x.SyncedTerm
+	}
+	return 0
+}
+
+func (x *FenceReply) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
-	"*internal/protocol/peerpb/replication.proto\x12\rmeridian.peer\"\xd0\x03\n" +
+	"*internal/protocol/peerpb/replication.proto\x12\rmeridian.peer\"\xcc\x04\n" +
 	"\x12ReplicationMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x120\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1a.meridian.peer.RaftMessageH\x00R\x04raft\x12E\n" +
@@ -1327,7 +1490,11 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x0erecovery_reply\x18\x04 \x01(\v2\x1c.meridian.peer.RecoveryReplyH\x00R\rrecoveryReply\x12?\n" +
 	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequest\x12T\n" +
 	"\x16snapshot_chunk_request\x18\x06 \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\x14snapshotChunkRequest\x12E\n" +
-	"\x0esnapshot_chunk\x18\a \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\rsnapshotChunkB\x06\n" +
+	"\x0esnapshot_chunk\x18\a \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\rsnapshotChunk\x12<\n" +
+	"\vfence_query\x18x \x01(\v2\x19.meridian.peer.FenceQueryH\x00R\n" +
+	"fenceQuery\x12<\n" +
+	"\vfence_reply\x18y \x01(\v2\x19.meridian.peer.FenceReplyH\x00R\n" +
+	"fenceReplyB\x06\n" +
 	"\x04body\"\xf4\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1431,7 +1598,20 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12*\n" +
 	"\x11rejoin_request_id\x18\x04 \x01(\x04R\x0frejoinRequestId\x12\x1f\n" +
 	"\vrejoin_term\x18\x05 \x01(\x04R\n" +
-	"rejoinTerm*Y\n" +
+	"rejoinTerm\"@\n" +
+	"\n" +
+	"FenceQuery\x12\x19\n" +
+	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12\x17\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xbc\x01\n" +
+	"\n" +
+	"FenceReply\x12/\n" +
+	"\x05query\x18\x01 \x01(\v2\x19.meridian.peer.FenceQueryR\x05query\x12#\n" +
+	"\ractivation_id\x18\x02 \x01(\x06R\factivationId\x12\x1d\n" +
+	"\n" +
+	"has_marker\x18\x03 \x01(\bR\thasMarker\x12\x1f\n" +
+	"\vsynced_term\x18\x04 \x01(\x04R\n" +
+	"syncedTerm\x12\x18\n" +
+	"\alineage\x18\x05 \x01(\x06R\alineage*Y\n" +
 	"\x05Proof\x12\x15\n" +
 	"\x11PROOF_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1452,7 +1632,7 @@ func file_internal_protocol_peerpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(Proof)(0),                 // 0: meridian.peer.Proof
 	(*ReplicationMessage)(nil), // 1: meridian.peer.ReplicationMessage
@@ -1468,6 +1648,8 @@ var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(*JoinRequest)(nil),        // 11: meridian.peer.JoinRequest
 	(*Membership)(nil),         // 12: meridian.peer.Membership
 	(*Member)(nil),             // 13: meridian.peer.Member
+	(*FenceQuery)(nil),         // 14: meridian.peer.FenceQuery
+	(*FenceReply)(nil),         // 15: meridian.peer.FenceReply
 }
 var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
@@ -1476,22 +1658,25 @@ var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	11, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
 	6,  // 4: meridian.peer.ReplicationMessage.snapshot_chunk_request:type_name -> meridian.peer.SnapshotChunk
 	6,  // 5: meridian.peer.ReplicationMessage.snapshot_chunk:type_name -> meridian.peer.SnapshotChunk
-	4,  // 6: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
-	5,  // 7: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
-	3,  // 8: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
-	6,  // 9: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
-	3,  // 10: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
-	12, // 11: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	10, // 12: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
-	3,  // 13: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
-	0,  // 14: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
-	3,  // 15: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
-	13, // 16: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 6: meridian.peer.ReplicationMessage.fence_query:type_name -> meridian.peer.FenceQuery
+	15, // 7: meridian.peer.ReplicationMessage.fence_reply:type_name -> meridian.peer.FenceReply
+	4,  // 8: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
+	5,  // 9: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
+	3,  // 10: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
+	6,  // 11: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
+	3,  // 12: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
+	12, // 13: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	10, // 14: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	3,  // 15: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
+	0,  // 16: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
+	3,  // 17: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
+	13, // 18: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	14, // 19: meridian.peer.FenceReply.query:type_name -> meridian.peer.FenceQuery
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_replication_proto_init() }
@@ -1506,6 +1691,8 @@ func file_internal_protocol_peerpb_replication_proto_init() {
 		(*ReplicationMessage_JoinRequest)(nil),
 		(*ReplicationMessage_SnapshotChunkRequest)(nil),
 		(*ReplicationMessage_SnapshotChunk)(nil),
+		(*ReplicationMessage_FenceQuery)(nil),
+		(*ReplicationMessage_FenceReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1513,7 +1700,7 @@ func file_internal_protocol_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_replication_proto_rawDesc), len(file_internal_protocol_peerpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,20 +73,18 @@ class Branch(_message.Message):
     def __init__(self, id: _Optional[int] = ..., last_index: _Optional[int] = ...) -> None: ...
 
 class Recovery(_message.Message):
-    __slots__ = ("id", "verifying", "groups", "wait_ms", "token_floor", "rolled_back")
+    __slots__ = ("id", "verifying", "groups", "wait_ms", "token_floor")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERIFYING_FIELD_NUMBER: _ClassVar[int]
     GROUPS_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FLOOR_FIELD_NUMBER: _ClassVar[int]
-    ROLLED_BACK_FIELD_NUMBER: _ClassVar[int]
     id: int
     verifying: bool
     groups: _containers.RepeatedCompositeFieldContainer[RecoveryGroup]
     wait_ms: int
     token_floor: int
-    rolled_back: bool
-    def __init__(self, id: _Optional[int] = ..., verifying: bool = ..., groups: _Optional[_Iterable[_Union[RecoveryGroup, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., token_floor: _Optional[int] = ..., rolled_back: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., verifying: bool = ..., groups: _Optional[_Iterable[_Union[RecoveryGroup, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., token_floor: _Optional[int] = ...) -> None: ...
 
 class RecoveryGroup(_message.Message):
     __slots__ = ("name", "region", "reported", "intact", "running_policies")

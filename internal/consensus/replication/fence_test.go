@@ -1,0 +1,45 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// queryFences returns the fenced nodes after one query, which silent nodes do not answer.
+func (n *testNode) queryFences(silent ...*testNode) []string {
+	for _, node := range silent {
+		node.isIsolated = true
+	}
+	n.member.QueryFences(n.now)
+	for _, node := range silent {
+		node.isIsolated = false
+	}
+	n.runFor(2 * fenceQueryInterval)
+	return n.member.ListFencedNodes(n.now)
+}
+
+func TestNodeIsFencedOnlyBetweenTwoRecentReplies(t *testing.T) {
+	g, leader, _ := startGroup(t)
+	require.Equal(t, []string{leader.name}, leader.queryFences())
+	require.ElementsMatch(t, testNodeNames, leader.queryFences())
+	g.runFor(MaxFenceAge)
+	require.Equal(t, []string{leader.name}, leader.member.ListFencedNodes(g.now))
+}
+
+func TestNodeThatRecoveredBetweenTwoRepliesIsNotFenced(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	followers[0].rebootMember(followers[0].fs)
+	leader.queryFences()
+	g.runFor(time.Second)
+	require.ElementsMatch(t, []string{leader.name, followers[1].name}, leader.queryFences())
+}
+
+func TestNodesThatWereFencedInTurnDoNotCountTogether(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	for _, silent := range followers {
+		leader.queryFences(silent)
+		require.Len(t, leader.queryFences(silent), 2)
+	}
+}

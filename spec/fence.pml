@@ -1,0 +1,95 @@
+/*
+ * One group's part in a recovery of the global log. See fence.md.
+ *
+ * Node 0 leads a new timeline. An old history with unknown voters may still serve a pinned
+ * namespace. Sets of nodes are bit masks. Ages count up, and stop at VALIDITY.
+ */
+
+#define FENCE_TIMELINE    1
+#define FENCE_ACTIVATION  2
+#define FENCE_INSTANT     3
+#define FENCE_ALL_BUT_ONE 4
+#define FENCE_REPORT      5
+#define FENCE_AGE_QUORUM  6
+#define FENCE_REPLICA_SET 7
+#define FENCE_VOTER_AGE   8
+#define FENCE_CHALLENGE   9
+#define THREE_VOTERS      10
+#define COMPLETE_FILE     11
+
+#ifndef OMIT
+#define OMIT 0
+#endif
+#ifndef VALIDITY
+#define VALIDITY 1
+#endif
+#define GUARD(name, condition) (OMIT == name || (condition))
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define COUNT_UP(age, is_running) age = ((is_running) -> (age < VALIDITY -> age + 1 : age) : 0)
+#define HAS_QUORUM(file) (COUNT(file & ~confirmed) <= (OMIT == FENCE_ALL_BUT_ONE -> COUNT(file) / 2 : 1))
+#define IS_FENCED(node) (!(stopped & node) && GUARD(FENCE_TIMELINE, !(proven & node)))
+#define LONG_FILE  31
+#define SHORT_FILE 7
+
+/* The old history. Each node that is not proven has no marker, or is in the new timeline. */
+byte voters = LONG_FILE, proven = 30, stopped, holder_left;
+/* Node 0. replied omits the nodes that have been activated since their reply. */
+byte replied, replied_at_instant, confirmed, group_file = LONG_FILE, group_age;
+bool is_evidence_early;
+/* A report, which can be delayed without limit. */
+bool has_sent_long_quorum, has_sent_short_quorum;
+/* The voters. */
+byte voter_file = LONG_FILE, voter_age, report_age;
+bool is_reported, is_finished;
+
+inline change_voter(node) {
+  d_step { 2 * COUNT(voters & proven) > COUNT(voters) && COUNT(voters ^ node) >= (OMIT == THREE_VOTERS -> 2 : 3) -> voters = voters ^ node }
+}
+
+inline act_on(node) {
+  if
+  /* A reboot, a restore, or a term of the new timeline. */
+  :: d_step { proven = proven & ~node }
+  /* A return to the old history. With all replies, half of its voters can prove it. */
+  :: d_step {
+       !((stopped | proven) & node) && 2 * COUNT(voters & proven) >= COUNT(voters) -> proven = proven | node;
+       if
+       :: OMIT != FENCE_ACTIVATION -> replied = replied & ~node; replied_at_instant = replied_at_instant & ~node
+       :: else
+       fi
+     }
+  :: change_voter(node)
+  :: d_step { IS_FENCED(node) && replied_at_instant == 0 && confirmed == 1 -> replied = replied | node }
+  :: d_step { IS_FENCED(node) && GUARD(FENCE_INSTANT, replied_at_instant & node) -> confirmed = confirmed | node; replied_at_instant = replied_at_instant & ~node }
+  fi
+}
+
+active proctype system() {
+  do
+  :: change_voter(1)
+  :: act_on(2)
+  :: act_on(4)
+  :: act_on(8)
+  :: act_on(16)
+  :: d_step { replied_at_instant = replied; replied = 0; confirmed = 1; is_evidence_early = false }
+  :: d_step { group_file = LONG_FILE + SHORT_FILE - group_file; group_age = 0 }
+  :: d_step { 2 * COUNT(voters & proven) > COUNT(voters) -> holder_left = VALIDITY; assert(!is_finished) }
+  :: d_step {
+       holder_left = (holder_left > 0 -> holder_left - 1 : 0);
+       COUNT_UP(group_age, GUARD(FENCE_AGE_QUORUM, HAS_QUORUM(group_file))); COUNT_UP(voter_age, true); COUNT_UP(report_age, is_reported)
+     }
+  /* The operator stops two nodes. It deletes them from the voters' file once earlier evidence has expired. */
+  :: d_step { stopped == 0 -> stopped = LONG_FILE - SHORT_FILE; proven = proven & ~stopped; is_evidence_early = true }
+  :: d_step {
+       voter_file == LONG_FILE && GUARD(COMPLETE_FILE, stopped != 0 && !is_evidence_early) -> voter_file = SHORT_FILE; voter_age = 0;
+       has_sent_short_quorum = has_sent_short_quorum && OMIT == FENCE_CHALLENGE
+     }
+  :: d_step { has_sent_long_quorum = HAS_QUORUM(LONG_FILE); has_sent_short_quorum = HAS_QUORUM(SHORT_FILE) }
+  :: d_step { GUARD(FENCE_REPORT, (voter_file == LONG_FILE -> has_sent_long_quorum : has_sent_short_quorum)) -> is_reported = true }
+  :: d_step {
+       report_age == VALIDITY || is_reported && group_age == VALIDITY &&
+         GUARD(FENCE_REPLICA_SET, group_file == voter_file) && GUARD(FENCE_VOTER_AGE, voter_age == VALIDITY) ->
+       is_finished = true; assert(holder_left == 0)
+     }
+  od
+}
