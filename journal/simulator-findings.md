@@ -159,3 +159,6 @@ So a cut-off region stopped at once, instead of after the promised 9 s. A leader
 and counted from its request, so a deadline cannot grow in a cycle. `restarted-leader-behind-split` lost its lock in 20 of 20 seeds before.
 
 Seed 2230000 of `delayed-surrender` was the script's own error: it took a progress report for the surrender. Surrenders are now a message kind of their own.
+
+Seed 3284627 of `random-mistakes` restored an image from between a second `init` and a group's first election. That group then started a second log, and its `pinned` namespace
+waited for an attestation, as the runbook says. The simulated operator now treats such an image as one from before the `init`.

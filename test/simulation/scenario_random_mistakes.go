@@ -41,13 +41,23 @@ func (s *simulation) runRandomMistakes() {
 	}
 	o := &carelessOperator{simulation: s, backups: []*meridianv1.Directory{nil}}
 	for range 1 + s.random.IntN(3) {
-		o.backups, o.images = append(o.backups, s.directory), append(o.images, s.saveClusterImage())
+		o.saveBackupAndImage()
 		o.changeCluster()
 		drawItem(s.random, o.restoreWithMistakes, o.restoreWithMistakes, o.reinitializeMembers, o.rollBackMajority, o.rollBackMajority)()
 		o.changeCluster()
 		s.runFor(drawItem(s.random, 0, s.random.drawDuration(0, s.getRecoveryTime()), s.getRecoveryTime()))
 	}
 	s.finishMistakes()
+}
+
+// saveBackupAndImage counts an image as part of the preceding init if a group has no leader yet.
+// That group's log has no ID, so a restore of the image initializes the group again.
+func (o *carelessOperator) saveBackupAndImage() {
+	followsInit := o.firstCurrentImage == len(o.images)
+	o.backups, o.images = append(o.backups, o.directory), append(o.images, o.saveClusterImage())
+	if followsInit && slices.ContainsFunc(o.groups, func(g *group) bool { return g.findLeader() == nil }) {
+		o.firstCurrentImage = len(o.images)
+	}
 }
 
 // changeCluster makes the backups and images outdated.
