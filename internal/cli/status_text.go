@@ -118,10 +118,11 @@ func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
 		case namespace.HomeGroup != namespace.Group:
 			state += " (home " + namespace.HomeGroup + ")"
 		}
-		return []any{
-			namespace.Name, namespace.Region, namespace.Group, namespace.Policy, namespace.Epoch, lease,
-			namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, namespace.RequestsPerSecond, state,
+		counts := []any{"", "", "", ""}
+		if namespace.HasCounts() {
+			counts = []any{namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, namespace.RequestsPerSecond}
 		}
+		return slices.Concat([]any{namespace.Name, namespace.Region, namespace.Group, namespace.Policy, namespace.Epoch, lease}, counts, []any{state})
 	})
 }
 

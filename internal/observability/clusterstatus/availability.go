@@ -72,10 +72,11 @@ func (a availability) findBlocker(namespace *meridianv1.Namespace) Blocker {
 	switch lease := directory.FindLease(owner, namespace.Policy); {
 	case namespace.Policy == meridianv1.Policy_POLICY_PINNED && !owner.Destroyed:
 		return BlockerPinned
+	case !a.canCommit[globalLog]:
+		// The majority may be on the other side of a split, with candidates that this side cannot see.
+		return BlockerNoGlobalMajority
 	case !slices.ContainsFunc(a.directory.Groups, isCandidate):
 		return BlockerNoCandidate
-	case !a.canCommit[globalLog]:
-		return BlockerNoGlobalMajority
 	case len(directory.ListAwaitedGroups(a.directory.Recovery)) > 0:
 		return BlockerGlobalRecovery
 	case lease != nil && !quorum.IntersectsBothTerms(lease, a.canConfirmExpiry):

@@ -40,7 +40,11 @@ func TestRisksNameWhatTheNextFailureStops(t *testing.T) {
 	require.Contains(t, describeRisks(newFakeCluster().buildReport(t, "b", "c")),
 		"if node a1, d1 or e1 fails, the global group loses its majority, so nothing can be created, moved or taken over")
 	require.Contains(t, describeRisks(newFakeCluster().buildReport(t, "b", "c", "d")),
-		"if region e fails, the any-peer namespaces of group a stop with no takeover, because no group on the failover list can serve")
+		"if region e fails, the any-peer namespaces of group a stop with no takeover, because no global majority is reachable")
+}
+
+func TestIsolatedRegionDoesNotBlameTheFailoverList(t *testing.T) {
+	require.Equal(t, BlockerNoGlobalMajority, newFakeCluster().buildReport(t, "b", "c", "d", "e").Namespaces[1].Takeover.Blocker)
 }
 
 func TestTakeoverNamesItsBlocker(t *testing.T) {

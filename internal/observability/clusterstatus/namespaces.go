@@ -131,3 +131,8 @@ func (n Namespace) DescribeState() string {
 	}
 	return "namespace " + n.Name + " " + predicate
 }
+
+// HasCounts reports whether a leader has reported the table's sizes and request rate.
+func (n Namespace) HasCounts() bool {
+	return n.State != StateUnreachable && n.State != StateNoLeader && n.State != StateNoOwner && n.State != StateRecovering
+}

@@ -16,8 +16,8 @@ type Blocker string
 // The blockers, in the order in which they are checked.
 const (
 	BlockerPinned           Blocker = "pinned"
-	BlockerNoCandidate      Blocker = "no_candidate"
 	BlockerNoGlobalMajority Blocker = "no_global_majority"
+	BlockerNoCandidate      Blocker = "no_candidate"
 	BlockerGlobalRecovery   Blocker = "global_recovery"
 	BlockerNoConfirmation   Blocker = "no_confirmation"
 )
@@ -27,7 +27,7 @@ const attestationAdvice = "see `meridian attest destroyed --help`"
 var blockerTexts = map[Blocker]struct{ cause, action string }{
 	BlockerPinned:           {"the policy is pinned", "restore the group; if it is destroyed, " + attestationAdvice},
 	BlockerNoCandidate:      {"no group on the failover list can serve", "restore the group, or one on its failover list; `meridian namespace set-failover` changes the list"},
-	BlockerNoGlobalMajority: {"no global majority is reachable", "start or reconnect a majority of the voters; in a split, compare with `meridian status` on the other side"},
+	BlockerNoGlobalMajority: {"no global majority is reachable", "start or reconnect a majority of the voters; in a split, the other side may take them over, so run `meridian status` there"},
 	BlockerGlobalRecovery:   {"the global log is recovering", "start or reconnect the groups that the recovery waits for"},
 	BlockerNoConfirmation:   {"too few regions can confirm that the lease has expired", "restore one of the missing regions; if one is destroyed, " + attestationAdvice},
 }
