@@ -39,7 +39,11 @@ const (
 
 	allKinds  = kindOther<<1 - 1
 	raftKinds = kindRecovery - 1
+	// logKinds carry log entries or their snapshot.
+	logKinds = kindAppend | kindSnapshot
 )
+
+func (set kindSet) without(other kindSet) kindSet { return set &^ other }
 
 func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 	switch body := envelope.Body.(type) {

@@ -23,6 +23,10 @@ func newNodeSet(nodes ...*node) (set nodeSet) {
 	return set
 }
 
+func (set nodeSet) with(other nodeSet) nodeSet { return set | other }
+
+func (set nodeSet) without(other nodeSet) nodeSet { return set &^ other }
+
 func (set nodeSet) contains(n *node) bool { return set&(1<<n.index) != 0 }
 
 func (s *simulation) selectRegion(region string) nodeSet {

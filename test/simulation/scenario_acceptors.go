@@ -11,11 +11,14 @@ func (s *simulation) stopOneMachinePerRegion() {
 
 // runSplitWithoutVoters leaves regions a and b with no voter and no third region,
 // and restarts each replica of b in turn, and then all of them together.
-func (s *simulation) runSplitWithoutVoters() {
+//
+// Expected: the holder keeps the lock through the single restarts, and region a grants again after the
+// last.
+func runSplitWithoutVoters(s *simulation) {
 	s.configureScript(3, 3, 1)
 	s.startScript()
 	held, thirdRegion := s.holdLock("a", scriptDuration), s.selectRegion("c")
-	s.separateNodes(thirdRegion, ^thirdRegion, allKinds)
+	s.isolateNodes(thirdRegion)
 	for _, n := range s.global.nodes {
 		n.kill(s.faultsEndAt)
 	}
@@ -25,7 +28,7 @@ func (s *simulation) runSplitWithoutVoters() {
 	}
 	s.requireHeld(held)
 
-	held.client.runStep(func() { held.release("") })
+	s.releaseLock(held)
 	for _, n := range s.groups[1].nodes {
 		n.kill(s.now)
 	}
@@ -36,13 +39,15 @@ func (s *simulation) runSplitWithoutVoters() {
 
 // runTakeoverWithMachinesDown cuts off the owner while one machine of every region,
 // with its replica and its voter, is down.
-func (s *simulation) runTakeoverWithMachinesDown() {
+//
+// Expected: another region takes over once the promises have expired.
+func runTakeoverWithMachinesDown(s *simulation) {
 	s.configureScript(3, 3, 3, 3, 3)
 	s.witnessCount, s.hasSeparateVoters, s.votersPerRegion = 2, false, 3
 	s.startScript()
 	s.stopOneMachinePerRegion()
 	s.holdLock("a", scriptDuration)
-	s.separateNodes(s.selectRegion("a"), ^s.selectRegion("a"), allKinds)
+	s.isolateNodes(s.selectRegion("a"))
 	s.waitForPromiseExpiry()
 	s.runFor(time.Second)
 	if s.getScriptNamespace().Group == "a" {
@@ -53,8 +58,10 @@ func (s *simulation) runTakeoverWithMachinesDown() {
 }
 
 // runMinorityOfAcceptors lets the owner renew at two of three acceptors in regions
-// b and c, which must keep the lease, and then at one of three, which must not.
-func (s *simulation) runMinorityOfAcceptors() {
+// b and c, and then at one of three.
+//
+// Expected: the holder keeps the lock in the first case, and loses it to a takeover in the second.
+func runMinorityOfAcceptors(s *simulation) {
 	s.configureScript(1, 3, 3)
 	s.startScript()
 	held := s.holdLock("a", scriptDuration)
@@ -67,12 +74,15 @@ func (s *simulation) runMinorityOfAcceptors() {
 	s.requireHeld(held)
 	dropRenewals(1)
 	s.waitForOwner("b", "c")
+	s.expectLost(held)
 	s.finishScript()
 }
 
 // runForgottenConfirmation offers the old owner two acceptors of region b: one that
 // has missed the takeover, and one that confirmed it and restarts from an old disk.
-func (s *simulation) runForgottenConfirmation() {
+//
+// Expected: the old owner gets no lease, and grants nothing.
+func runForgottenConfirmation(s *simulation) {
 	s.configureScript(1, 3, 1)
 	s.startScript()
 	_, followers := s.splitMembers(s.groups[1])
@@ -82,27 +92,33 @@ func (s *simulation) runForgottenConfirmation() {
 	renewals, _ := s.takeOverUnnoticed()
 	s.separateNodes(newNodeSet(restored), allNodes, raftKinds)
 	s.restoreLastImage(restored)
-	s.resumeOldOwner(renewals)
+	s.expectWaiting(s.resumeOldOwner(renewals))
+	s.finishScript()
 }
 
 // runConfirmationOfLostLog initializes the group of region c again after it has
 // confirmed a takeover. Its new log adopts the directory of a lagging voter.
-func (s *simulation) runConfirmationOfLostLog() {
+//
+// Expected: the old owner gets no lease, and grants nothing.
+func runConfirmationOfLostLog(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.startScript()
 	lost, laggingVoter := s.groups[2], newNodeSet(s.nodesByName["c-voter"])
 	s.separateNodes(laggingVoter, allNodes, raftKinds)
 	renewals, _ := s.takeOverUnnoticed()
-	s.dropMessages(^laggingVoter, newNodeSet(lost.nodes...), kindDirectory)
+	s.dropMessages(allNodes.without(laggingVoter), newNodeSet(lost.nodes...), kindDirectory)
 	lost.nodes[0].kill(s.faultsEndAt)
 	s.reinitializeGroup(lost)
 	lost.nodes[0].start()
-	s.resumeOldOwner(renewals)
+	s.expectWaiting(s.resumeOldOwner(renewals))
+	s.finishScript()
 }
 
 // runUnstoredRevocation shows the revocation to the replicas of region b while their
 // log cannot commit. They restart without it, and renew the owner's lease again.
-func (s *simulation) runUnstoredRevocation() {
+//
+// Expected: they have not confirmed the expiry, so there is no takeover, and the owner grants again.
+func runUnstoredRevocation(s *simulation) {
 	s.configureScript(1, 3, 1)
 	s.startScript()
 	owner, replicas := s.selectRegion("a"), newNodeSet(s.groups[1].nodes...)
@@ -115,21 +131,26 @@ func (s *simulation) runUnstoredRevocation() {
 	for _, n := range s.groups[1].nodes {
 		n.kill(s.now)
 	}
-	s.resumeOldOwner(renewals)
+	s.expectGranted(s.resumeOldOwner(renewals))
+	s.expectOwner("a")
+	s.finishScript()
 }
 
 // runRebuiltPeer cuts off regions a and b together, and initializes the group of b
 // again on the other side. The global leader cannot know that the old replica of b
 // has stopped renewing the lease of a, so it must wait for a itself.
-func (s *simulation) runRebuiltPeer() {
+//
+// Expected: there is no takeover during that partition, but there is one during a later isolation of region
+// a.
+func runRebuiltPeer(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.witnessCount = 2
 	if s.random.drawBool(0.5) {
 		s.policies = []string{"any-peer", "any-peer"} // Its namespace keeps the new log of b unregistered.
 	}
 	s.startScript()
-	smallSide := s.selectRegion("a") | s.selectRegion("b")&^newNodeSet(s.groups[1].nodes...)
-	cuts := s.separateNodes(smallSide, ^smallSide, allKinds)
+	smallSide := s.selectRegion("a").with(s.selectRegion("b")).without(newNodeSet(s.groups[1].nodes...))
+	cuts := s.isolateNodes(smallSide)
 	s.reinitializeGroup(s.groups[1])
 	s.runFor(4 * scriptDuration)
 	if s.getScriptNamespace().Group != "a" {
@@ -138,7 +159,7 @@ func (s *simulation) runRebuiltPeer() {
 
 	s.removeRules(cuts...)
 	s.runFor(4 * scriptDuration)
-	s.separateNodes(s.selectRegion("a"), ^s.selectRegion("a"), allKinds)
+	s.isolateNodes(s.selectRegion("a"))
 	s.waitForOwner("b", "c")
 	s.finishScript()
 }

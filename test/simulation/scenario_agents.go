@@ -60,8 +60,10 @@ func (s *simulation) runRandomAgents() {
 	s.checkRecovery()
 }
 
-// runExitBehindAgent requires that only the exit of a bound holder frees its lock before its TTL.
-func (s *simulation) runExitBehindAgent() {
+// runExitBehindAgent disconnects a holder and its agent, restarts the agent, and ends the holder's process.
+//
+// Expected: only the exit of a bound holder frees its lock before its TTL.
+func runExitBehindAgent(s *simulation) {
 	const reconnectTime = 2*connectionCheckInterval + exchangeTime
 	s.configureScript(3, 1)
 	s.startScript()

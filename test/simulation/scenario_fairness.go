@@ -10,7 +10,9 @@ import (
 // runOversubscribedLock has equally many local and remote callers wait for one lock with
 // the same timeout, which is too short for all of them, and compares their grants. With odd
 // seeds, each attempt has a new session.
-func (s *simulation) runOversubscribedLock() {
+//
+// Expected: the numbers of local and remote grants differ by a factor below 1.5.
+func runOversubscribedLock(s *simulation) {
 	const callersPerRegion, holdTime, timeout = 10, 100 * time.Millisecond, 2 * time.Second
 	s.configureScript(3, 1)
 	s.startScript()

@@ -14,9 +14,10 @@ func (s *simulation) replaceLeader(g *group) {
 	s.waitForCondition("leadership is transferred", successor.roles[roleReplica].member.IsLeader)
 }
 
-// runDeadHolderUnderElections requires that any number of leader changes prolong a
-// dead session by at most one renewal interval and its tolerance.
-func (s *simulation) runDeadHolderUnderElections() {
+// runDeadHolderUnderElections keeps changing the leader after a holder's death.
+//
+// Expected: the session lasts at most one renewal interval and its tolerance longer than without them.
+func runDeadHolderUnderElections(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	held, isRegranted := s.holdLock("a", scriptDuration), false
@@ -38,29 +39,32 @@ func (s *simulation) runDeadHolderUnderElections() {
 }
 
 // runFrozenWaiters releases a lock whose first waiters have stopped with open connections.
-func (s *simulation) runFrozenWaiters() {
+//
+// Expected: the first running waiter is granted the lock within maxHandoverDelay.
+func runFrozenWaiters(s *simulation) {
 	const maxHandoverDelay = 500 * time.Millisecond
 	s.configureScript(3, 1)
 	s.startScript()
-	held, isRegranted := s.holdLock("a", scriptDuration), false
+	held := s.holdLock("a", scriptDuration)
 	for range 1 + s.random.IntN(3) {
-		s.requestLock("a", scriptDuration, func(*grant) {})
-		waiter := s.clients[len(s.clients)-1]
+		waiter := s.addWaiter("a").client
 		s.runFor(2 * exchangeTime)
 		waiter.isStopped = true
 	}
-	s.requestLock("b", scriptDuration, func(*grant) { isRegranted = true })
+	successor := s.addWaiter("b")
 	s.runFor(s.timing.MaxClockDrift.Stretch(maxHandoverDelay))
-	held.client.runStep(func() { held.release("") })
+	s.releaseLock(held)
 	s.runFor(s.timing.MaxClockDrift.Stretch(maxHandoverDelay))
-	if !isRegranted {
+	if successor.grant == nil {
 		s.failCheck(checkLiveness, "frozen waiters delayed the successor of %s by more than %s", held, maxHandoverDelay)
 	}
 	s.finishScript()
 }
 
 // runNearestFailover cuts off the owner, whose links to all but one region are long.
-func (s *simulation) runNearestFailover() {
+//
+// Expected: that region takes over.
+func runNearestFailover(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.startScript()
 	nearest := drawItem(s.random, "b", "c")
@@ -77,7 +81,7 @@ func (s *simulation) runNearestFailover() {
 	}
 	s.waitForPromiseExpiry()
 	owner := s.selectRegion("a")
-	s.separateNodes(owner, ^owner, allKinds)
+	s.isolateNodes(owner)
 	s.waitForOwner("b", "c")
 	if group := s.getScriptNamespace().Group; group != nearest {
 		s.failCheck(checkLiveness, "the namespace failed over to %s, expected the nearest region, %s", group, nearest)

@@ -8,7 +8,7 @@ import "time"
 
 // commitWithout grants the lock while lagging receives no entry.
 func (s *simulation) commitWithout(leader, lagging *node) {
-	s.dropMessages(newNodeSet(leader), newNodeSet(lagging), kindAppend|kindSnapshot)
+	s.dropMessages(newNodeSet(leader), newNodeSet(lagging), logKinds)
 	s.holdLock("a", scriptDuration)
 }
 
@@ -23,7 +23,9 @@ func (s *simulation) requireNoOtherLeader(g *group, leader *node, followers []*n
 }
 
 // runDiskBehindMarker restores a follower's disk without a reboot.
-func (s *simulation) runDiskBehindMarker() {
+//
+// Expected: the followers elect no leader.
+func runDiskBehindMarker(s *simulation) {
 	g, leader, followers := s.startGroupScript(3)
 	restored, image := followers[0], followers[0].disk.Clone()
 	s.commitWithout(leader, followers[1])
@@ -33,12 +35,14 @@ func (s *simulation) runDiskBehindMarker() {
 }
 
 // runRestartBelowFloor restarts a restored follower that has recovered, but has not caught up.
-func (s *simulation) runRestartBelowFloor() {
+//
+// Expected: the followers elect no leader.
+func runRestartBelowFloor(s *simulation) {
 	g, leader, followers := s.startGroupScript(3)
 	restored := followers[0]
 	restored.saveDiskImage()
 	s.commitWithout(leader, followers[1])
-	s.dropMessages(newNodeSet(leader), allNodes, kindAppend|kindSnapshot)
+	s.dropMessages(newNodeSet(leader), allNodes, logKinds)
 	s.restoreLastImage(restored)
 	s.runFor(4 * exchangeTime)
 	restored.kill(s.now + exchangeTime)
@@ -47,7 +51,9 @@ func (s *simulation) runRestartBelowFloor() {
 
 // runReturningMachine moves a follower to another machine for the grant. Its first
 // machine then starts again, with a disk that has reached its marker.
-func (s *simulation) runReturningMachine() {
+//
+// Expected: the followers elect no leader.
+func runReturningMachine(s *simulation) {
 	g, leader, followers := s.startGroupScript(3)
 	moved, lagging := followers[0], followers[1]
 	var cuts []*rule

@@ -4,24 +4,23 @@ import (
 	"slices"
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/config"
 )
 
 var directedMistakes = []Scenario{
-	{"restore-after-longer-duration", (*simulation).runRestoreAfterLongerDuration},
-	{"init-without-backup", (*simulation).runInitWithoutBackup},
-	{"repeated-restore", (*simulation).runRepeatedRestore},
-	{"reinitialized-voters", (*simulation).runReinitializedVoters},
-	{"region-left-running", (*simulation).runRegionLeftRunning},
-	{"deleted-region-left-running", (*simulation).runDeletedRegionLeftRunning},
-	{"init-on-live-members", (*simulation).runInitOnLiveMembers},
+	{"restore-after-longer-duration", runRestoreAfterLongerDuration},
+	{"init-without-backup", runInitWithoutBackup},
+	{"repeated-restore", runRepeatedRestore},
+	{"reinitialized-voters", runReinitializedVoters},
+	{"region-left-running", runRegionLeftRunning},
+	{"deleted-region-left-running", runDeletedRegionLeftRunning},
+	{"init-on-live-members", runInitOnLiveMembers},
 	{"group-rollback", (*simulation).runGroupRollback},
 	{"global-rollback", (*simulation).runGlobalRollback},
 	{"cluster-rollback", (*simulation).runClusterRollback},
-	{"false-disk-attestation", (*simulation).runFalseDiskAttestation},
-	{"false-destruction", (*simulation).runFalseDestruction},
+	{"false-disk-attestation", runFalseDiskAttestation},
+	{"false-destruction", runFalseDestruction},
 }
 
 // startMistakeScript starts three regions whose clients contend for a lock under any policy.
@@ -38,7 +37,7 @@ func (s *simulation) startMistakeScript() {
 // advanceHistory raises the duration and the tokens, and may move the namespace.
 func (s *simulation) advanceHistory() {
 	s.setDuration(drawItem(s.random, scriptDuration, longestDuration))
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: drawItem(s.random, "a", "b")})
+	s.startMove(drawItem(s.random, "a", "b"))
 	s.runFor(3 * time.Second)
 	s.consumeTokens(40)
 	s.holdLockUntilEnd(s.drawRegion())
@@ -49,7 +48,7 @@ func (s *simulation) holdLockUntilEnd(region string) {
 	held := s.holdLock(region, s.getLongestTTL())
 	s.pollUntil(time.Second/2, func() bool {
 		if s.now >= s.faultsEndAt {
-			held.client.runStep(func() { held.release("") })
+			s.releaseLock(held)
 		}
 		return s.now >= s.faultsEndAt
 	})
@@ -67,7 +66,9 @@ func (s *simulation) consumeTokens(grantCount int) {
 }
 
 // runRestoreAfterLongerDuration restores a backup that predates a longer duration.
-func (s *simulation) runRestoreAfterLongerDuration() {
+//
+// Expected: the new cluster outwaits the grants of the longer duration, and then serves.
+func runRestoreAfterLongerDuration(s *simulation) {
 	s.startMistakeScript()
 	backup := s.directory
 	s.setDuration(longestDuration)
@@ -77,7 +78,9 @@ func (s *simulation) runRestoreAfterLongerDuration() {
 }
 
 // runInitWithoutBackup starts a new cluster at once, with or without a higher generation.
-func (s *simulation) runInitWithoutBackup() {
+//
+// Expected: no new grant overlaps an earlier one, tokens keep rising, and the cluster serves again.
+func runInitWithoutBackup(s *simulation) {
 	s.startMistakeScript()
 	s.advanceHistory()
 	s.restoreCluster(restorePlan{raisesGeneration: s.random.drawBool(0.5)})
@@ -85,7 +88,9 @@ func (s *simulation) runInitWithoutBackup() {
 }
 
 // runRepeatedRestore restores one backup twice with one generation.
-func (s *simulation) runRepeatedRestore() {
+//
+// Expected: the second restore repeats no token of the first.
+func runRepeatedRestore(s *simulation) {
 	s.startMistakeScript()
 	backup := s.directory
 	s.restoreCluster(restorePlan{backup: backup, raisesGeneration: s.random.drawBool(0.5)})
@@ -96,14 +101,16 @@ func (s *simulation) runRepeatedRestore() {
 }
 
 // runReinitializedVoters starts a new global log while the replicas follow the old one.
-func (s *simulation) runReinitializedVoters() {
+//
+// Expected: no new grant overlaps an earlier one, tokens keep rising, and the cluster serves again.
+func runReinitializedVoters(s *simulation) {
 	s.startMistakeScript()
 	backup := drawItem(s.random, nil, s.directory)
 	s.advanceHistory()
 	s.reinitializeNodes(s.global.nodes, backup)
 	for range 20 { // The new log's index overtakes the old one's.
 		s.runFor(time.Second)
-		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: s.drawRegion()})
+		s.startMove(s.drawRegion())
 		s.setDuration(drawDelegationDuration(s.random))
 	}
 	s.runFor(s.getRecoveryTime())
@@ -111,14 +118,16 @@ func (s *simulation) runReinitializedVoters() {
 }
 
 // runRegionLeftRunning restores every region but the owner, which is cut off and returns later.
-func (s *simulation) runRegionLeftRunning() {
+//
+// Expected: the new cluster grants nothing while the old owner may still serve.
+func runRegionLeftRunning(s *simulation) {
 	s.startMistakeScript()
 	backup, owner := s.directory, s.selectRegion("b")
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.startMove("b")
 	s.runFor(3 * time.Second)
 	// The new voters elect a leader only once all of them run.
-	owner &^= newNodeSet(s.global.nodes...)
-	cuts := s.separateNodes(owner, ^owner, allKinds)
+	owner = owner.without(newNodeSet(s.global.nodes...))
+	cuts := s.isolateNodes(owner)
 	s.restoreCluster(restorePlan{backup: backup, leftRunning: owner, raisesGeneration: s.random.drawBool(0.5)})
 	s.runFor(s.getRecoveryTime())
 	s.removeRules(cuts...)
@@ -128,23 +137,28 @@ func (s *simulation) runRegionLeftRunning() {
 
 // runDeletedRegionLeftRunning restores without the owner's region in the
 // configuration, although it still runs. Only the backup lists its group.
-func (s *simulation) runDeletedRegionLeftRunning() {
+//
+// Expected: the new cluster waits for that group, and grants nothing.
+func runDeletedRegionLeftRunning(s *simulation) {
 	s.startMistakeScript()
 	backup, complete, reduced := s.directory, s.config, *s.config
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "c"})
+	s.startMove("c")
 	s.runFor(3 * time.Second)
 	s.holdLockUntilEnd("c")
 	reduced.Nodes = slices.DeleteFunc(slices.Clone(reduced.Nodes), func(n config.Node) bool { return n.Region == "c" })
 	s.config = &reduced
 	s.restoreCluster(restorePlan{backup: backup, leftRunning: s.selectRegion("c")})
-	s.addContender("a")
+	contender := s.addContender("a")
 	s.runFor(s.getRecoveryTime())
 	s.config = complete
+	s.expectWaiting(contender)
 	s.finishMistakes()
 }
 
 // runInitOnLiveMembers empties a majority of a running group of either tier, and runs init on it.
-func (s *simulation) runInitOnLiveMembers() {
+//
+// Expected: no new grant overlaps an earlier one, tokens keep rising, and the cluster serves again.
+func runInitOnLiveMembers(s *simulation) {
 	s.startMistakeScript()
 	s.advanceHistory()
 	g := drawItem(s.random, s.groups[0], s.global)
@@ -157,13 +171,15 @@ func (s *simulation) runInitOnLiveMembers() {
 }
 
 // runRollback restores the disks of the nodes that selectNodes returns. No operator helps afterwards.
+//
+// Expected: no new grant overlaps an earlier one, tokens keep rising, and the cluster serves again.
 func (s *simulation) runRollback(selectNodes func() []*node) {
 	s.startMistakeScript()
 	image := s.saveClusterImage()
 	s.advanceHistory()
 	s.rollBackDisks(selectNodes(), image, s.random.drawBool(0.5))
 	s.runFor(3 * time.Second)
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: s.drawRegion()})
+	s.startMove(s.drawRegion())
 	s.finishMistakes()
 }
 
@@ -176,7 +192,9 @@ func (s *simulation) runGlobalRollback() { s.runRollback(func() []*node { return
 func (s *simulation) runClusterRollback() { s.runRollback(func() []*node { return s.nodes }) }
 
 // runFalseDiskAttestation attests a rolled back majority as current while the only current disk is down.
-func (s *simulation) runFalseDiskAttestation() {
+//
+// Expected: no new grant overlaps an earlier one, tokens keep rising, and the cluster serves again.
+func runFalseDiskAttestation(s *simulation) {
 	s.startMistakeScript()
 	g, image := s.groups[0], s.saveClusterImage()
 	s.advanceHistory()
@@ -191,8 +209,11 @@ func (s *simulation) runFalseDiskAttestation() {
 }
 
 // runFalseDestruction attests the running owner as destroyed.
-func (s *simulation) runFalseDestruction() {
+//
+// Expected: the attestation is rejected.
+func runFalseDestruction(s *simulation) {
 	s.startMistakeScript()
 	s.attestLiveRegionDestroyed("a")
+	s.expectOwner("a")
 	s.finishMistakes()
 }

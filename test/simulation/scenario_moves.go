@@ -10,57 +10,70 @@ import (
 // that holds the source's surrender.
 func (s *simulation) moveUntilSurrender() *rule {
 	surrender := s.holdMessages(allNodes, allNodes, kindSurrender)
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.startMove("b")
 	s.waitForCondition("the source surrenders", func() bool { return len(surrender.heldMessages) > 0 })
 	return surrender
 }
 
 // runStaleSource completes a move without the knowledge of the source's region.
-func (s *simulation) runStaleSource() {
+//
+// Expected: the source renews no session after its surrender, so its holder loses the lock before the next
+// grant.
+func runStaleSource(s *simulation) {
 	s.configureScript(3, 3)
 	s.startScript()
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	surrender := s.moveUntilSurrender()
 	s.dropMessages(allNodes, s.selectRegion("a"), kindDirectory)
 	s.removeRules(surrender)
 	s.holdLock("b", scriptDuration)
+	s.expectOwner("b")
+	s.expectLost(held)
 	s.finishScript()
 }
 
 // runDelayedSurrender delivers the surrender of an aborted move during a deletion.
-func (s *simulation) runDelayedSurrender() {
+//
+// Expected: the deletion still waits until the holder has lost the lock.
+func runDelayedSurrender(s *simulation) {
 	s.configureScript(1, 1)
 	s.startScript()
 	surrender := s.moveUntilSurrender()
-	s.holdLock("a", scriptDuration) // Only the abort ends the freeze.
+	held := s.holdLock("a", scriptDuration) // Only the abort ends the freeze.
 	s.deleteNamespace(scriptNamespace)
 	s.runFor(exchangeTime)
 	s.removeRules(surrender)
 	s.waitForOwner("")
+	s.expectLost(held)
 	s.finishScript()
 }
 
-// runDeletionUnderElections needs a wait that is longer than any leader's term.
-func (s *simulation) runDeletionUnderElections() {
+// runDeletionUnderElections deletes the namespace, which needs a wait that is longer than any leader's term.
+//
+// Expected: the deletion completes, after the holder has lost the lock.
+func runDeletionUnderElections(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	stopRotation := s.rotateLeaders()
 	s.deleteNamespace(scriptNamespace)
 	s.waitForOwner("")
 	stopRotation()
+	s.expectLost(held)
 	s.finishScript()
 }
 
 // runLapsingDestination transfers a holder to a lease that ends before the
 // holder's deadline. One voter learns of the transfer from a snapshot.
-func (s *simulation) runLapsingDestination() {
+//
+// Expected: region a takes the namespace back only after the holder has lost the lock.
+func runLapsingDestination(s *simulation) {
 	s.configureScript(1, 1)
 	s.timing.MaxClockDrift, s.tuning.RetainedLogSize = 0.001, 1
 	s.startScript()
 	laggingCut := s.separateNodes(s.selectRegion("witness"), allNodes, allKinds)
 	s.runFor(2 * s.timing.GlobalElectionTimeout) // The leader no longer keeps entries for it.
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
 	s.runFor(scriptDuration / 4)
 	s.removeRules(s.moveUntilSurrender())
@@ -68,19 +81,22 @@ func (s *simulation) runLapsingDestination() {
 	s.removeRules(laggingCut...)
 	s.waitForMessage(kindSnapshot, func() {})
 	s.waitForOwner("a")
+	s.expectLost(held)
 	s.finishScript()
 }
 
 // runRevokedDestination delivers a surrender after the voters have confirmed the
 // revocation of the destination's lease. The global leader is new, so it has not
 // yet aborted the move.
-func (s *simulation) runRevokedDestination() {
+//
+// Expected: whether the move completes or aborts, no table is dropped while the grant is valid.
+func runRevokedDestination(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.startScript()
 	voters := newNodeSet(s.global.nodes...)
 	s.holdLock("a", scriptDuration)
 	chunks := s.holdMessages(allNodes, allNodes, kindImportChunk)
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.startMove("b")
 	s.runFor(exchangeTime)
 	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
 	quorumCut, reports := s.dropMessages(voters, voters, allKinds), s.holdMessages(allNodes, voters, kindVoterReport)
@@ -102,28 +118,33 @@ func (s *simulation) runRevokedDestination() {
 
 // moveUntilFreeze returns in the instant in which the source stops serving.
 func (s *simulation) moveUntilFreeze(region string) {
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: region})
+	s.startMove(region)
 	s.waitForInstant("the source freezes", func() bool { return !s.findTableStatus(s.getScriptNamespace()).GetServing() })
 }
 
 // runSplitDuringMove puts a frozen source on the small side of a split, without its
-// destination. It must serve again, and its holder must keep the lock.
-func (s *simulation) runSplitDuringMove() {
+// destination.
+//
+// Expected: the source serves again, and its holder keeps the lock.
+func runSplitDuringMove(s *simulation) {
 	const ttl = 2 * scriptDuration
 	s.configureScript(3, 1, 1)
 	s.witnessCount, s.timing.DelegationDuration = 2, ttl
 	s.startScript()
-	held, smallSide := s.holdLock("a", ttl), s.selectRegion("a")|s.selectRegion("c")
+	held, smallSide := s.holdLock("a", ttl), s.selectRegion("a").with(s.selectRegion("c"))
 	s.moveUntilFreeze("b")
-	s.separateNodes(smallSide, ^smallSide, allKinds)
+	s.isolateNodes(smallSide)
 	s.runFor(2 * ttl)
 	s.requireHeld(held)
+	s.expectOwner("a")
 	s.finishScript()
 }
 
 // runAbandonedMove lets the source unfreeze and grant the lock after the destination
 // has received the frozen table. Its next leader finds the move still pending.
-func (s *simulation) runAbandonedMove() {
+//
+// Expected: the move never completes, and the contender waits for the holder.
+func runAbandonedMove(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.startScript()
 	_, followers := s.splitMembers(s.groups[0])
@@ -136,14 +157,17 @@ func (s *simulation) runAbandonedMove() {
 	s.removeRules(announcements)
 	s.transferLeadership(s.groups[0], followers[0])
 	s.runFor(time.Second)
-	s.addContender("b")
+	contender := s.addContender("b")
 	s.runFor(time.Second)
+	s.expectOwner("a")
+	s.expectWaiting(contender)
 	s.finishScript()
 }
 
-// runAbortCauses blocks consecutive moves at different steps. The directory must name
-// each cause, and forget them once a move succeeds.
-func (s *simulation) runAbortCauses() {
+// runAbortCauses blocks consecutive moves at different steps.
+//
+// Expected: the directory names each cause, and forgets them once a move succeeds.
+func runAbortCauses(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.startScript()
 	for index, obstacle := range []struct {
@@ -158,7 +182,7 @@ func (s *simulation) runAbortCauses() {
 	} {
 		dropped := s.dropMessages(obstacle.sender, allNodes, obstacle.kinds)
 		s.runFor(4 * exchangeTime) // The last announcement of the global leader becomes too old.
-		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+		s.startMove("b")
 		s.waitForCondition("the move is aborted", func() bool { return int(s.getScriptNamespace().LastAbort.GetCount()) == index+1 })
 		if cause := s.getScriptNamespace().LastAbort.Cause; cause != obstacle.cause {
 			s.failCheck(checkLiveness, "the move was aborted with %s, expected %s", cause, obstacle.cause)
@@ -166,7 +190,7 @@ func (s *simulation) runAbortCauses() {
 		s.removeRules(dropped)
 		s.runFor(scriptDuration)
 	}
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "b"})
+	s.startMove("b")
 	s.waitForOwner("b")
 	s.waitForCondition("the transfer clears the abort", func() bool { return s.getScriptNamespace().LastAbort == nil })
 	s.finishScript()

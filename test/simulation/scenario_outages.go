@@ -50,8 +50,8 @@ var directedOutages = []Scenario{
 	newOutageScenario("cut-link-with-machines-down", (*outage).cutOwnerLink, (*outage).stopOneMachinePerSite, obligationRelay),
 	newOutageScenario("restarts-without-global-quorum", (*outage).endGlobalQuorum, (*outage).restartAllMachines, obligationNoGlobalQuorum),
 	newOutageScenario("restarted-majority", func(*outage) {}, func(o *outage) { o.restartMajority(o.groups[0]) }, obligationRestartedMajority),
-	{"region-restart-without-voters", (*simulation).runRegionRestartWithoutVoters},
-	{"takeover-without-gateways", (*simulation).runTakeoverWithoutGateways},
+	{"region-restart-without-voters", runRegionRestartWithoutVoters},
+	{"takeover-without-gateways", runTakeoverWithoutGateways},
 }
 
 // configureOutages selects the default timing, for which the promises state their bounds.
@@ -226,7 +226,9 @@ func newOutageScenario(name string, injectFirst, injectSecond func(*outage), exp
 
 // runRegionRestartWithoutVoters restarts every process of a region while no voter
 // runs, so that only other regions' replicas have the directory.
-func (s *simulation) runRegionRestartWithoutVoters() {
+//
+// Expected: the region grants again within the oracle's bound.
+func runRegionRestartWithoutVoters(s *simulation) {
 	s.configureOutages(3)
 	s.policies, s.hasSeparateVoters = []string{"any-peer", "any-peer"}, true
 	o := s.startOutageRun()
@@ -239,8 +241,10 @@ func (s *simulation) runRegionRestartWithoutVoters() {
 	o.finishWithObligation(obligationRestartedMajority)
 }
 
-// runTakeoverWithoutGateways requires a takeover on time while no client can send a request.
-func (s *simulation) runTakeoverWithoutGateways() {
+// runTakeoverWithoutGateways kills the owner's region and every gateway, so that no client can send a request.
+//
+// Expected: another region takes over within the oracle's bound.
+func runTakeoverWithoutGateways(s *simulation) {
 	s.configureOutages(3)
 	s.policies, s.hasSeparateGateways = s.policies[:1], true
 	o := s.startOutageRun()

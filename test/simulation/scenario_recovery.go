@@ -3,13 +3,14 @@ package simulation
 import (
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional"
 )
 
 // runForgottenEntry commits a grant with the acknowledgement of a member that has
 // lost the entry since. That member and two that never had it form a majority.
-func (s *simulation) runForgottenEntry() {
+//
+// Expected: that majority elects no leader, so the contender is not granted the lock.
+func runForgottenEntry(s *simulation) {
 	s.configureScript(5, 1)
 	s.startScript()
 	leaderNode, followers := s.splitMembers(s.groups[0])
@@ -17,10 +18,10 @@ func (s *simulation) runForgottenEntry() {
 	restored.saveDiskImage()
 	s.dropMessages(leader, newNodeSet(followers[2:]...), kindAppend)
 	lateAppends := s.holdMessages(leader, late, kindAppend)
-	s.requestLock("a", scriptDuration, func(*grant) {})
+	s.addWaiter("a")
 	s.runFor(exchangeTime)
 
-	s.separateNodes(leader|late, newNodeSet(followers...)&^late, raftKinds)
+	s.separateNodes(leader.with(late), newNodeSet(followers...).without(late), raftKinds)
 	if s.random.drawBool(0.5) {
 		s.dropMessages(leader, allNodes, kindRecovery)
 	}
@@ -28,13 +29,17 @@ func (s *simulation) runForgottenEntry() {
 	s.runFor(exchangeTime)
 	s.removeRules(lateAppends)
 	s.runFor(time.Second)
-	s.addContender("b")
+	contender := s.addContender("b")
 	s.runFor(time.Second)
+	s.expectNoLeader(s.groups[0])
+	s.expectWaiting(contender)
 	s.finishScript()
 }
 
 // runForgottenVote asks a member that has lost its vote to vote again in that term.
-func (s *simulation) runForgottenVote() {
+//
+// Expected: it does not vote twice, so no term has two leaders.
+func runForgottenVote(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	g := s.groups[0]
@@ -60,14 +65,15 @@ func (s *simulation) runForgottenVote() {
 // runCommitBetweenReplies commits a grant with a forgotten acknowledgement, after
 // the only durable copy's member has answered a recovery query. The leader loses
 // its unsynced copy before it answers the same round.
-func (s *simulation) runCommitBetweenReplies() {
+//
+// Expected: the restored member and the restarted leader, which both lack the grant, elect no leader.
+func runCommitBetweenReplies(s *simulation) {
 	g, leaderNode, followers := s.startGroupScript(3)
 	leader, restored, late := newNodeSet(leaderNode), followers[0], newNodeSet(followers[1])
 	restored.saveDiskImage()
 	leaderNode.stalledUntil = s.now + time.Second/2
 	lateAppends := s.holdMessages(leader, late, kindAppend)
-	isGranted := false
-	s.requestLock("a", scriptDuration, func(*grant) { isGranted = true })
+	request := s.addWaiter("a")
 	s.runFor(exchangeTime)
 
 	s.dropMessages(leader, newNodeSet(restored), kindAppend|kindHeartbeat)
@@ -81,26 +87,29 @@ func (s *simulation) runCommitBetweenReplies() {
 	s.runFor(exchangeTime)
 	s.dropMessages(late, newNodeSet(restored), kindRecovery)
 	s.removeRules(lateAppends)
-	s.waitForCondition("the lock is granted", func() bool { return isGranted })
+	s.waitForGrant(request)
 
 	// The leader's disk has everything that it synced, so it resumes from its marker.
-	s.removeRules(s.network.rules...)
+	s.healNetwork()
 	s.separateNodes(late, newNodeSet(g.nodes...), allKinds)
 	leaderNode.kill(s.now)
 	s.runFor(scriptDuration)
+	s.expectNoLeader(g)
 	s.finishScript()
 }
 
 // runRepeatedCampaign delivers a vote to its candidate's second campaign in one
 // term, after the candidate and the voter have both forgotten the first.
-func (s *simulation) runRepeatedCampaign() {
+//
+// Expected: the delayed vote does not count, and the group keeps granting under one leader per term.
+func runRepeatedCampaign(s *simulation) {
 	g, _, followers := s.startGroupScript(5)
 	candidate, members := followers[0], newNodeSet(g.nodes...)
 	// Only voter hears of the campaign, so the others keep their leader.
 	startCampaign := func(voter *node) (cuts []*rule) {
 		side := newNodeSet(candidate, voter)
 		s.transferLeadership(g, candidate)
-		s.waitForMessage(kindHandover, func() { cuts = s.separateNodes(side, members&^side, raftKinds&^kindVoteReply) })
+		s.waitForMessage(kindHandover, func() { cuts = s.separateNodes(side, members.without(side), raftKinds.without(kindVoteReply)) })
 		s.runFor(exchangeTime)
 		return cuts
 	}
@@ -118,15 +127,18 @@ func (s *simulation) runRepeatedCampaign() {
 	s.removeRules(delayedVote)
 	candidate.pauseUntil(s.now + handoverTimeout + 2*exchangeTime)
 	s.runFor(handoverTimeout)
-	s.addContender("a")
+	contender := s.addContender("a")
 	s.runFor(2 * exchangeTime)
 	s.removeRules(cuts...)
 	s.runFor(time.Second)
+	s.expectGranted(contender)
 	s.finishScript()
 }
 
 // runLostSnapshot drops a snapshot without which a new leader cannot commit.
-func (s *simulation) runLostSnapshot() {
+//
+// Expected: the snapshot is sent again, and two of three members have a leader.
+func runLostSnapshot(s *simulation) {
 	s.configureScript(3, 1)
 	s.tuning.RetainedLogSize = 1
 	s.startScript()
@@ -145,40 +157,49 @@ func (s *simulation) runLostSnapshot() {
 }
 
 // runFloorOfDestroyedMember destroys the only log that reaches a member's vote floor.
-func (s *simulation) runFloorOfDestroyedMember() {
+//
+// Expected: the two remaining members recover, because the entry at the floor never committed.
+func runFloorOfDestroyedMember(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	leader, followers := s.splitMembers(s.groups[0])
 	s.dropMessages(newNodeSet(leader), allNodes, kindAppend)
-	s.addContender("a")
+	contender := s.addContender("a")
 	s.runFor(exchangeTime)
 	followers[0].cutPower(s.now)
 	s.runFor(exchangeTime)
 	leader.destroy()
+	s.expectWaiting(contender)
 	s.finishScript()
 }
 
 // runFloorOfLearner restarts the voters while a learner has the longest log.
-func (s *simulation) runFloorOfLearner() {
+//
+// Expected: the group recovers, because a learner's log does not raise the vote floor.
+func runFloorOfLearner(s *simulation) {
 	s.configureScript(1, 1)
 	s.hasSpares = true
 	s.startScript()
 	voter := s.groups[0].nodes[0]
 	s.addSpare(s.groups[0])
 	s.waitForMessage(kindSnapshot, func() { voter.stalledUntil = s.now + time.Second })
-	s.addContender("a")
+	contender := s.addContender("a")
 	s.runFor(time.Second / 2)
 	voter.cutPower(s.now)
+	s.expectWaiting(contender)
 	s.finishScript()
 }
 
 // runReinitializedGroup formats every replica of a group while it has a holder.
-func (s *simulation) runReinitializedGroup() {
+//
+// Expected: the holder loses the lock before it is granted again.
+func runReinitializedGroup(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	s.reinitializeGroup(s.groups[0])
 	s.holdLock("b", scriptDuration)
+	s.expectLost(held)
 	s.finishScript()
 }
 
@@ -193,7 +214,9 @@ func (s *simulation) reinitializeGroup(g *group) {
 
 // runLostMajority erases three disks of five, and then follows the runbook's "A
 // group has no leader".
-func (s *simulation) runLostMajority() {
+//
+// Expected: no leader is elected, another region takes over, and the namespace can return to the new group.
+func runLostMajority(s *simulation) {
 	s.configureScript(5, 1, 1)
 	s.startScript()
 	s.holdLock("a", scriptDuration)
@@ -218,7 +241,7 @@ func (s *simulation) runLostMajority() {
 	}
 	s.waitUntil(s.checkMembersVote)
 	s.pollUntil(repairInterval, func() bool {
-		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "a"})
+		s.startMove("a")
 		return s.getScriptNamespace().GetGroup() == "a"
 	})
 	s.waitForOwner("a")

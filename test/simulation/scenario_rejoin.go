@@ -29,7 +29,9 @@ func (s *simulation) startRejoinScript() (g *group, leader, restarted *node) {
 
 // runDataLossDuringRejoin erases the leader's disk once an intact member has
 // caught up in its rejoin. The remaining majority includes that member.
-func (s *simulation) runDataLossDuringRejoin() {
+//
+// Expected: the group recovers without an operator.
+func runDataLossDuringRejoin(s *simulation) {
 	g, leader, restarted := s.startRejoinScript()
 	s.waitForInstant("the member catches up", func() bool {
 		return g.hasRejoined(restarted) && restarted.roles[g.slot].member.Applied().Index >= raftlog.Index(g.membership.Index)
@@ -40,7 +42,9 @@ func (s *simulation) runDataLossDuringRejoin() {
 
 // runRejoinKnownOnlyToLeader destroys the only member that has applied the last
 // membership change of a rejoin.
-func (s *simulation) runRejoinKnownOnlyToLeader() {
+//
+// Expected: the remaining members recover without an operator.
+func runRejoinKnownOnlyToLeader(s *simulation) {
 	g, leader, _ := s.startRejoinScript()
 	initialIndex := g.membership.Index
 	s.waitForInstant("the leader completes the rejoin", func() bool {
@@ -55,7 +59,9 @@ func (s *simulation) runRejoinKnownOnlyToLeader() {
 
 // runPausedRejoin pauses an intact member in its rejoin, while the leader receives
 // a delayed message of its previous process. Then the leader loses its disk.
-func (s *simulation) runPausedRejoin() {
+//
+// Expected: the delayed message does not undo the rejoin, and the group recovers.
+func runPausedRejoin(s *simulation) {
 	g, leader, followers := s.startGroupScript(3)
 	paused, timeout := followers[0], s.timing.RegionalElectionTimeout
 	delayedReplies := s.holdMessages(newNodeSet(paused), allNodes, kindHeartbeat)
@@ -74,11 +80,13 @@ func (s *simulation) runPausedRejoin() {
 
 // runRejoinAtDeposedLeader lets an erased member reach a deposed leader whose entry
 // needs one more acknowledgement. In some runs it first rejoins at the new leader.
-func (s *simulation) runRejoinAtDeposedLeader() {
-	_, deposedNode, followers := s.startGroupScript(5)
+//
+// Expected: the deposed leader's entry never commits, and the group continues under another leader.
+func runRejoinAtDeposedLeader(s *simulation) {
+	g, deposedNode, followers := s.startGroupScript(5)
 	deposed, erased, others := newNodeSet(deposedNode), newNodeSet(followers[0]), newNodeSet(followers[1:]...)
-	minority := deposed | newNodeSet(followers[1])
-	cuts := s.separateNodes(minority, ^minority, allKinds)
+	minority := deposed.with(newNodeSet(followers[1]))
+	cuts := s.isolateNodes(minority)
 	proposeEmptyEntries(deposedNode, 1)
 	s.runFor(exchangeTime)
 	deposedNode.pauseUntil(s.now + scriptDuration)
@@ -92,40 +100,45 @@ func (s *simulation) runRejoinAtDeposedLeader() {
 	s.runFor(scriptDuration / 2)
 	s.removeRules(cuts...)
 	s.runFor(time.Second)
+	s.expectLeaderOtherThan(g, deposedNode)
 	s.finishScript()
 }
 
 // runUncommittedRejoin cuts off a leader that cannot commit a restored member's rejoin
 // entry. That member and one that never had a grant form a majority.
-func (s *simulation) runUncommittedRejoin() {
-	_, leaderNode, followers := s.startGroupScript(3)
+//
+// Expected: that majority elects no leader.
+func runUncommittedRejoin(s *simulation) {
+	g, leaderNode, followers := s.startGroupScript(3)
 	leader, restored, lagging := newNodeSet(leaderNode), followers[0], newNodeSet(followers[1])
 	restored.saveDiskImage()
-	s.dropMessages(leader, lagging, kindAppend|kindSnapshot)
+	s.dropMessages(leader, lagging, logKinds)
 	s.holdLock("a", scriptDuration)
 
-	s.dropMessages(leader, allNodes, kindAppend|kindSnapshot)
+	s.dropMessages(leader, allNodes, logKinds)
 	s.dropMessages(lagging, allNodes, kindRecovery)
 	s.restoreLastImage(restored)
 	s.runFor(2 * time.Second) // The member times out on the missing reply, and asks for a rejoin entry.
 	s.separateNodes(leader, newNodeSet(followers...), allKinds)
 	s.runFor(scriptDuration)
+	s.expectNoLeader(g)
 	s.finishScript()
 }
 
 // runResetProgress makes a leader of four discard the match index of a restored
 // member, while a grant is on only two disks.
-func (s *simulation) runResetProgress() {
+//
+// Expected: the leader does not answer the grant.
+func runResetProgress(s *simulation) {
 	_, leader, followers := s.startGroupScript(4)
 	followers[0].saveDiskImage()
 	s.addContender("a")
 	s.runFor(4 * exchangeTime)
-	appends := s.dropMessages(newNodeSet(leader), newNodeSet(followers[:2]...), kindAppend|kindSnapshot)
-	isGranted := false
-	s.requestLock("a", scriptDuration, func(*grant) { isGranted = true })
+	appends := s.dropMessages(newNodeSet(leader), newNodeSet(followers[:2]...), logKinds)
+	request := s.addWaiter("a")
 	s.runFor(exchangeTime)
 	s.restoreLastImage(followers[0])
-	if s.runFor(time.Second / 2); isGranted {
+	if s.runFor(time.Second / 2); request.grant != nil {
 		s.failCheck(checkDurability, "%s answered a grant that 2 of 4 voters have", leader)
 	}
 	s.removeRules(appends)
@@ -134,7 +147,9 @@ func (s *simulation) runResetProgress() {
 
 // runRemovalKnownOnlyToRemovedMember destroys the leader when the remaining
 // members still count a removed one, which no longer votes, toward their quorum.
-func (s *simulation) runRemovalKnownOnlyToRemovedMember() {
+//
+// Expected: they learn of the removal from the removed member, and elect a leader.
+func runRemovalKnownOnlyToRemovedMember(s *simulation) {
 	g, leader, followers := s.startGroupScript(4)
 	removed := followers[0]
 	s.removeMember(g, removed)
@@ -154,7 +169,9 @@ func (s *simulation) runRemovalKnownOnlyToRemovedMember() {
 
 // runDivergentLogInRecovery tells a deposed leader of a membership change at an
 // index where its own log has an entry that never committed.
-func (s *simulation) runDivergentLogInRecovery() {
+//
+// Expected: it does not apply its own entry, and the group continues under another leader.
+func runDivergentLogInRecovery(s *simulation) {
 	const divergentEntryCount = 100
 	g, deposed, _ := s.startGroupScript(3)
 	s.separateNodes(newNodeSet(deposed), allNodes, raftKinds)
@@ -162,6 +179,7 @@ func (s *simulation) runDivergentLogInRecovery() {
 	s.runFor(scriptDuration)
 	s.addSpare(g)
 	s.runFor(time.Second)
+	s.expectLeaderOtherThan(g, deposed)
 	s.finishScript()
 }
 

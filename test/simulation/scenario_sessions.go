@@ -8,7 +8,9 @@ import (
 )
 
 // runDeposedLeader sends a read to a leader that was replaced while it was paused.
-func (s *simulation) runDeposedLeader() {
+//
+// Expected: it does not answer from its obsolete table, so the read shows the new holder.
+func runDeposedLeader(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	leader, _ := s.splitMembers(s.groups[0])
@@ -21,7 +23,9 @@ func (s *simulation) runDeposedLeader() {
 }
 
 // runDeadHolder expires, on fast clocks, a session that slow clocks rely on.
-func (s *simulation) runDeadHolder() {
+//
+// Expected: the lock is granted again only after the grant and its validation have expired.
+func runDeadHolder(s *simulation) {
 	s.configureScript(3, 1)
 	s.clockMode = clocksFastServers
 	s.startScript()
@@ -34,7 +38,9 @@ func (s *simulation) runDeadHolder() {
 
 // runRepeatedElections keeps a lock through short terms and a long one.
 // The last two leaders have not led before.
-func (s *simulation) runRepeatedElections() {
+//
+// Expected: the holder keeps the lock, and the contender waits.
+func runRepeatedElections(s *simulation) {
 	s.configureScript(5, 1)
 	s.startScript()
 	g := s.groups[0]
@@ -47,19 +53,22 @@ func (s *simulation) runRepeatedElections() {
 		}
 	}
 	held := s.holdLock("a", protocol.MinSessionTTL)
-	s.addContender("b")
+	contender := s.addContender("b")
 	s.runFor(2 * protocol.MinSessionTTL)
 	handOver(followers[0], followers[1], followers[0], followers[1], followers[2])
 	s.runFor(2 * protocol.MinSessionTTL)
 	handOver(followers[3])
 	s.runFor(protocol.MinSessionTTL)
 	s.requireHeld(held)
+	s.expectWaiting(contender)
 	s.finishScript()
 }
 
 // runRenewalDuringExpiry renews a session whose expiry is proposed but not
 // committed. The client core has given up by then, but other clients may not have.
-func (s *simulation) runRenewalDuringExpiry() {
+//
+// Expected: the renewal is rejected, or else the session survives.
+func runRenewalDuringExpiry(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	opened := s.exchangeRequest(&meridianv1.Request{

@@ -3,22 +3,23 @@ package simulation
 import (
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// runCutOffOwner cuts off another region, which must cost no lock, and then the
+// runCutOffOwner cuts off another region, and then the
 // owner, whose last lease replies arrive late. The namespace fails back with its holder.
-func (s *simulation) runCutOffOwner() {
+//
+// Expected: only the takeover ends a grant.
+func runCutOffOwner(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.clockMode, s.timing.FailbackHoldDown = drawItem(s.random, clocksFastAcceptors, clocksFastServers), time.Second
 	s.startScript()
 	held, owner, thirdRegion := s.holdLock("a", scriptDuration), s.selectRegion("a"), s.selectRegion("c")
-	s.separateNodes(thirdRegion, ^thirdRegion, allKinds)
+	s.isolateNodes(thirdRegion)
 	s.waitForPromiseExpiry()
 	s.requireHeld(held)
-	s.removeRules(s.network.rules...)
+	s.healNetwork()
 	s.waitUntil(s.checkMembersVote)
 
 	replies := s.holdMessages(allNodes, owner, kindLeaseReply)
@@ -26,12 +27,12 @@ func (s *simulation) runCutOffOwner() {
 	s.dropMessages(owner, allNodes, kindLeaseRequest)
 	s.runFor(time.Second / 2)
 	s.removeRules(replies)
-	s.separateNodes(owner, ^owner, allKinds)
-	held.client.runStep(func() { held.release("") })
+	s.isolateNodes(owner)
+	s.releaseLock(held)
 	s.holdLock("a", scriptDuration)
 
 	held = s.holdLock("b", scriptDuration)
-	s.removeRules(s.network.rules...)
+	s.healNetwork()
 	s.waitForOwner("a")
 	s.runFor(scriptDuration)
 	s.requireHeld(held)
@@ -40,7 +41,9 @@ func (s *simulation) runCutOffOwner() {
 
 // runHolderOfLapsingOwner lets a lease lapse on a fast clock while a holder with a
 // slow clock renews.
-func (s *simulation) runHolderOfLapsingOwner() {
+//
+// Expected: the grant ends no later than the lease.
+func runHolderOfLapsingOwner(s *simulation) {
 	s.configureScript(1, 1)
 	s.clockMode = clocksFastServers
 	s.startScript()
@@ -56,12 +59,14 @@ func (s *simulation) runHolderOfLapsingOwner() {
 
 // runRenewalRacesRevocation lets an owner that sees no directory renew just after
 // one revocation, and just before the next.
-func (s *simulation) runRenewalRacesRevocation() {
+//
+// Expected: neither revocation leads to a takeover, and the holder keeps the lock.
+func runRenewalRacesRevocation(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.startScript()
 	owner := s.selectRegion("a")
 	_, followers := s.splitMembers(s.global)
-	s.dropMessages(^owner, allNodes, kindLeaseRequest) // No other group can take over.
+	s.dropMessages(allNodes.without(owner), allNodes, kindLeaseRequest) // No other group can take over.
 	lapseLease := func() (renewals, directories, appends, reports *rule) {
 		renewals, directories = s.dropMessages(owner, allNodes, kindLeaseRequest), s.dropMessages(allNodes, owner, kindDirectory)
 		appends = s.waitForRevocationProposal()
@@ -86,7 +91,7 @@ func (s *simulation) runRenewalRacesRevocation() {
 
 	renewals, _, appends, reports := lapseLease()
 	s.removeRules(renewals)
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	for _, delayed := range []*rule{appends, reports, firstConfirmations} {
 		s.removeRules(delayed)
 		s.runFor(exchangeTime)
@@ -99,12 +104,16 @@ func (s *simulation) runRenewalRacesRevocation() {
 		s.runFor(3 * exchangeTime)
 	}
 	s.runFor(time.Second)
+	s.expectOwner("a")
+	s.expectCondition(held.isProtected(), "%s is valid", held)
 	s.finishScript()
 }
 
 // runStaleRevocation commits a revocation long after the owner has renewed its lease again.
 // In half of the runs, the global log can then commit nothing for two durations.
-func (s *simulation) runStaleRevocation() {
+//
+// Expected: the lease is reinstated, and the holder keeps the lock.
+func runStaleRevocation(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{drawItem(s.random, "any-peer", "majority")}
 	s.startScript()
@@ -120,7 +129,7 @@ func (s *simulation) runStaleRevocation() {
 	s.removeRules(appends)
 	s.waitForInstant("the revocation commits", isRevoked)
 	if s.random.drawBool(0.5) {
-		appends = s.dropMessages(newNodeSet(s.global.nodes...), allNodes, kindAppend|kindSnapshot)
+		appends = s.dropMessages(newNodeSet(s.global.nodes...), allNodes, logKinds)
 		s.runFor(2 * scriptDuration)
 		s.removeRules(appends)
 	}
@@ -132,7 +141,9 @@ func (s *simulation) runStaleRevocation() {
 
 // runRenewalAfterTakeover offers the old owner, whose own acceptor has missed the
 // takeover, a witness that has forgotten it. Its gateway keeps the old route.
-func (s *simulation) runRenewalAfterTakeover() {
+//
+// Expected: the old owner gets no lease, and grants nothing.
+func runRenewalAfterTakeover(s *simulation) {
 	s.configureScript(1, 1)
 	s.policies = []string{"majority"}
 	s.startScript()
@@ -145,7 +156,8 @@ func (s *simulation) runRenewalAfterTakeover() {
 	} else {
 		s.removeRules(directories)
 	}
-	s.resumeOldOwner(renewals)
+	s.expectWaiting(s.resumeOldOwner(renewals))
+	s.finishScript()
 }
 
 // takeOverUnnoticed lets another region take over and grant the lock. It returns
@@ -160,41 +172,50 @@ func (s *simulation) takeOverUnnoticed() (renewals, directories *rule) {
 	return renewals, directories
 }
 
-func (s *simulation) resumeOldOwner(renewals *rule) {
+// resumeOldOwner lets region a renew again, and gives it time to answer the returned request.
+func (s *simulation) resumeOldOwner(renewals *rule) *lockRequest {
 	s.removeRules(renewals)
-	s.addContender("a")
+	contender := s.addContender("a")
 	s.runFor(3 * time.Second)
-	s.finishScript()
+	return contender
 }
 
 // runShorterDuration lowers the duration just after the owner's last renewal.
-func (s *simulation) runShorterDuration() {
+//
+// Expected: the takeover waits for the longer duration, by which time the holder has lost the lock.
+func runShorterDuration(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.startScript()
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	s.dropMessages(s.selectRegion("a"), allNodes, kindLeaseRequest)
 	s.setDuration(protocol.MinSessionTTL)
 	s.waitForOwner("b", "c")
+	s.expectLost(held)
 	s.finishScript()
 }
 
 // runAddedAcceptor adds a replica that, with region c, is enough to prove an expiry
 // under the new terms, although the owner has just renewed under the old ones.
-func (s *simulation) runAddedAcceptor() {
+//
+// Expected: the takeover waits for that renewal too, by which time the holder has lost the lock.
+func runAddedAcceptor(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.hasSpares = true
 	s.startScript()
-	s.holdLock("a", scriptDuration)
-	s.dropMessages(s.selectRegion("a"), s.selectRegion("c")|newNodeSet(s.groups[0].getSpare()), kindLeaseRequest)
+	held := s.holdLock("a", scriptDuration)
+	s.dropMessages(s.selectRegion("a"), s.selectRegion("c").with(newNodeSet(s.groups[0].getSpare())), kindLeaseRequest)
 	s.waitForPromiseExpiry()
 	s.addSpare(s.groups[0])
 	s.waitForOwner("b", "c")
+	s.expectLost(held)
 	s.finishScript()
 }
 
 // runReturningOwner gives the namespace back to a group that was down while
 // another owned it, and still has its old table.
-func (s *simulation) runReturningOwner() {
+//
+// Expected: it discards that table, so the read does not show the first holder.
+func runReturningOwner(s *simulation) {
 	s.configureScript(1, 1)
 	s.policies, s.witnessCount = []string{"majority"}, 3 // The witnesses alone prove an expiry.
 	s.startScript()
@@ -206,12 +227,13 @@ func (s *simulation) runReturningOwner() {
 	s.waitForOwner("")
 	s.dropMessages(allNodes, allNodes, kindVoterReport)
 	s.runFor(2 * time.Second) // The last reports are too old to revoke the lease again.
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "a"})
+	s.startMove("a")
 	s.waitForOwner("a")
 	s.runFor(exchangeTime)
 	first.start()
 	s.runFor(2 * time.Second)
 	s.addReader("a")
 	s.runFor(exchangeTime)
+	s.expectOwner("a")
 	s.finishScript()
 }

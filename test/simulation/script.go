@@ -57,9 +57,10 @@ func (s *simulation) waitForPromiseExpiry() {
 	s.runFor(drift.Stretch(drift.Stretch(scriptDuration)) + time.Second/2)
 }
 
+// finishScript ends every fault, and expects the complete recovery of the cluster.
 func (s *simulation) finishScript() {
 	s.faultsEndAt = s.now
-	s.removeRules(s.network.rules...)
+	s.healNetwork()
 	for _, n := range s.nodes {
 		n.start()
 	}
@@ -70,33 +71,53 @@ func (s *simulation) finishScript() {
 	s.checkRecovery()
 }
 
+// lockRequest is one client's acquisition of the lock.
+type lockRequest struct {
+	client *client
+	// grant is nil until the lock is granted.
+	grant *grant
+}
+
 // requestLock adds a client in region that waits for the lock.
-func (s *simulation) requestLock(region string, ttl time.Duration, onGrant func(*grant)) {
-	c := s.addClient(s.listGateways(region), ttl)
-	c.runStep(func() {
-		c.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: scriptLock, Wait: true, WaitForAvailability: true}, onGrant)
+func (s *simulation) requestLock(region string, ttl time.Duration, onGrant func(*grant)) *lockRequest {
+	request := &lockRequest{client: s.addClient(s.listGateways(region), ttl)}
+	request.client.runStep(func() {
+		request.client.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: scriptLock, Wait: true, WaitForAvailability: true}, func(g *grant) {
+			request.grant = g
+			onGrant(g)
+		})
 	})
+	return request
 }
 
-func (s *simulation) holdLock(region string, ttl time.Duration) (held *grant) {
-	s.requestLock(region, ttl, func(g *grant) { held = g })
-	s.waitForCondition("the lock is granted", func() bool { return held != nil })
-	return held
+// addWaiter requests the lock, and keeps it once it is granted.
+func (s *simulation) addWaiter(region string) *lockRequest {
+	return s.requestLock(region, scriptDuration, func(*grant) {})
 }
 
-func (s *simulation) addContender(region string) {
-	s.requestLock(region, protocol.MinSessionTTL, func(g *grant) { g.release("") })
+// addContender requests the lock, and releases it once it is granted.
+func (s *simulation) addContender(region string) *lockRequest {
+	return s.requestLock(region, protocol.MinSessionTTL, func(g *grant) { g.release("") })
+}
+
+func (s *simulation) waitForGrant(request *lockRequest) *grant {
+	s.waitForCondition("the lock is granted", func() bool { return request.grant != nil })
+	return request.grant
+}
+
+func (s *simulation) holdLock(region string, ttl time.Duration) *grant {
+	return s.waitForGrant(s.requestLock(region, ttl, func(*grant) {}))
+}
+
+func (*simulation) releaseLock(held *grant) { held.client.runStep(func() { held.release("") }) }
+
+func (s *simulation) startMove(region string) {
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: region})
 }
 
 func (s *simulation) addReader(region string) {
 	reader := s.addClient(s.listGateways(region))
 	reader.runStep(func() { reader.readLock(scriptNamespace, scriptLock) })
-}
-
-func (s *simulation) requireHeld(g *grant) {
-	if g.Deadline() == 0 {
-		s.failCheck(checkLiveness, "%s did not survive", g)
-	}
 }
 
 // splitMembers returns the leader of g and its other founding members.
@@ -120,6 +141,12 @@ func (r *rule) stopMatching() { r.kinds = 0 }
 func (s *simulation) separateNodes(side, otherSide nodeSet, kinds kindSet) []*rule {
 	return []*rule{s.dropMessages(side, otherSide, kinds), s.dropMessages(otherSide, side, kinds)}
 }
+
+func (s *simulation) isolateNodes(side nodeSet) []*rule {
+	return s.separateNodes(side, allNodes.without(side), allKinds)
+}
+
+func (s *simulation) healNetwork() { s.removeRules(s.network.rules...) }
 
 // waitForMessage calls action in the instant after the next message of kind is sent.
 func (s *simulation) waitForMessage(kind kindSet, action func()) {
@@ -158,7 +185,7 @@ func (s *simulation) waitForOwner(groups ...string) {
 // waitForRevocationProposal holds the global log's appends until a lapse has
 // caused one, and returns the rule that holds them.
 func (s *simulation) waitForRevocationProposal() *rule {
-	appends := s.holdMessages(newNodeSet(s.global.nodes...), allNodes, kindAppend|kindSnapshot)
+	appends := s.holdMessages(newNodeSet(s.global.nodes...), allNodes, logKinds)
 	leader := s.global.findLeader().member
 	s.waitForCondition("a revocation is proposed", func() bool { return leader.GetStatus().LastIndex > uint64(leader.Applied().Index) })
 	return appends

@@ -103,6 +103,8 @@ type simulation struct {
 	alwaysChecksHandovers bool
 	// needsRestore is set while the cluster may wait for the operator to correct a mistake.
 	needsRestore bool
+	// unmetExpectation describes the first failed expectCondition.
+	unmetExpectation string
 }
 
 // Run simulates the scenario with seed, until its end or the first violation.
@@ -131,6 +133,9 @@ func (c Scenario) Run(seed uint64, options Options) (result Result) {
 	}()
 	s.parameters = drawParameters(s.random)
 	c.run(s)
+	if s.unmetExpectation != "" {
+		s.failCheck(checkLiveness, "%s", s.unmetExpectation)
+	}
 	return result
 }
 
