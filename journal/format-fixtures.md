@@ -23,3 +23,14 @@ A transition starts from a decoded snapshot, so a failure shows one entry and a 
 
 Of the fields that reach a log, only `Request.existing_only` is never set: the HTTP adapter sets it, and the simulator has only a model of that adapter.
 Responses are not compared, because they are not stored.
+
+## Data directories of real servers
+
+The transitions test the two state machines, but not what a server stores around them: membership, the framing of entries and snapshots, and the
+paths. `record-server.sh` therefore runs the binaries of fff85d1, 2c1a8f9 and 578a659, and saves one node's directory.
+
+- Padding the log until the server takes a snapshot failed: the regional interval is 64 MiB, not the 256 KiB default of package `replication`. The node now
+  rejoins with an empty directory, which stores a snapshot at once and also puts a rejoin in the log.
+- Starting a whole server on the fixture was rejected. Without a marker it counts as rebooted, so it would wait and then discard the locks that the test must compare.
+- Moves always abort at 578a659 after `init`, so that fixture has an aborted move, and the other two a completed one.
+- Listings are in storage order, which differs between a leader and a replica that loaded a snapshot. The test compares them as sets.
