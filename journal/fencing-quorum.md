@@ -36,6 +36,12 @@ node must have been stopped for 5 s before it is deleted.
 
 It also showed that two voters are not enough. One voter of two proves the history to the other, so a node without a marker can return to it.
 
+## A copy of a disk
+
+I had rejected binding a store to its machine, because an image contains the machine ID. The peer address does not help either: a copy recovers only at the configured one.
+The firmware's UUID needs root. Permanent MAC addresses need no privilege, and differ in a cloned virtual machine. A pod moves between machines after a power failure, so
+containers have no IDs, and the case stays an assumption there. The simulator has one process per node, so `copied-disk` asserts that no leader is elected, not an overlap.
+
 ## Renewals across an election
 
 The global leader alone remembered when a replaced history had last renewed its lease, while the new history's age outlived an election. A unit test confirmed that a new leader

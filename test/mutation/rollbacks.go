@@ -9,6 +9,7 @@ func init() {
 		{"FENCE_REPORT", "global/recovery.go", "l.environment.Config().HasFencingQuorum(report.Group.GetName(), report.FencedNodes)", "true"},
 		{"FENCE_AGE_QUORUM", "regional/recovery_fence.go", "r.listFencedNodes(now)) {", "r.listFencedNodes(now)) && false {"},
 		{"FENCE_REPLICA_SET", "global/delegation/recovery_wait.go", "fence.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
+		{"foreign-store", "consensus/recovery/majority.go", " && !local.IsStoreForeign", ""},
 		{"sole-voter", "regional/members.go", "len(remaining) == 1", "false"},
 		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
 	}...)

@@ -14,6 +14,7 @@ var directedReconfigurations = []Scenario{
 	{"reload-during-fence", (*simulation).runReloadDuringFence},
 	{"restart-during-fence", (*simulation).runRestartDuringFence},
 	{"removal-of-second-voter", (*simulation).runRemovalOfSecondVoter},
+	{"voter-reboot-with-replicas-down", (*simulation).runVoterRebootWithReplicasDown},
 	{"reply-from-serving-member", (*simulation).runReplyFromServingMember},
 	{"restored-founders-after-healing", (*simulation).runRestoredFoundersAfterHealing},
 	{"backup-with-stopped-replica", (*simulation).runBackupWithStoppedReplica},
@@ -174,4 +175,20 @@ func (s *simulation) runRemovalOfSecondVoter() {
 	if s.runFor(scriptDuration); !g.isMember(g.nodes[1]) {
 		s.failCheck(checkDurability, "a0 is the only voter of 3 configured replicas")
 	}
+}
+
+// runVoterRebootWithReplicasDown shows that an intact group needs no fencing quorum.
+func (s *simulation) runVoterRebootWithReplicasDown() {
+	s.configureScript(5, 1, 1)
+	s.startScript()
+	held := s.holdLock("a", scriptDuration)
+	_, followers := s.splitMembers(s.groups[0])
+	for _, n := range followers[:2] {
+		n.destroy()
+	}
+	s.runFor(scriptDuration)
+	s.rebootNodes(s.global.nodes...)
+	s.runFor(2 * scriptDuration)
+	s.waitForGlobalRecovery()
+	s.requireHeld(held)
 }

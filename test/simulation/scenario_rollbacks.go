@@ -20,6 +20,7 @@ var directedRollbacks = []Scenario{
 	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
 	{"single-attestation", (*simulation).runSingleAttestation},
 	{"reboot-during-maintenance", (*simulation).runRebootDuringMaintenance},
+	{"copied-disk", (*simulation).runCopiedDisk},
 	{"power-failure-with-machines-down", (*simulation).runPowerFailureWithMachinesDown},
 }
 
@@ -277,6 +278,38 @@ func (s *simulation) runRebootDuringMaintenance() {
 	s.rebootNodes(s.groups[0].nodes[order[1]])
 	held := s.holdLock("a", scriptDuration)
 	s.requireReturnKeepsLock(held)
+}
+
+// runCopiedDisk starts a copy of a0's disk on another machine, while a2 is cut off. The original machine may
+// be serving with a2, so the copy and a1 must not recover until a2 answers or an operator attests the disk.
+func (s *simulation) runCopiedDisk() {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	g := s.groups[0]
+	copied, isolated := g.nodes[0], newNodeSet(g.nodes[2])
+	moveDisk := func(hardwareID string) {
+		copied.disk.HardwareIDs = []string{hardwareID}
+		s.rebootNodes(copied)
+	}
+	moveDisk("original")
+	s.runFor(scriptDuration)
+	cuts := s.separateNodes(isolated, allNodes, allKinds)
+	moveDisk("copy")
+	s.runFor(5 * scriptDuration)
+	if leader := g.findLeader(); leader != nil {
+		s.failCheck(checkDurability, "%s was elected with a copy of a disk", leader)
+	}
+	if s.random.drawBool(0.5) {
+		s.attestAllDisksCurrent(g)
+	} else {
+		s.removeRules(cuts...)
+	}
+	s.holdLock("b", scriptDuration)
+	s.runFor(scriptDuration) // The copy recovers, so its next reboot is an ordinary one.
+	s.separateNodes(isolated, allNodes, allKinds)
+	s.rebootNodes(copied)
+	s.holdLock("b", scriptDuration)
 }
 
 func (s *simulation) requireReturnKeepsLock(held *grant) {

@@ -31,10 +31,10 @@ func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
 	return local.HasLeader || now < m.leaderExpiresAt
 }
 
-// isLeaderless is false for a store that init has just created. Its machine may be a
-// replacement for one that still runs.
+// isLeaderless is false for a store that init has just created, or that was copied from another
+// machine. Its machine may be a replacement for one that still runs.
 func (m *Machine) isLeaderless(local Local, now clock.Instant) bool {
-	return m.knowsMembership(local) && local.Last.Index > FoundingIndex && !m.knowsLeader(local, now)
+	return m.knowsMembership(local) && local.Last.Index > FoundingIndex && !local.IsStoreForeign && !m.knowsLeader(local, now)
 }
 
 // hasRecentMajority reports whether the voters with a recent reply that matches are a

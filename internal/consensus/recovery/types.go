@@ -69,6 +69,8 @@ type Local struct {
 	Membership          Membership
 	IsLeader, HasLeader bool
 	LastLeaderContactAt clock.Instant
+	// IsStoreForeign is set if the member last recovered on another machine.
+	IsStoreForeign bool
 }
 
 func (l Local) hasEmptyLog() bool { return l.Applied.Index == 0 }

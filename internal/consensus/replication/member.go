@@ -124,6 +124,7 @@ type Member struct {
 	receiver  snapshotReceiver
 	changes   changeState
 	fences    fenceState
+	hardware  hardwareState
 	tickets   map[uint64]*ticket
 	counters  counters
 }

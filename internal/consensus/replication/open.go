@@ -70,6 +70,9 @@ func Open(options Options) (*Member, error) {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
 		}
 	}
+	if err := m.loadHardwareIDs(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	m.node.LoadEntries(recovered.Entries)
 	m.writer.durable = m.node.LastPosition()
 	m.startRecovery(m.openMarker(storeOptions.Identity))

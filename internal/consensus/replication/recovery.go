@@ -16,6 +16,7 @@ func (m *Member) describeLocal() recovery.Local {
 		MemberID: state.MemberID, Term: state.Term, Commit: state.Commit,
 		Last: m.node.LastPosition(), Applied: m.node.Applied(), Membership: m.recoveryMembership,
 		IsLeader: m.isLeader, HasLeader: m.node.LeaderID() != 0, LastLeaderContactAt: m.node.LastLeaderContactAt(),
+		IsStoreForeign: m.hardware.isStoreForeign(),
 	}
 }
 
@@ -82,6 +83,7 @@ func (m *Member) listConfiguredNodes() []string {
 
 func (m *Member) activate(action recovery.Activate) {
 	m.activationCount++
+	m.saveHardwareIDs()
 	if action.Rule == recovery.RuleRejoin {
 		m.counters.rejoins++
 	}

@@ -17,6 +17,9 @@ import (
 // Memory is a deterministic in-memory FS that tracks what is durable. Relative
 // paths start at the root.
 type Memory struct {
+	// HardwareIDs is the result of ListHardwareIDs. A clone keeps it.
+	HardwareIDs []string
+
 	mutex    sync.Mutex
 	root     *inode
 	salts    rand.PCG
@@ -249,3 +252,6 @@ func (m *Memory) GenerateSalt() uint64 {
 	defer m.mutex.Unlock()
 	return m.salts.Uint64()
 }
+
+// ListHardwareIDs implements FS.
+func (m *Memory) ListHardwareIDs() []string { return m.HardwareIDs }

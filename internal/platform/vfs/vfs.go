@@ -40,6 +40,9 @@ type FS interface {
 	// OpenMarker returns the marker of the owner of directory, whom identity names.
 	// The caller must hold the directory's lock.
 	OpenMarker(directory, identity string) (Marker, error)
+	// ListHardwareIDs returns identifiers of the machine that no image of a disk contains.
+	// It returns none in a container, or if they are unknown.
+	ListHardwareIDs() []string
 	// GenerateSalt returns 64 random bits. It is part of FS so that file contents
 	// are unpredictable on a real disk and reproducible on a simulated one.
 	GenerateSalt() uint64
