@@ -81,7 +81,7 @@ A frozen elector needs no revocation, because its session expires. One of an ear
 
 ## Measurements
 
-[Performance](../docs/performance/performance.md#election-sets) has the comparison with 578a659. Its runs on the idle machine are of 33e3a0c. In the run with a p99 of 29 ms, the
+[Performance](figures-before-one-table.md#election-sets) has the comparison with 578a659. Its runs on the idle machine are of 33e3a0c. In the run with a p99 of 29 ms, the
 virtual CPUs waited 52 s for the host, against about 20 s in the other two.
 
 - Those runs moved one election 5, 5 and 6 times, which the tests had missed because they started from a set that had never moved. After a scale-out every election has

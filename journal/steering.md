@@ -179,7 +179,7 @@ Its capacity still gives it fewer clients. A delay that appears later counts as 
 
 ## The final series
 
-The finished code (325f700) against 578a659, alternately, for 12 s each; [the manual](../docs/performance/performance-cluster.md#local-acquire-latency) has the table.
+The finished code (325f700) against 578a659, alternately, for 12 s each; [the manual](figures-before-one-table.md#local-acquire-latency) has the table.
 The median p99 fell from 417 to 92 ms with three replicas, from 711 to 87 ms with five, and from 67 to 55 ms through agents. The target of about 45 ms was missed.
 
 That is worse than the 45 ms of the run of 68 s above. Two things differed, and no run separates them. A simulator batch kept 240 cores of the same
