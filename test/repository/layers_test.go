@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/prefixlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/gatewaylink", "internal/transport/redundancy"},
 	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
-	{"internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
+	{"internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
 	{"internal/consensus/replication", "internal/directory", "internal/flowcontrol", "internal/lease/quorum"},
 	{"internal/gateway/steering", "internal/lease/acceptor", "internal/regional/electionset"},
 	{"internal/global/delegation", "internal/observability/clusterstatus", "internal/regional/lockstate"},

@@ -2,6 +2,12 @@
 // deterministic, single-threaded state machine without I/O. Package client and
 // the simulator both drive it. docs/design/protocol.md states the rules it implements.
 //
+// A grant is valid until its deadline: the time at which a request was sent, plus
+// the validity in its response. The server counts from a later instant, so no delay
+// lets a grant outlast its session there. A deadline that has passed ends the grant
+// for good. Each transmission has a higher request ID, and a retry keeps its acquire
+// ID, so a delayed copy has no effect. See docs/design/session-safety.md.
+//
 // A driver calls Advance before it starts calls, and by NextDeadline. It passes
 // in responses with Receive. After each step it sends TakeOutput to the gateway
 // and runs TakeCompletions. Handlers run only from there, so they may call back
