@@ -109,7 +109,8 @@ func (g *group) checkLeader() {
 	environment := g.router.environment
 	silence, sinceQuery := g.router.now.Sub(g.heardAt), g.router.now.Sub(g.queriedAt)
 	timeout := environment.Config().Timing.UnreachableTimeout
-	if !g.isUnreachable && silence >= timeout {
+	// The silence after a pause of this process is its own, so the leader first gets time to answer a query.
+	if !g.isUnreachable && silence >= timeout && g.router.now.Sub(g.router.resumedAt) >= min(leaderSilenceTimeout, timeout/2) {
 		environment.Logger().Warn("group is unreachable or has no leader", "group", g.name, "owner_region", g.region, "silence", silence)
 		g.leader, g.silentLeader, g.isUnreachable = "", g.leader, true
 		g.rejectPendingRequests()

@@ -27,9 +27,11 @@ type Router struct {
 	region      string
 	// now is the time of the last Tick. No timeout here affects safety, so the
 	// request path reads the clock only to measure the latency of a batch.
-	now      clock.Instant
-	lastID   uint64
-	follower *directory.Follower
+	now clock.Instant
+	// resumedAt is the first tick after the last long pause of this process.
+	resumedAt clock.Instant
+	lastID    uint64
+	follower  *directory.Follower
 	// clusterVersion is a protocol.ClusterVersion, which connections read on other threads.
 	clusterVersion atomic.Uint32
 	// views are the local groups' parts of directories that are newer than the follower's.
@@ -181,7 +183,10 @@ func (r *Router) Receive(envelope *peerpb.Envelope) {
 
 // Tick implements actor.Actor.
 func (r *Router) Tick() {
-	r.now = r.environment.Now()
+	previous := r.now
+	if r.now = r.environment.Now(); r.now.Sub(previous) >= r.environment.Config().Timing.UnreachableTimeout/2 {
+		r.resumedAt = r.now
+	}
 	r.follower.Tick()
 	r.expireUnrouted()
 	for _, group := range r.groups {

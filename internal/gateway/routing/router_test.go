@@ -129,6 +129,18 @@ func TestUnreachableGroupIsRejectedAndRecovers(t *testing.T) {
 	require.Equal(t, []string{"west-2"}, listRecipients(f.takeBatches()))
 }
 
+func TestPauseOfTheGatewayFailsNoRequest(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	delete(f.leaders, "west-1")
+	client.send(newAcquire("east"), newAcquire("west"))
+	f.now = f.now.Add(4 * time.Second)
+	f.advanceClock(100 * time.Millisecond)
+	require.Empty(t, client.takeResponses())
+	f.advanceClock(time.Second)
+	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "us-west")
+}
+
 func TestOverloadRejectsAcquiresFirst(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
