@@ -128,14 +128,17 @@ func runSlowDisk(ctx context.Context, t *trial) error {
 	})
 }
 
-// runServerFaults applies fault to each of several successive replicas of the hot region. A
-// restarted gateway has no clients, so later faults displace more of them.
+// runServerFaults applies fault to each of several successive replicas of the hot region.
 func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelector, targets faultTargets, fault serverFault) error {
 	var displacedCount int64
+	var redirects redirectCounter
 	getOffset := func(index int) time.Duration { return baseline + time.Duration(index)*serverFaultPeriod }
 	measured, err := t.runLoad(ctx, getOffset(serverFaultCount), nil, func() error {
 		for index := range serverFaultCount {
 			t.sleepUntil(ctx, getOffset(index))
+			if err := redirects.sampleGateways(ctx, t); err != nil {
+				return err
+			}
 			clientCount, err := t.injectServerFault(ctx, selectReplica, fault)
 			if err != nil {
 				return err
@@ -146,7 +149,8 @@ func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelect
 				return fmt.Errorf("fault %d and its recovery took %v, which leaves no time for the next", index+1, elapsed)
 			}
 		}
-		return nil
+		t.sleepUntil(ctx, getOffset(serverFaultCount))
+		return redirects.sampleGateways(ctx, t)
 	})
 	if err != nil {
 		return err
@@ -157,7 +161,7 @@ func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelect
 		t.outcome.ExpectAtMost(fmt.Sprintf("fault %d: slowest local acquire, ms", index+1), summary.GetLatency(result.LocalAcquire).Max, toMilliseconds(targets.maxLatency))
 	}
 	t.outcome.ExpectZero("failed requests during the faults", t.outcome.Load.Total.CountErrors())
-	t.recordReconnects(displacedCount)
+	t.recordReconnects(displacedCount, redirects.sumRedirects())
 	return nil
 }
 
