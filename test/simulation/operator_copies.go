@@ -10,7 +10,10 @@ import (
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
-const checkFinalAnswer = "final admin answer"
+const (
+	checkFinalAnswer = "final admin answer"
+	maxAdminStall    = 6 * time.Second
+)
 
 // delayAdminCopies delays copies of admin calls between servers, or between the operator and
 // a gateway. Meanwhile the operator deletes a namespace, which may not exist, and creates it.
@@ -38,7 +41,7 @@ func (s *simulation) delayAdminCopies(*node) {
 }
 
 func (s *simulation) delayNextAdminCall() {
-	end := min(s.now+s.random.drawDuration(time.Second, 6*time.Second), s.faultsEndAt)
+	end := min(s.now+s.random.drawDuration(time.Second, maxAdminStall), s.faultsEndAt)
 	if end <= s.now {
 		return
 	}
@@ -69,4 +72,17 @@ func (s *simulation) requireNeverDeleted(name string, creationID uint64) {
 		}
 		return s.now > s.faultsEndAt+adminTimeout
 	})
+}
+
+// runDelayedAdminCopies deletes and then creates several namespaces, while copies of the deletions are delayed.
+//
+// Expected: no copy deletes a namespace that was created after the deletion had been answered.
+func runDelayedAdminCopies(s *simulation) {
+	s.configureScript(3, 1)
+	s.startScript()
+	for range 6 {
+		s.delayAdminCopies(nil)
+		s.runFor(maxAdminStall)
+	}
+	s.finishScript()
 }

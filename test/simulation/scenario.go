@@ -99,6 +99,7 @@ var Directed = []Scenario{
 	{"abandoned-move", runAbandonedMove},
 	{"restarted-leader-behind-split", (*simulation).runRestartedLeaderBehindSplit},
 	{"delayed-surrender", runDelayedSurrender},
+	{"delayed-admin-copies", runDelayedAdminCopies},
 	{"deletion-under-elections", runDeletionUnderElections},
 	{"lapsing-destination", runLapsingDestination},
 	{"revoked-destination", runRevokedDestination},
