@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -9,27 +10,28 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 const (
 	// maxOutstandingCycles bounds a worker's memory, release queues included, when
 	// the cluster does not keep up.
 	maxOutstandingCycles = 500_000
-	// arrivalRatePerPacer leaves a pacer time to write each try and its release to a socket.
+	// arrivalRatePerPacer leaves a pacer's processor time to write each try and its release to a socket.
 	arrivalRatePerPacer = 10_000
-	// minPacerSleep limits a pacer's wake-ups to 20,000 per second.
-	minPacerSleep = 50 * time.Microsecond
+	// minPacerSleep limits a pacer's wake-ups to 10,000 per second.
+	minPacerSleep = 100 * time.Microsecond
 	// maxPacerSleep bounds the time until a pacer notices the end of its context.
 	maxPacerSleep = 20 * time.Millisecond
 )
 
-// pacer sends open-loop requests at their scheduled times. It sleeps in nanosleep
-// on its own thread, because an idle Go runtime rounds timers up to a millisecond.
+// pacer sends open-loop requests at their scheduled times. It sleeps on a timerfd. An idle
+// Go runtime rounds its own timers up to a millisecond, and a thread in nanosleep keeps its
+// processor, on which the goroutines that write the requests are queued.
 type pacer struct {
 	run      *run
+	sleeper  *netio.Sleeper
 	arrivals arrivalProcess
 	// cumulativeShares[i] is the sum of the traffic shares of Worker.regions[:i+1].
 	cumulativeShares []float64
@@ -40,7 +42,7 @@ type pacer struct {
 	releases []*cycle
 }
 
-func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
+func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) error {
 	var cumulativeShares []float64
 	var totalShare float64
 	for _, region := range r.worker.regions {
@@ -52,10 +54,14 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 	if r.traffic.BurstDuration > 0 {
 		peakRate *= r.traffic.BurstFactor
 	}
-	// A pacer keeps its processor during a short sleep, and the responses need the other half.
+	// A pacer that is behind keeps its processor, and the responses need the other half.
 	pacerCount := min(int(math.Ceil(peakRate/arrivalRatePerPacer)), max(runtime.GOMAXPROCS(0)/2, 1))
 	for range pacerCount {
-		p := &pacer{run: r, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
+		sleeper, err := netio.NewSleeper()
+		if err != nil {
+			return fmt.Errorf("create a pacer's timer: %w", err)
+		}
+		p := &pacer{run: r, sleeper: sleeper, cumulativeShares: cumulativeShares, arrivals: arrivalProcess{
 			traffic: &r.traffic, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			meanInterval: float64(time.Second) * float64(pacerCount) / arrivalRate, virtualTime: float64(min(r.readClock(), r.traffic.JoinOffset)),
 		}}
@@ -63,17 +69,12 @@ func (r *run) startPacers(ctx context.Context, tasks *sync.WaitGroup) {
 		r.outstandingCount.Add(1)
 		tasks.Go(func() { p.sendRequests(ctx) })
 	}
+	return nil
 }
 
 func (p *pacer) sendRequests(ctx context.Context) {
-	traffic, sleep := &p.run.traffic, time.Sleep
-	if traffic.SendInterval == 0 {
-		// The thread ends with the goroutine, and its timer slack with it. If the slack
-		// stays at its default, the scheduling lag shows it.
-		runtime.LockOSThread()
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
-		sleep = sleepPrecisely
-	}
+	defer p.sleeper.Close()
+	traffic := &p.run.traffic
 	arrival := p.drawArrival()
 	for ctx.Err() == nil {
 		now := p.run.readClock()
@@ -93,15 +94,10 @@ func (p *pacer) sendRequests(ctx context.Context) {
 				// No release that is queued during the sleep is due before it ends.
 				delay = min(delay, traffic.HoldTime)
 			}
-			sleep(max(delay, minPacerSleep, traffic.SendInterval))
+			p.sleeper.Sleep(max(delay, minPacerSleep, traffic.SendInterval))
 		}
 	}
 	p.run.recorder.updateResult(func(outcome *result.Result) { outcome.SchedulingLag.Merge(p.lag) })
-}
-
-func sleepPrecisely(delay time.Duration) {
-	duration := unix.NsecToTimespec(int64(delay))
-	_ = unix.Nanosleep(&duration, nil) // After EINTR the caller sleeps again.
 }
 
 // drawArrival returns the next arrival's time, or the greatest duration after the last.

@@ -67,7 +67,12 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 		r.startElections(trafficContext, &tasks, region)
 		r.startWatches(trafficContext, &tasks, region)
 	}
-	r.startPacers(pacerContext, &tasks)
+	if err := r.startPacers(pacerContext, &tasks); err != nil {
+		r.stopped.Store(true)
+		stopTraffic()
+		stopPacers()
+		return nil, err
+	}
 	tasks.Go(func() { r.monitorSessions(trafficContext) })
 
 	r.collectWhile(ctx, func() bool { return r.readClock() < traffic.JoinOffset })
