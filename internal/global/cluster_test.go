@@ -2,7 +2,6 @@ package global
 
 import (
 	"cmp"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -36,14 +36,13 @@ type testCluster struct {
 	inFlight map[clock.Instant][]*peerpb.Envelope
 }
 
-// testNode implements actor.Environment.
 type testNode struct {
+	*actortest.Environment
 	cluster      *testCluster
 	name         string
 	isIsolated   bool
 	fs           *vfs.Memory
 	voter        *Voter
-	background   []func()
 	follower     *directory.Follower
 	acceptor     *acceptor.Acceptor
 	globalLeader string
@@ -57,27 +56,23 @@ type testNode struct {
 	failure error
 }
 
-func (n *testNode) Node() *config.Node     { return n.cluster.config.FindNode(n.name) }
-func (n *testNode) Config() *config.Config { return n.cluster.config }
-func (n *testNode) Logger() *slog.Logger   { return slog.New(slog.DiscardHandler) }
-func (n *testNode) Random() *rand.Rand     { return n.cluster.random }
-func (n *testNode) Now() clock.Instant     { return n.cluster.now }
+func (c *testCluster) addNode(name string) *testNode {
+	n := &testNode{Environment: actortest.NewEnvironment(name, c.config, &c.now, c.random), cluster: c, name: name}
+	c.nodes[name], n.OnSend, n.OnFail = n, n.routeEnvelope, n.recordFailure
+	return n
+}
 
 func (n *testNode) WallTime() time.Time {
 	return time.Date(cmp.Or(n.wallClockYear, 2027), 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.Now()))
 }
 
-func (n *testNode) Fail(err error) {
+func (n *testNode) recordFailure(err error) {
 	require.True(n.cluster.t, n.mayFail, "node %s failed: %v", n.name, err)
 	n.failure = err
 }
 
-func (n *testNode) RunInBackground(work func() error, done func(error)) {
-	n.background = append(n.background, func() { done(work()) })
-}
-
-func (n *testNode) Send(envelope *peerpb.Envelope) {
-	envelope.From, envelope.FromRole = n.name, meridianv1.Role_ROLE_REPLICA
+func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
+	envelope.FromRole = meridianv1.Role_ROLE_REPLICA
 	if n.Node().Voter {
 		envelope.FromRole = meridianv1.Role_ROLE_VOTER
 	} else if directory.IsLogScoped(envelope) {
@@ -117,11 +112,7 @@ func (n *testNode) runTick() {
 		return
 	}
 	if n.voter != nil {
-		background := n.background
-		n.background = nil
-		for _, work := range background {
-			work()
-		}
+		n.RunBackgroundWork()
 		n.voter.Tick()
 		n.voter.Flush()
 		return
@@ -149,7 +140,8 @@ func (n *testNode) sendLeaseRequest(voter, group string, bootID uint64) {
 func (n *testNode) startVoter(fs *vfs.Memory) {
 	voter, err := Open(n, fs, replication.Tuning{SnapshotInterval: 256, RetainedLogSize: 256})
 	require.NoError(n.cluster.t, err)
-	n.fs, n.voter, n.background, n.failure = fs, voter, nil, nil
+	n.fs, n.voter, n.failure = fs, voter, nil
+	n.DiscardBackgroundWork()
 }
 
 // startCluster starts regions a to e, each the owner of a namespace with its
@@ -170,8 +162,8 @@ func startCluster(t *testing.T) *testCluster {
 		nodes: map[string]*testNode{}, inFlight: map[clock.Instant][]*peerpb.Envelope{},
 	}
 	for _, entry := range cfg.Nodes {
-		node := &testNode{cluster: c, name: entry.Name, wallClockYear: 2026}
-		c.nodes[entry.Name] = node
+		node := c.addNode(entry.Name)
+		node.wallClockYear = 2026
 		if !entry.Voter {
 			node.follower = directory.NewFollower(node)
 			getDrift := func() clock.Drift { return cfg.Timing.MaxClockDrift }
@@ -209,8 +201,11 @@ func (c *testCluster) reportRecovery() (isRecovering bool) {
 func (c *testCluster) addVoterNode(name, region string) {
 	reloaded := *c.config
 	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: name, Region: region, Voter: true, Witness: region == "site", DataDirectory: "/data"})
-	c.config, c.nodes[name] = &reloaded, &testNode{cluster: c, name: name}
-	c.nodes[name].startVoter(vfs.NewMemory())
+	c.config = &reloaded
+	for _, node := range c.nodes {
+		node.SetConfig(c.config)
+	}
+	c.addNode(name).startVoter(vfs.NewMemory())
 }
 
 func (c *testCluster) runFor(duration time.Duration) {

@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -43,25 +43,24 @@ type testGroup struct {
 // testNode is a member's environment, and a state machine that concatenates the entries.
 type testNode struct {
 	*testGroup
+	*actortest.Environment
 	name                      string
 	fs                        *vfs.Memory
 	member                    *Member
 	state                     string
-	diskWork                  []func()
 	isDiskStalled, isIsolated bool
 	// isPaused stops the ticks. A test sets isIsolated with it.
-	isPaused      bool
-	handleFailure func(error)
+	isPaused bool
 }
 
-func (g *testGroup) Config() *config.Config { return &g.config }
-func (g *testGroup) Random() *rand.Rand     { return g.random }
-func (g *testGroup) Now() clock.Instant     { return g.now }
-func (*testGroup) Logger() *slog.Logger     { return slog.New(slog.DiscardHandler) }
+func (g *testGroup) addNode(name string) *testNode {
+	n := &testNode{testGroup: g, Environment: actortest.NewEnvironment(name, &g.config, &g.now, g.random), name: name}
+	n.OnSend, n.OnFail = n.routeEnvelope, func(err error) { require.NoError(g.t, err) }
+	g.nodes[name], g.config.Nodes = n, append(g.config.Nodes, config.Node{Name: name, Group: testGroupName})
+	return n
+}
 
-func (n *testNode) Node() *config.Node          { return n.config.FindNode(n.name) }
 func (n *testNode) Apply(_ uint64, data []byte) { n.state += string(data) }
-func (n *testNode) Fail(err error)              { n.handleFailure(err) }
 func (*testNode) SetLeadership(bool)            {}
 
 func (n *testNode) CaptureSnapshot() func(io.Writer) error {
@@ -80,12 +79,7 @@ func (n *testNode) StartRestore() (io.Writer, func() error) {
 	}
 }
 
-func (n *testNode) RunInBackground(work func() error, done func(error)) {
-	n.diskWork = append(n.diskWork, func() { done(work()) })
-}
-
-func (n *testNode) Send(envelope *peerpb.Envelope) {
-	envelope.From = n.name
+func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
 	if reply := envelope.GetAdminReply(); reply != nil {
 		n.adminReplies[reply.Id] = reply
 	} else if !n.isIsolated && !n.nodes[envelope.To].isIsolated {
@@ -99,7 +93,8 @@ func (n *testNode) startMember() {
 		FS: n.fs, Directory: "/store", ElectionTimeout: time.Second,
 	})
 	require.NoError(n.t, err)
-	n.member, n.diskWork = member, nil
+	n.member = member
+	n.DiscardBackgroundWork()
 }
 
 // initializeMember starts the member as a founder, on a new machine.
@@ -120,9 +115,7 @@ func startGroup(t *testing.T) (g *testGroup, leader *testNode, followers []*test
 		nodes: map[string]*testNode{}, adminReplies: map[uint64]*peerpb.AdminReply{},
 	}
 	for _, name := range testNodeNames {
-		node := &testNode{testGroup: g, name: name, handleFailure: func(err error) { require.NoError(t, err) }}
-		g.nodes[name], g.config.Nodes = node, append(g.config.Nodes, config.Node{Name: name, Group: testGroupName})
-		node.initializeMember()
+		g.addNode(name).initializeMember()
 	}
 	g.runFor(10 * time.Second)
 	for _, name := range testNodeNames {
@@ -150,8 +143,8 @@ func (g *testGroup) runFor(duration time.Duration) {
 			if node.isPaused {
 				continue
 			}
-			for ; !node.isDiskStalled && len(node.diskWork) > 0; node.diskWork = node.diskWork[1:] {
-				node.diskWork[0]()
+			if !node.isDiskStalled {
+				node.DrainBackgroundWork()
 			}
 			node.member.Tick()
 			node.member.Flush()
@@ -161,8 +154,8 @@ func (g *testGroup) runFor(duration time.Duration) {
 
 // addLearner makes the leader n add a node with an empty disk, and returns before that node joins.
 func (n *testNode) addLearner(name string) *testNode {
-	learner := &testNode{testGroup: n.testGroup, name: name, fs: vfs.NewMemory(), handleFailure: n.handleFailure, isIsolated: true}
-	n.nodes[name], n.config.Nodes = learner, append(n.config.Nodes, config.Node{Name: name, Group: testGroupName})
+	learner := n.addNode(name)
+	learner.fs, learner.isIsolated = vfs.NewMemory(), true
 	learner.startMember()
 	n.executeRequest(newAddition(learner))
 	learner.isIsolated = false

@@ -206,7 +206,7 @@ func TestDiskOfAnEarlierInitializationStopsItsNode(t *testing.T) {
 	g.waitForLeader().commit("new")
 
 	var failures []error
-	leader.fs, leader.handleFailure = earlierDisk, func(err error) { failures = append(failures, err) }
+	leader.fs, leader.OnFail = earlierDisk, func(err error) { failures = append(failures, err) }
 	leader.startMember()
 	leader = g.waitForLeader()
 	require.True(t, leader.member.IsHistoryProven())
