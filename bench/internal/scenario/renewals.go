@@ -37,8 +37,10 @@ func (t *trial) measureRenewals(ctx context.Context, namespacesFlag string) erro
 		if err != nil {
 			return err
 		}
-		t.outcome.ExpectZero(name+": log entries", usage.sumCounter("log_entries"))
-		t.outcome.ExpectZero(name+": log bytes", usage.sumCounter("log_bytes"))
+		// A new cluster changes its directory at times, whatever the load, and each group logs that.
+		t.outcome.ExpectZero(name+": log entries besides directory changes", max(usage.sumCounter("log_entries")-usage.countDirectoryChanges(), 0))
+		t.outcome.ExpectZero(name+": logged requests", usage.sumCounter("writes"))
+		t.outcome.RecordValue(name+": log bytes", float64(usage.sumCounter("log_bytes")))
 		if regions := t.cluster.ListRegions(); action == nil {
 			t.outcome.ExpectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.25)
 			t.outcome.RecordValue(name+": with the global voters", usage.allServerCores/float64(len(regions)))

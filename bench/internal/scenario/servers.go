@@ -90,6 +90,14 @@ func (u serverUsage) sumCounter(name string) (sum int64) {
 	return sum
 }
 
+// countDirectoryChanges returns the increase of the adopted directory index over all replicas.
+func (u serverUsage) countDirectoryChanges() (count int64) {
+	for node, sample := range u.after {
+		count += int64(sample.DirectoryIndex - u.before[node].DirectoryIndex)
+	}
+	return count
+}
+
 // countElections returns the increase of the Raft terms of all regional groups.
 func (u serverUsage) countElections() (count int64) {
 	increases := map[string]int64{}
