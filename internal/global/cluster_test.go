@@ -197,14 +197,18 @@ func (c *testCluster) reportRecovery() (isRecovering bool) {
 	return recovery != nil
 }
 
+func (c *testCluster) setConfig(cfg *config.Config) {
+	c.config = cfg
+	for _, node := range c.nodes {
+		node.SetConfig(cfg)
+	}
+}
+
 // addVoterNode adds a voter with an empty disk to the configuration.
 func (c *testCluster) addVoterNode(name, region string) {
 	reloaded := *c.config
 	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: name, Region: region, Voter: true, Witness: region == "site", DataDirectory: "/data"})
-	c.config = &reloaded
-	for _, node := range c.nodes {
-		node.SetConfig(c.config)
-	}
+	c.setConfig(&reloaded)
 	c.addNode(name).startVoter(vfs.NewMemory())
 }
 

@@ -62,6 +62,7 @@ func TestReportFromBeforeAChangeOfReplicasIsRejected(t *testing.T) {
 	require.True(t, leader.hasReportQuorum(report))
 	reloaded := *c.config
 	reloaded.Nodes = append(slices.Clone(reloaded.Nodes), config.Node{Name: "d", Group: "d"})
-	c.config, c.now = &reloaded, c.now.Add(time.Second)
+	c.setConfig(&reloaded)
+	c.now = c.now.Add(time.Second)
 	require.False(t, leader.hasReportQuorum(report))
 }

@@ -74,12 +74,7 @@ func (v *Voter) mustFollowUpgrade(command *delegation.Command) bool {
 
 // inferReplicaVersion uses a replica's periodic query in place of a version report.
 func (v *Voter) inferReplicaVersion(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
-	switch {
-	case envelope.FromRole != meridianv1.Role_ROLE_REPLICA || v.promises.State().GetVersion() >= directory.RecoveryVersion:
-	case query.GetKnown() == nil:
-		// The replica reads only version 1, so the upgrade was never logged, and must not be awaited.
-		v.member.MarkHistoryHandled()
-	case query.Known.BranchId != 0:
+	if envelope.FromRole == meridianv1.Role_ROLE_REPLICA && v.promises.State().GetVersion() < directory.RecoveryVersion && query.GetKnown().GetBranchId() != 0 {
 		v.upgrade.wasLost = true
 	}
 }

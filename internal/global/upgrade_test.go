@@ -96,16 +96,3 @@ func TestUnprovenVersion1LogChangesNothingUntilItIsVerified(t *testing.T) {
 	c.runUntil(time.Minute, func() bool { return voter.Directory().Recovery.GetVerifying() })
 	require.False(t, voter.acceptor.IsCaughtUp())
 }
-
-func TestUnprovenVersion1LogContinuesForAReplicaOfThatVersion(t *testing.T) {
-	c := startRolledBackCluster(t)
-	c.nodes["a"].Send(&peerpb.Envelope{To: c.findLeader().name, Body: &peerpb.Envelope_DirectoryQuery{DirectoryQuery: &peerpb.DirectoryQuery{KnownIndex: 1}}})
-	c.runUntil(5*time.Second, c.nodes["witness-1"].voter.acceptor.IsCaughtUp)
-}
-
-func TestUpgradedVoterIgnoresRenewalsOfVersion1(t *testing.T) {
-	c := startCluster(t)
-	c.nodes["a"].Send(&peerpb.Envelope{To: "witness-1", Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: &peerpb.LeaseRequest{Group: "a", BootId: 1}}})
-	c.runFor(time.Second)
-	require.Nil(t, c.nodes["a"].leaseReply)
-}

@@ -59,8 +59,8 @@ func (g *upgradingGroup) addNode(name string) upgradingNode {
 func (g *upgradingGroup) postEvent(node string, handleEvent func(*Replica)) {
 	g.events = append(g.events, func() {
 		handleEvent(g.replicas[node])
-		for g.replicas[node].Flush(); g.environments[node].CountBackgroundWork() > 0; g.replicas[node].Flush() {
-			g.environments[node].RunBackgroundWork()
+		if g.replicas[node].Flush(); g.environments[node].CountBackgroundWork() > 0 {
+			g.postEvent(node, func(*Replica) { g.environments[node].RunBackgroundWork() })
 		}
 	})
 }

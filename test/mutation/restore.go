@@ -20,7 +20,6 @@ var restoreMutations = []mutation{
 	{"restore-token-lead", "global/delegation/tokens.go", "max(availableCount/2, minRangeSize)", "max(availableCount/2, fallbackRangeSize)"},
 	{"restore-after-upgrade", "global/delegation/recovery.go", ", isUpgraded:", ":"},
 	{"restore-before-upgrade", "global/upgrade.go", " && !v.member.IsHistoryProven()", " && false"},
-	{"restore-downgraded-group", "global/voter.go", "body.LeaseRequest.GetForAcceptor()", "true"},
 	{"restore-configured-group", "global/delegation/recovery.go", "if !isVerifying {", "if false {"},
 	{"restore-added-group", "global/delegation/registration.go", "if !isAdded(group)", "if true"},
 	{"restore-old-branch", "directory/lineage.go", "!directory.Recovery.GetVerifying()", "true"},

@@ -139,7 +139,7 @@ func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
 	mayHaveChanged := false
 	hasProof := func(node string) bool {
 		reply, isOther := m.round.replies[node]
-		if !isOther || isLaterTimeline(floor, reply.Last) || reply.Proof != ProofCurrent && reply.Proof != ProofUnknown { // Guard UNPROVEN_MAJORITY
+		if !isOther || isLaterTimeline(floor, reply.Last) || reply.Proof != ProofCurrent { // Guard UNPROVEN_MAJORITY
 			return false
 		}
 		mayHaveChanged = mayHaveChanged || reply.HasPendingMembership

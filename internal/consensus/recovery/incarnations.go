@@ -59,9 +59,6 @@ func (m *Machine) Incarnations() Incarnations { return m.marker.Incarnations }
 // node called from. sender and recipient are the message's incarnations, and known
 // is nil unless it has that list.
 func (m *Machine) AdmitMessage(from string, sender, recipient Incarnation, known Incarnations) (bool, []Action) {
-	if sender == 0 {
-		return true, nil // A release without incarnations.
-	}
 	if recipient != m.marker.Incarnation {
 		return false, nil
 	}

@@ -25,7 +25,6 @@ func (m *testMember) setProof(proof Proof) func(*Reply) {
 func TestMarkerNeedsACurrentPeerThatRemembersIncarnations(t *testing.T) {
 	m := newRestartedMember()
 	m.receiveReply("b", m.setProof(ProofNone))
-	m.receiveReply("b", m.setProof(ProofUnknown))
 	m.ReceiveQuery(m.local, m.now, "c", Query{Incarnations: Incarnations{"b": 2}})
 	m.receiveReply("b", m.setProof(ProofCurrent), func(reply *Reply) { reply.Incarnations["b"] = 1 })
 	require.False(t, m.IsActive())
@@ -63,6 +62,7 @@ func TestRaftMessageNeedsTheLatestIncarnationsOfBothEnds(t *testing.T) {
 
 func TestOneRoundWithoutProofLeavesTheHistoryProven(t *testing.T) {
 	m := newTestMember("a", "b", "c")
+	m.Machine = New(m.options) // The first round chooses the incarnation.
 	for _, proof := range []Proof{ProofNone, ProofNone, ProofCurrent} {
 		require.False(t, m.IsActive())
 		m.receiveReply("b", m.setProof(proof))

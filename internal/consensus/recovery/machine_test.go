@@ -32,13 +32,15 @@ func newTestMember(nodes ...string) *testMember {
 	for i, node := range nodes {
 		membership.Members = append(membership.Members, Member{ID: uint64(i + 1), Node: node})
 	}
-	return &testMember{
+	m := &testMember{
 		Machine: New(Options{
 			Node: "a", Random: rand.New(rand.NewPCG(1, 1)), ElectionTimeout: testTimeout, ListConfiguredNodes: func() []string { return nodes },
 		}),
 		local: Local{MemberID: 1, Term: testTerm, Commit: testPosition.Index, Last: testPosition, Applied: testPosition, Membership: membership},
 		now:   clock.Instant(time.Hour),
 	}
+	m.beginIncarnation(testTerm) // This replaces the round in which a member chooses its number.
+	return m
 }
 
 func (m *testMember) tick() { m.actions = append(m.actions, m.Tick(m.local, m.now)...) }
@@ -46,6 +48,7 @@ func (m *testMember) tick() { m.actions = append(m.actions, m.Tick(m.local, m.no
 // receiveReply delivers the reply of an intact peer that has this member's state, as changed by edits.
 func (m *testMember) receiveReply(from string, edits ...func(*Reply)) {
 	reply := Reply{Nonce: m.round.nonce, Term: testTerm, Last: testPosition, Membership: m.local.Membership}
+	m.setProof(ProofCurrent)(&reply)
 	for _, edit := range edits {
 		edit(&reply)
 	}

@@ -47,7 +47,7 @@ func (m *Machine) buildQuery() Query { return Query{m.round.nonce, maps.Clone(m.
 func (m *Machine) hasReplied(node string) bool {
 	reply, hasReply := m.round.replies[node]
 	isCurrent := reply.Incarnations[node] == m.marker.Incarnations[node] && reply.Incarnations[m.options.Node] == m.marker.Incarnation
-	return hasReply && (isCurrent || m.marker.Incarnation == 0 || reply.Proof == ProofUnknown)
+	return hasReply && (isCurrent || m.marker.Incarnation == 0)
 }
 
 // getReportedPosition covers every entry that this node has helped to commit. A

@@ -86,11 +86,8 @@ type Query struct {
 type Proof int
 
 const (
-	// ProofUnknown is from a release without markers. It keeps no incarnations, and
-	// counts as current, as that release assumed.
-	ProofUnknown Proof = iota
 	// ProofNone is that of a member without a marker.
-	ProofNone
+	ProofNone Proof = iota + 1
 	// ProofIncarnations covers the incarnations that the member has acknowledged.
 	ProofIncarnations
 	// ProofCurrent also covers every committed entry that the member has acknowledged.

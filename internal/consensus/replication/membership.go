@@ -107,7 +107,7 @@ func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
 	isRecorded := slices.ContainsFunc(m.Membership().Members, func(member *peerpb.Member) bool {
 		return member.Id == request.MemberId || member.RejoinRequestId == request.MemberId
 	})
-	isSuperseded := request.Incarnation != 0 && recovery.Incarnation(request.Incarnation) != m.recovery.Incarnations()[from]
+	isSuperseded := recovery.Incarnation(request.Incarnation) != m.recovery.Incarnations()[from]
 	if !m.isLeader || isSuperseded || isRecorded || request.MembershipIndex != m.Membership().Index || !slices.Contains(m.Membership().Nodes, from) {
 		return
 	}

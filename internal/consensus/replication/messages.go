@@ -13,8 +13,6 @@ type peer struct {
 	lastEmptyAppendAt clock.Instant
 	// snapshotDeadline is when an unacknowledged snapshot counts as lost.
 	snapshotDeadline clock.Instant
-	// needsWholeSnapshot is set for a release that has neither incarnations nor chunks.
-	needsWholeSnapshot bool
 }
 
 func (m *Member) registerPeer(id uint64, node string) *peer {
@@ -56,8 +54,7 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 		return
 	}
 	m.observeHistory(message)
-	sender := m.registerPeer(message.From, from)
-	sender.lastHeardAt, sender.needsWholeSnapshot = m.environment.Now(), message.FromIncarnation == 0
+	m.registerPeer(message.From, from).lastHeardAt = m.environment.Now()
 	if message.Snapshot != nil {
 		m.startIncomingSnapshot(from, message)
 		return

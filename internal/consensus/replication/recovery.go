@@ -117,7 +117,7 @@ func (m *Member) admitRaftMessage(from string, message *peerpb.RaftMessage) bool
 	case raftadapter.MessagePreVote:
 		return m.recovery.MaySupport(m.describeLocal(), candidate)
 	case raftadapter.MessageVoteResponse:
-		return message.CandidateStartId == m.recovery.StartID() || message.CandidateStartId == 0
+		return message.CandidateStartId == m.recovery.StartID()
 	case raftadapter.MessageHandover:
 		return m.recovery.MayCampaign(m.describeLocal())
 	case raftadapter.MessageAppend, raftadapter.MessageHeartbeat, raftadapter.MessageSnapshot:
@@ -144,7 +144,7 @@ func (m *Member) checkIncarnations(from string, message *peerpb.RaftMessage) boo
 // observeHistory passes on what an admitted message says about its sender's history.
 func (m *Member) observeHistory(message *peerpb.RaftMessage) {
 	term := raftlog.Term(message.Term)
-	if message.FromIncarnation == 0 || term < m.node.HardState().Term {
+	if term < m.node.HardState().Term {
 		return
 	}
 	switch raftadapter.MessageType(message.Type) {

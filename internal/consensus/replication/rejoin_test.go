@@ -45,7 +45,7 @@ func TestAdoptedCommitIndexComesWithItsTerm(t *testing.T) {
 	require.EqualValues(t, entry.CommitTerm, member.Term())
 }
 
-// A leader of release 0.1.0 adds a second member ID for a node that rejoins.
+// A stored log of format version 1 can have a second member ID for a node that was rejoining.
 func TestNodeWithSecondMemberIDReturnsToItsVotingOne(t *testing.T) {
 	const secondID = 1 << 32
 	g, leader, followers := startGroup(t)

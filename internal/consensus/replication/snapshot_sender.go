@@ -7,7 +7,6 @@ package replication
 // members that need a snapshot meanwhile receive the same file.
 
 import (
-	"math"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
@@ -81,9 +80,6 @@ func (m *Member) sendSnapshotMessage(destination *peer, message *peerpb.RaftMess
 		return // The member was deposed, and has restored its successor's snapshot.
 	}
 	size := len(encodeSnapshotHeader(m.sender.capture.membership)) + m.options.Tuning.SnapshotChunkSize
-	if destination.needsWholeSnapshot {
-		size = math.MaxInt
-	}
 	m.sendChunk(destination, m.sender.file, size, func(chunk *peerpb.SnapshotChunk) *peerpb.ReplicationMessage {
 		if getChunkEnd(chunk) == chunk.TotalSize {
 			message.Snapshot.Data = chunk.Data

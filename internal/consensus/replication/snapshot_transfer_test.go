@@ -151,25 +151,6 @@ func TestMemberWithStalledDiskDoesNotBlockAnotherTransfer(t *testing.T) {
 	stalled.requireCatchUp(leader)
 }
 
-// A release without chunks is recognized by its messages, which have no incarnation.
-// The leader first hears from it here when a snapshot for another member is ready.
-func TestReleaseWithoutChunksReceivesTheWholeSnapshot(t *testing.T) {
-	g, leader, lagging := startLaggingGroup(t)
-	lagging.isIsolated = true
-	learner := leader.addLearner("d")
-	g.runUntil(func() bool { return leader.member.counters.snapshots > 0 })
-	lagging.isIsolated, learner.isIsolated = false, true
-	g.interceptMessage = func(envelope *peerpb.Envelope) bool {
-		if message := envelope.GetReplication().GetRaft(); message != nil && envelope.From == lagging.name {
-			message.FromIncarnation = 0
-		} else if envelope.To == lagging.name {
-			require.Nil(t, message.GetSnapshot().GetFirstChunk())
-		}
-		return true
-	}
-	lagging.requireCatchUp(leader)
-}
-
 // proposeEntries adds about testRetainedLogSize/2 bytes to the log, and little to the state.
 func (n *testNode) proposeEntries() {
 	for range 4 {

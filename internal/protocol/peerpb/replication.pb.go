@@ -25,7 +25,6 @@ const (
 type Proof int32
 
 const (
-	// A release without markers. It counts as current, and keeps no incarnations.
 	Proof_PROOF_UNSPECIFIED Proof = 0
 	Proof_PROOF_NONE        Proof = 1
 	// The incarnations that it has acknowledged.
@@ -282,10 +281,8 @@ type RaftMessage struct {
 	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
 	Snapshot   *RaftSnapshot          `protobuf:"bytes,12,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// In a vote request and its response: the start of the candidate that asked.
-	// It is 0 if either side does not support the field.
 	CandidateStartId uint64 `protobuf:"fixed64,13,opt,name=candidate_start_id,json=candidateStartId,proto3" json:"candidate_start_id,omitempty"`
-	// The incarnation of the sender, and that of the recipient as the sender knows
-	// it. Both are 0 from a release without incarnations.
+	// The incarnation of the sender, and that of the recipient as the sender knows it.
 	FromIncarnation uint64 `protobuf:"varint,14,opt,name=from_incarnation,json=fromIncarnation,proto3" json:"from_incarnation,omitempty"`
 	ToIncarnation   uint64 `protobuf:"varint,15,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
 	// All that the sender knows. Set in a vote, a snapshot, and an append with a membership.
