@@ -48,7 +48,7 @@ def test_suspend_ends_the_grant_before_its_timer(run_with_client, path, monkeypa
     async def run_scenario(client):
         grant, ended = await client.create_session().acquire(path), asyncio.Event()
         grant.add_end_callback(lambda _: ended.set())
-        grant._attachment._timer.cancel()  # It would be late by the length of the suspend.
+        grant._namespace_session._timer.cancel()  # It would be late by the length of the suspend.
         read_time = time.clock_gettime
         monkeypatch.setattr(
             time, "clock_gettime", lambda clock: read_time(clock) + 60 * (clock != time.CLOCK_MONOTONIC)

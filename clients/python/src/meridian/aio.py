@@ -8,7 +8,7 @@ from meridian._clock import read_clock
 from meridian._core.grant import Grant
 from meridian._core.read import LockState, Read
 from meridian._core.session import DEFAULT_TTL, ClientState, Session, wait_for_all
-from meridian._core.watch import LockWatchCall, PrefixUpdate, PrefixWatchCall, SilenceMonitor, Watch
+from meridian._core.watch import InactivityMonitor, LockWatchCall, PrefixUpdate, PrefixWatchCall, Watch
 from meridian._elector.campaign import Campaign, Leadership
 from meridian._elector.config import ElectorConfig
 from meridian._elector.elector import Elector, ElectorState
@@ -33,7 +33,7 @@ class Client:
     def __init__(self, state: ClientState, link: Link) -> None:
         """Use Client.connect."""
         self._state, self._link = state, link
-        self._silence_monitor = SilenceMonitor(state.channel)
+        self._inactivity_monitor = InactivityMonitor(state.channel)
         self._electors: set[ElectorState] = set()
 
     @classmethod
@@ -83,12 +83,12 @@ class Client:
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
         """Yields the current state, then each change of holder or value. A slow consumer skips to the latest state."""
         self._state.check_open()
-        return Watch(LockWatchCall(self._silence_monitor, parse_path(path), wait_for_availability))
+        return Watch(LockWatchCall(self._inactivity_monitor, parse_path(path), wait_for_availability))
 
     def watch_prefix(self, path_prefix: str, *, wait_for_availability: bool = False) -> Watch[PrefixUpdate]:
         """Yields the held locks whose paths start with path_prefix, in pages, and then their changes."""
         self._state.check_open()
-        return Watch(PrefixWatchCall(self._silence_monitor, parse_path(path_prefix), wait_for_availability))
+        return Watch(PrefixWatchCall(self._inactivity_monitor, parse_path(path_prefix), wait_for_availability))
 
     async def start_elector(
         self,

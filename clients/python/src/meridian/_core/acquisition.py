@@ -4,41 +4,41 @@ import asyncio
 from collections.abc import Callable
 
 from meridian._clock import add_jitter, read_clock
-from meridian._core.attachment import Attachment
 from meridian._core.call import UNAVAILABLE_TIMEOUT, settle_future
 from meridian._core.command import Cleanup, Command
 from meridian._core.grant import Grant
+from meridian._core.namespace_session import NamespaceSession
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import LockNames, create_response_error
 from meridian.errors import ClosedError, MeridianError, NotHeldError, ResourceExhaustedError, UnavailableError
 
 
 class Acquisition(Command):
-    """One attempt to acquire locks. It restarts on a new attachment if its attachment ends."""
+    """One attempt to acquire locks. It restarts on a new namespace session if its namespace session ends."""
 
     def __init__(
         self,
-        get_attachment: Callable[[str], Attachment],
+        get_namespace_session: Callable[[str], NamespaceSession],
         names: LockNames,
         value: bytes,
         *,
         wait: bool,
         wait_for_availability: bool,
     ) -> None:
-        attachment = get_attachment(names.namespace)
-        self._names, self._acquire_id = names, attachment.channel.allocate_id()
-        super().__init__(attachment, self._create_request(wire.OPERATION_ACQUIRE))
+        namespace_session = get_namespace_session(names.namespace)
+        self._names, self._acquire_id = names, namespace_session.channel.allocate_id()
+        super().__init__(namespace_session, self._create_request(wire.OPERATION_ACQUIRE))
         self.request.wait, self.request.value = wait, value
         self._result: asyncio.Future[Grant] = self.channel.loop.create_future()
-        self._get_attachment, self._wait_for_availability = get_attachment, wait_for_availability
+        self._get_namespace_session, self._wait_for_availability = get_namespace_session, wait_for_availability
         self._grant: Grant | None = None
         self._was_queued = False
         self._first_expiry_at: float | None = None
 
     async def run(self) -> Grant:
         """Returns the grant. If the task is canceled, the locks are freed, even if they had just been granted."""
-        self._join_attachment()
-        throttle = self.attachment.throttle
+        self._join_namespace_session()
+        throttle = self.namespace_session.throttle
         if not throttle or (delay := throttle[0] - read_clock()) <= 0:
             self.transmit()
         elif self._wait_for_availability:
@@ -55,10 +55,10 @@ class Acquisition(Command):
             raise
 
     def accept_grant(self, token: int) -> None:
-        """Requires a confirmed attachment whose deadline was just checked."""
+        """Requires a confirmed namespace session whose deadline was just checked."""
         self.finish()
-        self._leave_attachment()
-        self._grant = Grant(self.attachment, self._names, token)
+        self._leave_namespace_session()
+        self._grant = Grant(self.namespace_session, self._names, token)
         if not self._result.cancelled():
             self._result.set_result(self._grant)
 
@@ -81,7 +81,7 @@ class Acquisition(Command):
         uncertain_count = self.send_count
         if isinstance(error, ResourceExhaustedError):
             uncertain_count -= 1  # The last transmission has no effect.
-            self.attachment.throttle = (read_clock() + add_jitter(error.retry_after), error)
+            self.namespace_session.throttle = (read_clock() + add_jitter(error.retry_after), error)
         if not self._wait_for_availability and not self._was_queued:
             self._abandon(error, needs_cancel=uncertain_count > 0)
 
@@ -91,18 +91,18 @@ class Acquisition(Command):
     def handle_session_close(self, cause: MeridianError) -> None:
         self._abandon(cause, needs_cancel=False)  # CLOSE_SESSION does the work of CANCEL.
 
-    def handle_attachment_end(self, cause: MeridianError) -> None:
-        if self.attachment.deadline.get_remaining() == 0 and not self._may_restart_after_expiry():
+    def handle_namespace_session_end(self, cause: MeridianError) -> None:
+        if self.namespace_session.deadline.get_remaining() == 0 and not self._may_restart_after_expiry():
             error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")
             self._abandon(error, needs_cancel=False)
             return
-        self._leave_attachment()
+        self._leave_namespace_session()
         try:
-            self.attachment, self.send_count = self._get_attachment(self._names.namespace), 0
+            self.namespace_session, self.send_count = self._get_namespace_session(self._names.namespace), 0
         except ClosedError as closed:
             self._abandon(closed, needs_cancel=False)
             return
-        self._join_attachment()
+        self._join_namespace_session()
         self.schedule_retry()
 
     def _may_restart_after_expiry(self) -> bool:
@@ -116,19 +116,19 @@ class Acquisition(Command):
         _, name, others = self._names
         return wire.Request(operation=operation, acquire_id=self._acquire_id, name=name, additional_names=others)
 
-    def _join_attachment(self) -> None:
-        self.attachment.dependents[self] = None
+    def _join_namespace_session(self) -> None:
+        self.namespace_session.dependents[self] = None
         if self.request.wait:
-            self.attachment.waiters[self._acquire_id] = self
+            self.namespace_session.waiters[self._acquire_id] = self
 
-    def _leave_attachment(self) -> None:
-        self.attachment.dependents.pop(self, None)
-        self.attachment.waiters.pop(self._acquire_id, None)
+    def _leave_namespace_session(self) -> None:
+        self.namespace_session.dependents.pop(self, None)
+        self.namespace_session.waiters.pop(self._acquire_id, None)
 
     def _abandon(self, error: MeridianError, *, needs_cancel: bool) -> None:
         """needs_cancel says that the server may have queued or granted the acquisition."""
         self.finish()
-        self._leave_attachment()
+        self._leave_namespace_session()
         settle_future(self._result, error)
         if needs_cancel:
-            Cleanup(self.attachment, self._create_request(wire.OPERATION_CANCEL)).start()
+            Cleanup(self.namespace_session, self._create_request(wire.OPERATION_CANCEL)).start()

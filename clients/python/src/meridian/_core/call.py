@@ -14,7 +14,7 @@ from meridian.errors import MeridianError
 RESPONSE_TIMEOUT = 12.0
 """Exceeds the time in which a gateway answers or rejects a request, because a retry discards the earlier response."""
 UNAVAILABLE_TIMEOUT = 3.0
-"""How long a call waits for a connection, or restarts on attachments that expire, before it gets UnavailableError."""
+"""How long a call waits for a connection, or restarts on expiring namespace sessions, before UnavailableError."""
 MAX_RETRY_AFTER = 3.0
 MIN_RETRY_DELAY = 0.003
 MAX_RETRY_DELAY = 0.1

@@ -3,69 +3,69 @@
 import asyncio
 from abc import abstractmethod
 
-from meridian._core.attachment import Attachment
 from meridian._core.call import Call, settle_future
+from meridian._core.namespace_session import NamespaceSession
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import create_response_error
 from meridian.errors import MeridianError
 
 _UNEXECUTED_STATUSES = (wire.STATUS_NOT_FOUND, wire.STATUS_PERMISSION_DENIED, wire.STATUS_INVALID_ARGUMENT)
-"""Their causes, such as a gateway's stale directory, may pass while the attachment lives."""
+"""Their causes, such as a gateway's stale directory, may pass while the namespace session lives."""
 
 
 class Command(Call):
-    """A call on an attachment."""
+    """A call on a namespace session."""
 
-    def __init__(self, attachment: Attachment, request: wire.Request) -> None:
-        super().__init__(attachment.channel)
-        self.attachment, self.request = attachment, request
+    def __init__(self, namespace_session: NamespaceSession, request: wire.Request) -> None:
+        super().__init__(namespace_session.channel)
+        self.namespace_session, self.request = namespace_session, request
         self._sent_incarnation = 0
 
     @abstractmethod
     def handle_outcome(self, response: wire.Response) -> None:
-        """Takes a response after which the attachment is still valid."""
+        """Takes a response after which the namespace session is still valid."""
 
     def build_request(self) -> wire.Request:
-        self._sent_incarnation = self.attachment.incarnation
+        self._sent_incarnation = self.namespace_session.incarnation
         self.request.ClearField("attach")
-        return self.attachment.address_request(self.request)
+        return self.namespace_session.address_request(self.request)
 
     def handle_response(self, response: wire.Response, sent_at: float) -> None:
-        attachment = self.attachment
-        if not attachment.check_deadline():
+        namespace_session = self.namespace_session
+        if not namespace_session.check_deadline():
             return
         is_ambiguous_expiry = (
-            response.status == wire.STATUS_SESSION_EXPIRED and self._sent_incarnation != attachment.incarnation
+            response.status == wire.STATUS_SESSION_EXPIRED and self._sent_incarnation != namespace_session.incarnation
         )
-        if is_ambiguous_expiry or attachment.has_earlier_incarnation(response):
+        if is_ambiguous_expiry or namespace_session.has_earlier_incarnation(response):
             self.schedule_retry()
             return
-        attachment.apply_response(response, sent_at)
-        if attachment.check_deadline():
+        namespace_session.apply_response(response, sent_at)
+        if namespace_session.check_deadline():
             self.handle_outcome(response)
 
 
 class Cleanup(Command):
     """A RELEASE, CANCEL or CLOSE_SESSION.
 
-    It is sent until it is answered or the attachment ends, even after its result has reported an error.
+    It is sent until it is answered or the namespace session ends, even after its result has reported an error.
     """
 
-    def __init__(self, attachment: Attachment, request: wire.Request) -> None:
-        super().__init__(attachment, request)
+    def __init__(self, namespace_session: NamespaceSession, request: wire.Request) -> None:
+        super().__init__(namespace_session, request)
         self._result: asyncio.Future[None] = self.channel.loop.create_future()
         self._successor_error: MeridianError | None = None
 
     def start(self) -> asyncio.Future[None]:
-        if self.attachment.end_cause:
-            self._complete(self.attachment.end_cause)
+        if self.namespace_session.end_cause:
+            self._complete(self.namespace_session.end_cause)
         else:
-            self.attachment.dependents[self] = None
+            self.namespace_session.dependents[self] = None
             self.transmit()
         return self._result
 
     def handle_outcome(self, response: wire.Response) -> None:
-        deferred = self.attachment.deferred_cleanups
+        deferred = self.namespace_session.deferred_cleanups
         if self in deferred:
             del deferred[self]
             for other in deferred:
@@ -76,7 +76,7 @@ class Cleanup(Command):
         elif response.status in _UNEXECUTED_STATUSES and self.request.operation != wire.OPERATION_CLOSE_SESSION:
             settle_future(self._result, create_response_error(response))
             self.park()
-            self.attachment.rejected_cleanups[self] = None
+            self.namespace_session.rejected_cleanups[self] = None
         elif self.request.successor:
             # The lock is still held, but its grant cannot become valid again.
             self._successor_error, self.request.successor = create_response_error(response), ""
@@ -87,11 +87,11 @@ class Cleanup(Command):
     def handle_unavailable(self, error: MeridianError, are_sessions_lost: bool) -> None:
         # During an outage every failed acquisition adds a cleanup, so the first retries for all.
         settle_future(self._result, error)
-        self.attachment.deferred_cleanups[self] = None
-        if next(iter(self.attachment.deferred_cleanups)) is not self:
+        self.namespace_session.deferred_cleanups[self] = None
+        if next(iter(self.namespace_session.deferred_cleanups)) is not self:
             self.park()
 
-    def handle_attachment_end(self, cause: MeridianError) -> None:
+    def handle_namespace_session_end(self, cause: MeridianError) -> None:
         self._complete(cause)
 
     def handle_session_close(self, cause: MeridianError) -> None:
@@ -99,6 +99,6 @@ class Cleanup(Command):
 
     def _complete(self, error: MeridianError | None) -> None:
         self.finish()
-        self.attachment.rejected_cleanups.pop(self, None)
-        self.attachment.dependents.pop(self, None)
+        self.namespace_session.rejected_cleanups.pop(self, None)
+        self.namespace_session.dependents.pop(self, None)
         settle_future(self._result, error)

@@ -1,4 +1,4 @@
-"""The instant at which an attachment's grants end."""
+"""The instant at which a namespace session's grants end."""
 
 import math
 import os

@@ -6,9 +6,9 @@ from collections import deque
 from collections.abc import Callable
 from typing import Self
 
-from meridian._core.attachment import Attachment
 from meridian._core.call import settle_future
 from meridian._core.command import Cleanup, Command
+from meridian._core.namespace_session import NamespaceSession
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_LABEL_SIZE, LockNames, check_text, create_response_error, encode_value
 from meridian.errors import LockLostError, MeridianError, NotHeldError, ResourceExhaustedError
@@ -18,9 +18,12 @@ MAX_QUEUED_PROCLAMATIONS = 1024
 
 class _Proclamation(Command):
     def __init__(
-        self, attachment: Attachment, request: wire.Request, on_outcome: Callable[[MeridianError | None], None]
+        self,
+        namespace_session: NamespaceSession,
+        request: wire.Request,
+        on_outcome: Callable[[MeridianError | None], None],
     ) -> None:
-        super().__init__(attachment, request)
+        super().__init__(namespace_session, request)
         self.result: asyncio.Future[None] = self.channel.loop.create_future()
         self._on_outcome = on_outcome
 
@@ -41,18 +44,18 @@ class Grant:
     As a context manager it is released on exit, which raises LockLostError if it was lost inside the block.
     """
 
-    def __init__(self, attachment: Attachment, names: LockNames, token: int) -> None:
+    def __init__(self, namespace_session: NamespaceSession, names: LockNames, token: int) -> None:
         self.token = token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
         self.path = f"{names.namespace}/{names.name}"
         """The path of the first lock."""
-        self._attachment, self._names = attachment, names
+        self._namespace_session, self._names = namespace_session, names
         self._end_cause: MeridianError | None = None
-        self._ended: asyncio.Future[MeridianError] = attachment.channel.loop.create_future()
+        self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()
         self._release: asyncio.Future[None] | None = None
         # Only the first is ever sent, so the retry of an older value cannot overwrite a newer one.
         self._proclamations: deque[_Proclamation] = deque()
-        attachment.dependents[self] = None
+        namespace_session.dependents[self] = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -71,12 +74,12 @@ class Grant:
 
     def get_remaining(self) -> float:
         """Returns the seconds that the grant lasts if no further renewal succeeds, or 0 if it has ended."""
-        remaining = self._attachment.deadline.get_remaining()
-        return 0.0 if self._end_cause or self._attachment.end_cause else remaining
+        remaining = self._namespace_session.deadline.get_remaining()
+        return 0.0 if self._end_cause or self._namespace_session.end_cause else remaining
 
     async def wait_until_ended(self) -> MeridianError:
         """Returns LockLostError just before the deadline, NotHeldError after a release, or ClosedError."""
-        self._attachment.check_deadline()
+        self._namespace_session.check_deadline()
         return copy.copy(await asyncio.shield(self._ended))
 
     def add_end_callback(self, callback: Callable[[MeridianError], object]) -> None:
@@ -102,13 +105,13 @@ class Grant:
             token=self.token,
             successor=check_text("successor", successor, MAX_LABEL_SIZE),
         )
-        self._attachment.check_deadline()
+        self._namespace_session.check_deadline()
         if self._end_cause:
-            self._release = self._attachment.channel.loop.create_future()
+            self._release = self._namespace_session.channel.loop.create_future()
             settle_future(self._release, self._end_cause)
         else:
             self._end(NotHeldError("the grant was released"))
-            self._release = Cleanup(self._attachment, request).start()
+            self._release = Cleanup(self._namespace_session, request).start()
         return self._release
 
     async def proclaim(self, value: str | bytes) -> None:
@@ -116,12 +119,12 @@ class Grant:
         request = wire.Request(
             operation=wire.OPERATION_PROCLAIM, name=self._names.name, token=self.token, value=encode_value(value)
         )
-        self._attachment.check_deadline()
+        self._namespace_session.check_deadline()
         if self._end_cause:
             raise copy.copy(self._end_cause)
         if len(self._proclamations) >= MAX_QUEUED_PROCLAMATIONS:
             raise ResourceExhaustedError(f"the grant has {MAX_QUEUED_PROCLAMATIONS} unfinished proclamations")
-        proclamation = _Proclamation(self._attachment, request, self._finish_proclamation)
+        proclamation = _Proclamation(self._namespace_session, request, self._finish_proclamation)
         self._proclamations.append(proclamation)
         if len(self._proclamations) == 1:
             proclamation.transmit()
@@ -137,9 +140,9 @@ class Grant:
 
     def _end(self, cause: MeridianError) -> None:
         self._end_cause = cause
-        del self._attachment.dependents[self]
+        del self._namespace_session.dependents[self]
         while self._proclamations:
             self._proclamations.popleft().complete(cause)
         self._ended.set_result(cause)
 
-    handle_attachment_end = handle_session_close = _end
+    handle_namespace_session_end = handle_session_close = _end

@@ -5,10 +5,10 @@ from collections.abc import Awaitable, Iterable, Sequence
 from typing import Self
 
 from meridian._core.acquisition import Acquisition
-from meridian._core.attachment import Attachment, SessionSettings
 from meridian._core.channel import Channel
 from meridian._core.command import Cleanup
 from meridian._core.grant import Grant
+from meridian._core.namespace_session import NamespaceSession, SessionSettings
 from meridian._core.renewer import Renewer
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_value, parse_paths
@@ -27,7 +27,7 @@ class ClientState:
         self.channel = Channel()
         self.renewer = Renewer(self.channel)
         self.active_sessions: set[Session] = set()
-        """Those with attachments. Any other needs no close, and may be garbage collected."""
+        """Those with namespace sessions. Any other needs no close, and may be garbage collected."""
         self.is_closed = False
 
     def check_open(self) -> None:
@@ -47,7 +47,7 @@ class Session:
         check_range("ttl in seconds", ttl, MIN_TTL, MAX_TTL)
         self._client = client
         self._settings = SessionSettings(round(ttl * 1000), check_text("label", label, MAX_LABEL_SIZE), release_on_exit)
-        self._attachments: dict[str, Attachment] = {}
+        self._namespace_sessions: dict[str, NamespaceSession] = {}
         self._closure: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -81,23 +81,28 @@ class Session:
     def start_close(self) -> asyncio.Task[None]:
         """Like close, for callers that do not wait."""
         if not self._closure:
-            cause, attachments = ClosedError("the session is closed"), list(self._attachments.values())
-            for attachment in attachments:
-                for dependent in list(attachment.dependents):
+            cause, namespace_sessions = ClosedError("the session is closed"), list(self._namespace_sessions.values())
+            for namespace_session in namespace_sessions:
+                for dependent in list(namespace_session.dependents):
                     dependent.handle_session_close(cause)
-            self._closure = asyncio.create_task(wait_for_all(_close_attachment(each, cause) for each in attachments))
+            self._closure = asyncio.create_task(
+                wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions)
+            )
         return self._closure
 
-    def find_attachment(self, namespace: str) -> Attachment | None:
-        return self._attachments.get(namespace)
+    def find_namespace_session(self, namespace: str) -> NamespaceSession | None:
+        return self._namespace_sessions.get(namespace)
 
-    def handle_renewal_due(self, attachment: Attachment) -> None:
+    def handle_renewal_due(self, namespace_session: NamespaceSession) -> None:
         if not self._closure:
-            self._client.renewer.enqueue_renewal(attachment)
+            self._client.renewer.enqueue_renewal(namespace_session)
 
-    def remove_attachment(self, attachment: Attachment) -> None:
-        del self._client.renewer.attachments[attachment.session_id], self._attachments[attachment.namespace]
-        if not self._attachments:
+    def remove_namespace_session(self, namespace_session: NamespaceSession) -> None:
+        del (
+            self._client.renewer.namespace_sessions[namespace_session.session_id],
+            self._namespace_sessions[namespace_session.namespace],
+        )
+        if not self._namespace_sessions:
             self._client.active_sessions.discard(self)
 
     async def _run_acquisition(
@@ -108,34 +113,38 @@ class Session:
         async with asyncio.timeout(timeout):
             while True:
                 grant = await Acquisition(
-                    self._get_attachment, names, value, wait=wait, wait_for_availability=wait_for_availability
+                    self._get_namespace_session, names, value, wait=wait, wait_for_availability=wait_for_availability
                 ).run()
                 # Other tasks may have blocked the event loop since the response arrived.
                 if grant.is_valid():
                     return grant
 
-    def _get_attachment(self, namespace: str) -> Attachment:
+    def _get_namespace_session(self, namespace: str) -> NamespaceSession:
         if self._closure:
             raise ClosedError("the session is closed")
         client = self._client
         client.check_open()
-        if existing := self._attachments.get(namespace):
+        if existing := self._namespace_sessions.get(namespace):
             existing.check_deadline()
-        if namespace not in self._attachments:
-            attachment = Attachment(client.channel, client.renewer.schedule, self, namespace, self._settings)
-            self._attachments[namespace] = client.renewer.attachments[attachment.session_id] = attachment
+        if namespace not in self._namespace_sessions:
+            namespace_session = NamespaceSession(
+                client.channel, client.renewer.schedule, self, namespace, self._settings
+            )
+            self._namespace_sessions[namespace] = client.renewer.namespace_sessions[namespace_session.session_id] = (
+                namespace_session
+            )
             client.active_sessions.add(self)
-        return self._attachments[namespace]
+        return self._namespace_sessions[namespace]
 
 
-async def _close_attachment(attachment: Attachment, cause: MeridianError) -> None:
+async def _close_namespace_session(namespace_session: NamespaceSession, cause: MeridianError) -> None:
     try:
-        if attachment.deadline.is_started:
-            await Cleanup(attachment, wire.Request(operation=wire.OPERATION_CLOSE_SESSION)).start()
-        attachment.end(cause)
+        if namespace_session.deadline.is_started:
+            await Cleanup(namespace_session, wire.Request(operation=wire.OPERATION_CLOSE_SESSION)).start()
+        namespace_session.end(cause)
     except MeridianError:
-        # An attachment that is unconfirmed or has ended holds no lock for the caller.
-        if attachment.incarnation and not attachment.end_cause:
+        # A namespace session that is unconfirmed or has ended holds no lock for the caller.
+        if namespace_session.incarnation and not namespace_session.end_cause:
             raise
 
 

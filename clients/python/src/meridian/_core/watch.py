@@ -18,7 +18,7 @@ from meridian._wire import LockNames, create_response_error
 from meridian.errors import MeridianError
 
 INTERRUPTION_TIMEOUT = 2.0
-SILENCE_TICK = 0.25
+INACTIVITY_TICK = 0.25
 # The tick that has input is not counted, so these are at most 1.5 s and 3 s.
 PING_TICKS = 5
 STALE_TICKS = 11
@@ -42,8 +42,8 @@ class PrefixUpdate:
 Item = TypeVar("Item", LockState, PrefixUpdate)
 
 
-class SilenceMonitor:
-    """Marks a client's established watches stale when its connection is silent."""
+class InactivityMonitor:
+    """Marks a client's established watches stale when its connection is unresponsive."""
 
     def __init__(self, channel: Channel) -> None:
         self.channel = channel
@@ -53,18 +53,18 @@ class SilenceMonitor:
     def add_watch(self, watch: "WatchCall[Any]") -> None:
         self.watches.add(watch)
         if not self._is_running:
-            self._check_silence(-1, 0)
+            self._check_inactivity(-1, 0)
 
-    def _check_silence(self, previous_response_count: int, silent_ticks: int) -> None:
+    def _check_inactivity(self, previous_response_count: int, unresponsive_ticks: int) -> None:
         self._is_running = bool(self.watches)
         if not self._is_running:
             return
         response_count = self.channel.response_count
-        silent_ticks = silent_ticks + 1 if response_count == previous_response_count else 0
-        self.channel.loop.call_later(SILENCE_TICK, self._check_silence, response_count, silent_ticks)
-        if silent_ticks == PING_TICKS:
+        unresponsive_ticks = unresponsive_ticks + 1 if response_count == previous_response_count else 0
+        self.channel.loop.call_later(INACTIVITY_TICK, self._check_inactivity, response_count, unresponsive_ticks)
+        if unresponsive_ticks == PING_TICKS:
             self.channel.send_request(wire.Request(operation=wire.OPERATION_PING))
-        elif silent_ticks == STALE_TICKS:
+        elif unresponsive_ticks == STALE_TICKS:
             for watch in self.watches:
                 watch.set_stale(True)
                 watch.transmit()
@@ -73,7 +73,7 @@ class SilenceMonitor:
 class WatchCall(Call, Generic[Item]):
     """What both kinds of watch share. It stores only the latest item that the application has not taken."""
 
-    def __init__(self, monitor: SilenceMonitor, names: LockNames, wait_for_availability: bool) -> None:
+    def __init__(self, monitor: InactivityMonitor, names: LockNames, wait_for_availability: bool) -> None:
         super().__init__(monitor.channel)
         self._monitor, self._names, self._wait_for_availability = monitor, names, wait_for_availability
         self._pending: Item | None = None

@@ -95,8 +95,8 @@ class ElectorState:
                 declined.add(election)
         poll.declined_indexes.extend(sorted(self._indexes[name] for name in declined if name in self._indexes))
         poll.leaving = self._is_leaving
-        if attachment := self.session.find_attachment(self._names.namespace):
-            poll.session_id = attachment.session_id
+        if namespace_session := self.session.find_namespace_session(self._names.namespace):
+            poll.session_id = namespace_session.session_id
 
     def handle_poll_answer(self, has_sent_leaving: bool, assignment: ElectionAssignment | None) -> None:
         if has_sent_leaving and not any(campaign.grant for campaign in self._campaigns.values()):
@@ -167,8 +167,8 @@ class ElectorState:
             return
         running = sorted(self._campaigns)
         error = ShutdownTimeoutError(f"{len(running)} campaigns still run after {timeout} s, among them {running[:10]}")
-        if attachment := self.session.find_attachment(self._names.namespace):
-            attachment.end(error)
+        if namespace_session := self.session.find_namespace_session(self._names.namespace):
+            namespace_session.end(error)
         settle_future(self.result, error)
 
 

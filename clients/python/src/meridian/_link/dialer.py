@@ -13,7 +13,7 @@ from meridian.config import TlsFiles
 
 DIAL_TIMEOUT = 5.0
 """Bounds one attempt, handshakes included."""
-INITIAL_SILENCE_TIMEOUT = 0.5
+INITIAL_INACTIVITY_TIMEOUT = 0.5
 """How long an address may take to accept a connection, and then to send its first byte, before the next is tried."""
 FULL_BACKLOG_RETRY_DELAY = 0.005
 
@@ -22,7 +22,7 @@ class CertificateRejectedError(ConnectionError):
     """Authentication has failed at every address. That needs an operator, so no call waits for it to pass."""
 
 
-class _SilentAddressError(ConnectionError):
+class _UnresponsiveAddressError(ConnectionError):
     """The gateway may be dead, or the network slow."""
 
 
@@ -30,11 +30,11 @@ async def dial_any_address(resolver: AddressResolver, endpoints: Sequence[str], 
     """Returns the first connection that answers a PING, preferring one that is not degraded, or raises OSError.
 
     It tries every address once, one at a time: concurrent attempts would multiply the handshakes of gateways that are
-    slow because of handshakes. Until DIAL_TIMEOUT has passed it then repeats the silent ones, with twice the timeout.
+    slow because of handshakes. Until DIAL_TIMEOUT it then repeats the unresponsive ones, with twice the timeout.
     """
     credentials = Credentials(tls) if tls else None
     addresses, lookup_failures = await resolver.list_addresses(endpoints)
-    attempts = [(address, INITIAL_SILENCE_TIMEOUT) for address in addresses]
+    attempts = [(address, INITIAL_INACTIVITY_TIMEOUT) for address in addresses]
     failures: dict[Address, OSError] = {}
     degraded: list[Connection] = []
     repeat_until = read_clock() + DIAL_TIMEOUT
@@ -46,7 +46,7 @@ async def dial_any_address(resolver: AddressResolver, endpoints: Sequence[str], 
                 connection = await _dial_address(address, credentials if address.port else None, timeout)
             except OSError as error:
                 failures[address] = error
-                if isinstance(error, _SilentAddressError):
+                if isinstance(error, _UnresponsiveAddressError):
                     attempts.append((address, 2 * timeout))
                 continue
             if not connection.first_pong.gateway_degraded:
@@ -64,17 +64,17 @@ async def dial_any_address(resolver: AddressResolver, endpoints: Sequence[str], 
     raise ConnectionError(causes + (" (this client has no TLS configuration)" if needs_hint else ""))
 
 
-async def _dial_address(address: Address, credentials: Credentials | None, silence_timeout: float) -> Connection:
+async def _dial_address(address: Address, credentials: Credentials | None, inactivity_timeout: float) -> Connection:
     loop, connection = asyncio.get_running_loop(), Connection(address, credentials)
     deadline = loop.time() + DIAL_TIMEOUT
     try:
-        async with asyncio.timeout(silence_timeout):
+        async with asyncio.timeout(inactivity_timeout):
             if address.port:
                 await loop.create_connection(lambda: connection, address.host, address.port)
             else:
                 await loop.create_unix_connection(lambda: connection, sock=await open_unix_socket(address.host))
         try:
-            async with asyncio.timeout(silence_timeout):
+            async with asyncio.timeout(inactivity_timeout):
                 await connection.handshake_ended.wait()
         except TimeoutError:
             if not connection.has_input:
@@ -86,7 +86,7 @@ async def _dial_address(address: Address, credentials: Credentials | None, silen
         connection.close(
             ConnectionError(f"the handshake took over {DIAL_TIMEOUT} s")
             if connection.has_input
-            else _SilentAddressError(f"no response for {silence_timeout} s")
+            else _UnresponsiveAddressError(f"no response for {inactivity_timeout} s")
         )
     except asyncio.CancelledError:
         connection.close()

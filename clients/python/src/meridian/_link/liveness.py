@@ -28,7 +28,7 @@ class LivenessMonitor:
         self.unanswered_count = 0
         """Estimates the responses due. A PING's response resets it, because some requests are never answered."""
         self._connection, self._loop = connection, asyncio.get_running_loop()
-        self._silent_ticks = self._ticks_since_request = 0
+        self._unresponsive_ticks = self._ticks_since_request = 0
         self._is_idle = True
         self._timer: asyncio.TimerHandle
         self._timeout_ticks = MIN_TIMEOUT_TICKS
@@ -46,17 +46,17 @@ class LivenessMonitor:
         self._ticks_since_request = 0
 
     def record_input(self) -> None:
-        timeout_ticks = 2 * (self._silent_ticks - PING_TICKS + 1)
+        timeout_ticks = 2 * (self._unresponsive_ticks - PING_TICKS + 1)
         if timeout_ticks > MIN_TIMEOUT_TICKS:
             self._timeout_ticks = min(timeout_ticks, MAX_TIMEOUT_TICKS)
             self._busy_until = self._loop.time() + BUSY_DURATION
-        self._silent_ticks = 0 if self._is_idle else -1  # The current tick is not silent.
+        self._unresponsive_ticks = 0 if self._is_idle else -1  # The current tick does not count.
         if self.is_suspect:
             self.is_suspect = False
             self._connection.handle_liveness_change()
 
     def _start_idle_timer(self) -> None:
-        self._is_idle, self._silent_ticks = True, 0
+        self._is_idle, self._unresponsive_ticks = True, 0
         self._timer = self._loop.call_later(IDLE_PING_INTERVAL, self._connection.send_ping)
 
     def _handle_tick(self) -> None:
@@ -64,15 +64,15 @@ class LivenessMonitor:
             self._start_idle_timer()
             return
         self._timer = self._loop.call_later(TICK, self._handle_tick)
-        self._silent_ticks += 1
+        self._unresponsive_ticks += 1
         self._ticks_since_request += 1
-        if self._silent_ticks == PING_TICKS and self._loop.time() >= self._busy_until:
+        if self._unresponsive_ticks == PING_TICKS and self._loop.time() >= self._busy_until:
             self._timeout_ticks = MIN_TIMEOUT_TICKS
-        if self._silent_ticks == PING_TICKS or self._ticks_since_request * TICK >= IDLE_PING_INTERVAL:
+        if self._unresponsive_ticks == PING_TICKS or self._ticks_since_request * TICK >= IDLE_PING_INTERVAL:
             self._connection.send_ping()
-        overdue_ticks = self._silent_ticks - PING_TICKS - self._timeout_ticks
+        overdue_ticks = self._unresponsive_ticks - PING_TICKS - self._timeout_ticks
         if overdue_ticks == 0:
             self.is_suspect = True
             self._connection.handle_liveness_change()
         elif overdue_ticks == SUSPECT_TICKS:
-            self._connection.close(ConnectionError(f"no response for {self._silent_ticks * TICK:.1f} s"))
+            self._connection.close(ConnectionError(f"no response for {self._unresponsive_ticks * TICK:.1f} s"))

@@ -19,7 +19,7 @@ import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.PrefixWatch;
 import io.github.cinderholt.meridian.internal.core.Read;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
-import io.github.cinderholt.meridian.internal.core.SilenceMonitor;
+import io.github.cinderholt.meridian.internal.core.InactivityMonitor;
 import io.github.cinderholt.meridian.internal.elector.SetMember;
 import io.github.cinderholt.meridian.internal.link.Link;
 import java.time.Duration;
@@ -37,7 +37,7 @@ public final class ConnectedClient implements MeridianClient {
   private final ClientState state = new ClientState();
   private final Channel channel = state.getChannel();
   private final Scheduler scheduler = channel.getScheduler();
-  private final SilenceMonitor silenceMonitor = new SilenceMonitor(channel);
+  private final InactivityMonitor inactivityMonitor = new InactivityMonitor(channel);
   private final Set<SetMember> electors = new HashSet<>();
   private final Link link;
 
@@ -86,12 +86,12 @@ public final class ConnectedClient implements MeridianClient {
 
   @Override
   public Watch<LockState> watch(String path, CallOptions options) {
-    return startCall(() -> new LockWatch(silenceMonitor, path).start(options));
+    return startCall(() -> new LockWatch(inactivityMonitor, path).start(options));
   }
 
   @Override
   public Watch<PrefixUpdate> watchPrefix(String pathPrefix, CallOptions options) {
-    return startCall(() -> new PrefixWatch(silenceMonitor, pathPrefix).start(options));
+    return startCall(() -> new PrefixWatch(inactivityMonitor, pathPrefix).start(options));
   }
 
   @Override

@@ -8,8 +8,11 @@ import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
 
-/** One attempt to acquire locks. It restarts on a new attachment if its attachment ends. */
-final class Acquisition extends Command implements Attachment.Dependent {
+/**
+ * One attempt to acquire locks. It restarts on a new namespace session if its namespace session
+ * ends.
+ */
+final class Acquisition extends Command implements NamespaceSession.Dependent {
   private final Outcome<Grant> outcome = new Outcome<>(scheduler, this::withdraw);
   private final ClientSession session;
   private final LockNames names;
@@ -20,7 +23,8 @@ final class Acquisition extends Command implements Attachment.Dependent {
 
   Acquisition(ClientSession session, LockNames names, boolean waitForAvailability) {
     super(
-        session.getAttachment(names.namespace()), names.createRequest(Operation.OPERATION_ACQUIRE));
+        session.getNamespaceSession(names.namespace()),
+        names.createRequest(Operation.OPERATION_ACQUIRE));
     this.session = session;
     this.names = names;
     this.waitForAvailability = waitForAvailability;
@@ -28,23 +32,23 @@ final class Acquisition extends Command implements Attachment.Dependent {
 
   Outcome<Grant> start(boolean wait, ByteString value) {
     request.setAcquireId(channel.allocateId()).setWait(wait).setValue(value);
-    joinAttachment();
-    long throttleMs = attachment.throttledUntil - BootClock.now();
+    joinNamespaceSession();
+    long throttleMs = namespaceSession.throttledUntil - BootClock.now();
     if (throttleMs <= 0) {
       transmit();
     } else if (waitForAvailability) {
       scheduleRetry(throttleMs);
     } else {
-      abandon(attachment.throttleCause, false);
+      abandon(namespaceSession.throttleCause, false);
     }
     return outcome;
   }
 
-  /** Requires a confirmed attachment whose deadline was just checked. */
+  /** Requires a confirmed namespace session whose deadline was just checked. */
   void acceptGrant(long token) {
     finish();
-    leaveAttachment();
-    grant = new HeldGrant(attachment, names, token);
+    leaveNamespaceSession();
+    grant = new HeldGrant(namespaceSession, names, token);
     outcome.succeed(grant);
   }
 
@@ -70,9 +74,9 @@ final class Acquisition extends Command implements Attachment.Dependent {
     int uncertainCount = sendCount;
     if (error.getCode() == Code.RESOURCE_EXHAUSTED) {
       uncertainCount--; // The last transmission has no effect.
-      attachment.throttledUntil =
+      namespaceSession.throttledUntil =
           BootClock.now() + Scheduler.addJitter(error.getRetryAfter().toMillis());
-      attachment.throttleCause = error;
+      namespaceSession.throttleCause = error;
     }
     if (!waitForAvailability && !wasQueued) {
       abandon(error, uncertainCount > 0);
@@ -90,21 +94,21 @@ final class Acquisition extends Command implements Attachment.Dependent {
   }
 
   @Override
-  public void handleAttachmentEnd(MeridianException cause) {
-    if (attachment.getRemainingMs() == 0 && !mayRestartAfterExpiry()) {
+  public void handleNamespaceSessionEnd(MeridianException cause) {
+    if (namespaceSession.getRemainingMs() == 0 && !mayRestartAfterExpiry()) {
       String detail = "the namespace's owner repeatedly did not answer within the session's TTL";
       abandon(new MeridianException(Code.UNAVAILABLE, detail), false);
       return;
     }
-    leaveAttachment();
+    leaveNamespaceSession();
     try {
-      attachment = session.getAttachment(names.namespace());
+      namespaceSession = session.getNamespaceSession(names.namespace());
     } catch (MeridianException closed) {
       abandon(closed, false);
       return;
     }
     sendCount = 0;
-    joinAttachment();
+    joinNamespaceSession();
     scheduleRetry(MIN_RETRY_DELAY_MS);
   }
 
@@ -125,25 +129,25 @@ final class Acquisition extends Command implements Attachment.Dependent {
     }
   }
 
-  private void joinAttachment() {
-    attachment.dependents.add(this);
+  private void joinNamespaceSession() {
+    namespaceSession.dependents.add(this);
     if (request.getWait()) {
-      attachment.waiters.put(request.getAcquireId(), this);
+      namespaceSession.waiters.put(request.getAcquireId(), this);
     }
   }
 
-  private void leaveAttachment() {
-    attachment.dependents.remove(this);
-    attachment.waiters.remove(request.getAcquireId());
+  private void leaveNamespaceSession() {
+    namespaceSession.dependents.remove(this);
+    namespaceSession.waiters.remove(request.getAcquireId());
   }
 
   /** {@code needsCancel} says that the server may have queued or granted the acquisition. */
   private void abandon(MeridianException error, boolean needsCancel) {
     finish();
-    leaveAttachment();
+    leaveNamespaceSession();
     if (needsCancel) {
       Request.Builder cancellation = names.createRequest(Operation.OPERATION_CANCEL);
-      new Cleanup(attachment, cancellation.setAcquireId(request.getAcquireId())).start();
+      new Cleanup(namespaceSession, cancellation.setAcquireId(request.getAcquireId())).start();
     }
     outcome.settle(error);
   }

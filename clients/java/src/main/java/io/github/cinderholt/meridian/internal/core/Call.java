@@ -10,8 +10,8 @@ import meridian.v1.Wire.Response;
 /** The retry state of one operation. Only the response to its latest transmission is used. */
 public abstract class Call {
   /**
-   * How long a call waits for a connection, or restarts on attachments that expire, before it
-   * fails.
+   * How long a call waits for a connection, or restarts on namespace sessions that expire, before
+   * it fails.
    */
   static final long UNAVAILABLE_TIMEOUT_MS = 3000;
 

@@ -8,11 +8,13 @@ import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
 
 /**
- * A RELEASE, CANCEL or CLOSE_SESSION. It is sent until it is answered or the attachment ends, even
- * after its outcome has reported an error.
+ * A RELEASE, CANCEL or CLOSE_SESSION. It is sent until it is answered or the namespace session
+ * ends, even after its outcome has reported an error.
  */
-final class Cleanup extends Command implements Attachment.Dependent {
-  /** Their causes, such as a gateway's stale directory, may pass while the attachment lives. */
+final class Cleanup extends Command implements NamespaceSession.Dependent {
+  /**
+   * Their causes, such as a gateway's stale directory, may pass while the namespace session lives.
+   */
   private static final Set<Status> UNEXECUTED_STATUSES =
       Set.of(
           Status.STATUS_NOT_FOUND, Status.STATUS_PERMISSION_DENIED, Status.STATUS_INVALID_ARGUMENT);
@@ -20,31 +22,31 @@ final class Cleanup extends Command implements Attachment.Dependent {
   final Outcome<Void> outcome = new Outcome<>(scheduler);
   private MeridianException successorError;
 
-  Cleanup(Attachment attachment, Request.Builder request) {
-    super(attachment, request);
+  Cleanup(NamespaceSession namespaceSession, Request.Builder request) {
+    super(namespaceSession, request);
   }
 
   void start() {
-    if (attachment.getEndCause() != null) {
-      complete(attachment.getEndCause());
+    if (namespaceSession.getEndCause() != null) {
+      complete(namespaceSession.getEndCause());
     } else {
-      attachment.dependents.add(this);
+      namespaceSession.dependents.add(this);
       transmit();
     }
   }
 
   @Override
   void handleOutcome(Response response) {
-    if (attachment.deferredCleanups.remove(this)) {
-      attachment.deferredCleanups.forEach(Call::transmit);
-      attachment.deferredCleanups.clear();
+    if (namespaceSession.deferredCleanups.remove(this)) {
+      namespaceSession.deferredCleanups.forEach(Call::transmit);
+      namespaceSession.deferredCleanups.clear();
     }
     if (response.getStatus() == Status.STATUS_OK) {
       complete(successorError);
     } else if (UNEXECUTED_STATUSES.contains(response.getStatus())
         && request.getOperation() != Operation.OPERATION_CLOSE_SESSION) {
       park();
-      attachment.rejectedCleanups.add(this);
+      namespaceSession.rejectedCleanups.add(this);
       outcome.settle(createResponseError(response));
     } else if (!request.getSuccessor().isEmpty()) {
       // The lock is still held, but its grant cannot become valid again.
@@ -59,22 +61,22 @@ final class Cleanup extends Command implements Attachment.Dependent {
   @Override
   protected void handleUnavailable(MeridianException error, boolean areSessionsLost) {
     // During an outage every failed acquisition adds a cleanup, so the first retries for all.
-    attachment.deferredCleanups.add(this);
-    if (attachment.deferredCleanups.iterator().next() != this) {
+    namespaceSession.deferredCleanups.add(this);
+    if (namespaceSession.deferredCleanups.iterator().next() != this) {
       park();
     }
     outcome.settle(error);
   }
 
   @Override
-  public void handleAttachmentEnd(MeridianException cause) {
+  public void handleNamespaceSessionEnd(MeridianException cause) {
     complete(cause);
   }
 
   private void complete(MeridianException error) {
     finish();
-    attachment.rejectedCleanups.remove(this);
-    attachment.dependents.remove(this);
+    namespaceSession.rejectedCleanups.remove(this);
+    namespaceSession.dependents.remove(this);
     outcome.settle(error);
   }
 }

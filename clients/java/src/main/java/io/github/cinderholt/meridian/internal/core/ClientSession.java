@@ -16,12 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
 
-/** A session and its attachments. The methods of {@link Session} take the mutex. */
+/** A session and its namespace sessions. The methods of {@link Session} take the mutex. */
 public final class ClientSession implements Session {
   private final ClientState client;
   private final Scheduler scheduler;
   private final SessionOptions sessionOptions;
-  private final Map<String, Attachment> attachments = new HashMap<>();
+  private final Map<String, NamespaceSession> namespaceSessions = new HashMap<>();
   private Outcome<Void> closure;
 
   public ClientSession(ClientState client, SessionOptions options) {
@@ -87,7 +87,9 @@ public final class ClientSession implements Session {
     if (closure == null) {
       closure = new Outcome<>(scheduler);
       List<Outcome<Void>> parts =
-          List.copyOf(attachments.values()).stream().map(this::closeAttachment).toList();
+          List.copyOf(namespaceSessions.values()).stream()
+              .map(this::closeNamespaceSession)
+              .toList();
       Outcome.combine(scheduler, parts).addListener((value, error) -> closure.settle(error));
     }
     return closure;
@@ -95,35 +97,38 @@ public final class ClientSession implements Session {
 
   /** Ends the session's grants without freeing their locks, which the server then expires. */
   public void abandonGrants(MeridianException cause) {
-    List.copyOf(attachments.values()).forEach(attachment -> attachment.end(cause));
+    List.copyOf(namespaceSessions.values())
+        .forEach(namespaceSession -> namespaceSession.end(cause));
   }
 
-  /** Returns the ID of the attachment to {@code namespace}, or 0 if there is none. */
+  /** Returns the ID of the namespace session for {@code namespace}, or 0 if there is none. */
   public long findSessionId(String namespace) {
-    Attachment attachment = attachments.get(namespace);
-    return attachment == null ? 0 : attachment.sessionId;
+    NamespaceSession namespaceSession = namespaceSessions.get(namespace);
+    return namespaceSession == null ? 0 : namespaceSession.sessionId;
   }
 
   boolean isClosed() {
     return closure != null;
   }
 
-  /** Returns the current attachment to {@code namespace}, or a new one, or throws CLOSED. */
-  Attachment getAttachment(String namespace) {
+  /**
+   * Returns the current namespace session for {@code namespace}, or a new one, or throws CLOSED.
+   */
+  NamespaceSession getNamespaceSession(String namespace) {
     if (isClosed()) {
       throw createClosedError();
     }
     client.checkOpen();
-    if (attachments.containsKey(namespace)) {
-      attachments.get(namespace).checkDeadline();
+    if (namespaceSessions.containsKey(namespace)) {
+      namespaceSessions.get(namespace).checkDeadline();
     }
-    return attachments.computeIfAbsent(namespace, this::createAttachment);
+    return namespaceSessions.computeIfAbsent(namespace, this::createNamespaceSession);
   }
 
-  void removeAttachment(Attachment attachment) {
-    client.renewer.attachments.remove(attachment.sessionId);
-    attachments.remove(attachment.namespace);
-    if (attachments.isEmpty()) {
+  void removeNamespaceSession(NamespaceSession namespaceSession) {
+    client.renewer.namespaceSessions.remove(namespaceSession.sessionId);
+    namespaceSessions.remove(namespaceSession.namespace);
+    if (namespaceSessions.isEmpty()) {
       client.activeSessions.remove(this);
     }
   }
@@ -132,11 +137,12 @@ public final class ClientSession implements Session {
     return new MeridianException(Code.CLOSED, "the session is closed");
   }
 
-  private Attachment createAttachment(String namespace) {
-    Attachment attachment = new Attachment(client, this, namespace, sessionOptions);
-    client.renewer.attachments.put(attachment.sessionId, attachment);
+  private NamespaceSession createNamespaceSession(String namespace) {
+    NamespaceSession namespaceSession =
+        new NamespaceSession(client, this, namespace, sessionOptions);
+    client.renewer.namespaceSessions.put(namespaceSession.sessionId, namespaceSession);
     client.activeSessions.add(this);
-    return attachment;
+    return namespaceSession;
   }
 
   private Outcome<Optional<Grant>> startAttempt(List<String> paths, CallOptions options) {
@@ -153,24 +159,26 @@ public final class ClientSession implements Session {
     return result;
   }
 
-  private Outcome<Void> closeAttachment(Attachment attachment) {
+  private Outcome<Void> closeNamespaceSession(NamespaceSession namespaceSession) {
     MeridianException cause = createClosedError();
-    attachment.notifyDependents(dependent -> dependent.handleSessionClose(cause));
+    namespaceSession.notifyDependents(dependent -> dependent.handleSessionClose(cause));
     Outcome<Void> result = new Outcome<>(scheduler);
     Cleanup cleanup =
         new Cleanup(
-            attachment, Request.newBuilder().setOperation(Operation.OPERATION_CLOSE_SESSION));
+            namespaceSession, Request.newBuilder().setOperation(Operation.OPERATION_CLOSE_SESSION));
     cleanup.outcome.addListener(
         (value, error) -> {
           if (error == null) {
-            attachment.end(cause);
+            namespaceSession.end(cause);
           }
-          // An attachment that is unconfirmed or has ended holds no lock for the caller.
+          // A namespace session that is unconfirmed or has ended holds no lock for the caller.
           result.settle(
-              attachment.getIncarnation() != 0 && attachment.getEndCause() == null ? error : null);
+              namespaceSession.getIncarnation() != 0 && namespaceSession.getEndCause() == null
+                  ? error
+                  : null);
         });
-    if (!attachment.hasSentCommand()) {
-      attachment.end(cause);
+    if (!namespaceSession.hasSentCommand()) {
+      namespaceSession.end(cause);
     }
     cleanup.start();
     return result;

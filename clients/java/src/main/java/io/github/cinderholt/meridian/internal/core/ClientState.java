@@ -11,7 +11,7 @@ public final class ClientState {
   private final Channel channel = new Channel();
   final Renewer renewer = new Renewer(channel);
 
-  /** Those with attachments. Any other needs no close, and may be garbage collected. */
+  /** Those with namespace sessions. Any other needs no close, and may be garbage collected. */
   final Set<ClientSession> activeSessions = new HashSet<>();
 
   private MeridianException closeCause;
@@ -36,7 +36,7 @@ public final class ClientState {
         .toList();
   }
 
-  /** Ends the attachments that are left, which the server then expires. */
+  /** Ends the namespace sessions that are left, which the server then expires. */
   public void finishClose() {
     renewer.close(closeCause);
   }

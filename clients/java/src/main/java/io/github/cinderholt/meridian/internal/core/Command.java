@@ -4,28 +4,29 @@ import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
 
-/** A call on an attachment. */
+/** A call on a namespace session. */
 abstract class Command extends Call {
   final Request.Builder request;
-  Attachment attachment;
+  NamespaceSession namespaceSession;
 
-  Command(Attachment attachment, Request.Builder request) {
-    super(attachment.channel);
-    this.attachment = attachment;
+  Command(NamespaceSession namespaceSession, Request.Builder request) {
+    super(namespaceSession.channel);
+    this.namespaceSession = namespaceSession;
     this.request = request;
   }
 
-  /** Takes a response after which the attachment is still valid. */
+  /** Takes a response after which the namespace session is still valid. */
   abstract void handleOutcome(Response response);
 
   @Override
   protected final Request.Builder buildRequest() {
-    return attachment.addressRequest(request);
+    return namespaceSession.addressRequest(request);
   }
 
   @Override
   protected final void handleResponse(Response response, long sentAt) {
-    Attachment addressed = attachment; // An acquisition gets another one if this one ends.
+    NamespaceSession addressed =
+        namespaceSession; // An acquisition gets another one if this one ends.
     if (!addressed.checkDeadline()) {
       return;
     }

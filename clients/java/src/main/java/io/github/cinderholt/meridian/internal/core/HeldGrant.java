@@ -13,12 +13,12 @@ import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
 
 /** The grant of an acquisition. The methods of {@link Grant} take the mutex. */
-public final class HeldGrant implements Grant, Attachment.Dependent {
+public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private static final int MAX_QUEUED_PROCLAMATIONS = 1024;
   private static final MeridianException RELEASED =
       new MeridianException(Code.NOT_HELD, "the grant was released");
 
-  private final Attachment attachment;
+  private final NamespaceSession namespaceSession;
   private final Scheduler scheduler;
   private final LockNames names;
   private final long token;
@@ -30,13 +30,13 @@ public final class HeldGrant implements Grant, Attachment.Dependent {
   private MeridianException endCause;
   private Outcome<Void> release;
 
-  HeldGrant(Attachment attachment, LockNames names, long token) {
-    this.attachment = attachment;
+  HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
+    this.namespaceSession = namespaceSession;
     this.names = names;
     this.token = token;
-    scheduler = attachment.channel.getScheduler();
+    scheduler = namespaceSession.channel.getScheduler();
     ended = new Outcome<>(scheduler);
-    attachment.dependents.add(this);
+    namespaceSession.dependents.add(this);
   }
 
   @Override
@@ -52,14 +52,15 @@ public final class HeldGrant implements Grant, Attachment.Dependent {
   @Override
   public Duration getRemaining() {
     return Duration.ofMillis(
-        scheduler.callLocked(() -> checkValidity() == null ? attachment.getRemainingMs() : 0));
+        scheduler.callLocked(
+            () -> checkValidity() == null ? namespaceSession.getRemainingMs() : 0));
   }
 
   /**
    * Returns the time until the protocol's deadline, without the margin of {@link #getRemaining}.
    */
   public long getTimeToDeadlineMs() {
-    return attachment.getRemainingMs() + Attachment.EXPIRY_MARGIN_MS;
+    return namespaceSession.getRemainingMs() + NamespaceSession.EXPIRY_MARGIN_MS;
   }
 
   public void addEndListener(Consumer<MeridianException> listener) {
@@ -100,7 +101,7 @@ public final class HeldGrant implements Grant, Attachment.Dependent {
   }
 
   @Override
-  public void handleAttachmentEnd(MeridianException cause) {
+  public void handleNamespaceSessionEnd(MeridianException cause) {
     end(cause);
   }
 
@@ -114,7 +115,7 @@ public final class HeldGrant implements Grant, Attachment.Dependent {
     if (release == null) {
       Request.Builder request = names.createRequest(Operation.OPERATION_RELEASE).setToken(token);
       Cleanup cleanup =
-          new Cleanup(attachment, request.setSuccessor(Arguments.checkLabel(successor)));
+          new Cleanup(namespaceSession, request.setSuccessor(Arguments.checkLabel(successor)));
       release = cleanup.outcome;
       MeridianException cause = checkValidity();
       if (cause == null) {
@@ -156,13 +157,13 @@ public final class HeldGrant implements Grant, Attachment.Dependent {
 
   /** Returns why the grant has ended, or null. */
   private MeridianException checkValidity() {
-    attachment.checkDeadline();
-    return endCause != null ? endCause : attachment.getEndCause();
+    namespaceSession.checkDeadline();
+    return endCause != null ? endCause : namespaceSession.getEndCause();
   }
 
   private void end(MeridianException cause) {
     endCause = cause;
-    attachment.dependents.remove(this);
+    namespaceSession.dependents.remove(this);
     while (!proclamations.isEmpty()) {
       proclamations.remove().complete(cause);
     }
@@ -173,7 +174,7 @@ public final class HeldGrant implements Grant, Attachment.Dependent {
     private final Outcome<Void> outcome = new Outcome<>(scheduler);
 
     Proclamation(Request.Builder request) {
-      super(HeldGrant.this.attachment, request);
+      super(HeldGrant.this.namespaceSession, request);
     }
 
     @Override

@@ -13,7 +13,7 @@ public final class LockWatch extends WatchCall<LockState> {
   private Wire.LockState latest;
   private LockState delivered;
 
-  public LockWatch(SilenceMonitor monitor, String path) {
+  public LockWatch(InactivityMonitor monitor, String path) {
     super(monitor);
     names = LockNames.parsePath(path);
   }

@@ -18,7 +18,7 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
   private long receivedAt;
   private PrefixUpdate delivered;
 
-  public PrefixWatch(SilenceMonitor monitor, String pathPrefix) {
+  public PrefixWatch(InactivityMonitor monitor, String pathPrefix) {
     super(monitor);
     prefix = LockNames.parsePath(pathPrefix);
   }

@@ -13,7 +13,7 @@ import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
 
-/** Renews a client's attachments in batches, and routes events to them. */
+/** Renews a client's namespace sessions in batches, and routes events to them. */
 final class Renewer implements Channel.Listener {
   static final int RENEWALS_PER_TTL = 5;
   private static final int ALIGNED_TIMES_PER_INTERVAL = 20;
@@ -27,11 +27,11 @@ final class Renewer implements Channel.Listener {
   private static final long BATCH_WINDOW_MS = 2;
 
   /** Those that have not ended, by session ID. */
-  final Map<Long, Attachment> attachments = new HashMap<>();
+  final Map<Long, NamespaceSession> namespaceSessions = new HashMap<>();
 
   private final Channel channel;
   private final Scheduler scheduler;
-  private final Map<String, List<Attachment>> dueByNamespace = new HashMap<>();
+  private final Map<String, List<NamespaceSession>> dueByNamespace = new HashMap<>();
   private final double phase = ThreadLocalRandom.current().nextDouble();
   private long lastCommandAt;
   private Scheduler.Timer suspendTimer;
@@ -44,7 +44,8 @@ final class Renewer implements Channel.Listener {
 
   void close(MeridianException cause) {
     Scheduler.Timer.cancel(suspendTimer);
-    List.copyOf(attachments.values()).forEach(attachment -> attachment.end(cause));
+    List.copyOf(namespaceSessions.values())
+        .forEach(namespaceSession -> namespaceSession.end(cause));
   }
 
   void recordCommand(long now) {
@@ -55,23 +56,26 @@ final class Renewer implements Channel.Listener {
    * Returns the time until the next periodic renewal, or a third of the remaining validity if that
    * is shorter.
    */
-  long getRenewalDelayMs(Attachment attachment) {
+  long getRenewalDelayMs(NamespaceSession namespaceSession) {
     long now = BootClock.now();
-    long intervalMs = attachment.ttlMs / RENEWALS_PER_TTL;
+    long intervalMs = namespaceSession.ttlMs / RENEWALS_PER_TTL;
     long delayMs = intervalMs - (now + (long) (phase * intervalMs)) % intervalMs;
     if (now - lastCommandAt >= intervalMs) {
       // Quiet clients round up on the wall clock, so that they share one wake-up of a gateway.
       long stepMs = intervalMs / ALIGNED_TIMES_PER_INTERVAL;
       delayMs += Math.floorMod(-(System.currentTimeMillis() + delayMs), stepMs);
     }
-    return Math.min(delayMs, Math.max(attachment.getRemainingMs() / 3, MIN_RENEWAL_INTERVAL_MS));
+    return Math.min(
+        delayMs, Math.max(namespaceSession.getRemainingMs() / 3, MIN_RENEWAL_INTERVAL_MS));
   }
 
-  void enqueueRenewal(Attachment attachment) {
+  void enqueueRenewal(NamespaceSession namespaceSession) {
     if (dueByNamespace.isEmpty()) {
       scheduler.schedule(BATCH_WINDOW_MS, this::sendDueRenewals);
     }
-    dueByNamespace.computeIfAbsent(attachment.namespace, key -> new ArrayList<>()).add(attachment);
+    dueByNamespace
+        .computeIfAbsent(namespaceSession.namespace, key -> new ArrayList<>())
+        .add(namespaceSession);
   }
 
   @Override
@@ -79,20 +83,20 @@ final class Renewer implements Channel.Listener {
     if (suspendTimer == null) {
       detectSuspend(readTimerLagMs());
     }
-    for (Attachment attachment : attachments.values()) {
-      attachment.sendBinding();
-      attachment.scheduleRenewal(0);
+    for (NamespaceSession namespaceSession : namespaceSessions.values()) {
+      namespaceSession.sendBinding();
+      namespaceSession.scheduleRenewal(0);
     }
   }
 
   @Override
   public void handleEvent(Response event) {
     boolean isResync = event.getEvent() == Event.EVENT_RESYNC;
-    Attachment addressed = attachments.get(event.getSessionId());
+    NamespaceSession addressed = namespaceSessions.get(event.getSessionId());
     if (isResync && event.getAcquireId() == 0) {
-      for (Attachment attachment : attachments.values()) {
-        if (!attachment.waiters.isEmpty()) {
-          attachment.scheduleRenewal(0);
+      for (NamespaceSession namespaceSession : namespaceSessions.values()) {
+        if (!namespaceSession.waiters.isEmpty()) {
+          namespaceSession.scheduleRenewal(0);
         }
       }
     } else if (addressed != null && (isResync || event.getEvent() == Event.EVENT_GRANTED)) {
@@ -112,12 +116,12 @@ final class Renewer implements Channel.Listener {
         scheduler.schedule(
             SUSPEND_CHECK_INTERVAL_MS, () -> detectSuspend(wasSuspended ? lagMs : handledLagMs));
     if (wasSuspended) {
-      List.copyOf(attachments.values()).forEach(Attachment::runMaintenance);
+      List.copyOf(namespaceSessions.values()).forEach(NamespaceSession::runMaintenance);
     }
   }
 
   private void sendDueRenewals() {
-    for (List<Attachment> due : dueByNamespace.values()) {
+    for (List<NamespaceSession> due : dueByNamespace.values()) {
       for (int start = 0; start < due.size(); start += MAX_SESSIONS_PER_RENEWAL) {
         sendRenewal(due.subList(start, Math.min(due.size(), start + MAX_SESSIONS_PER_RENEWAL)));
       }
@@ -129,15 +133,17 @@ final class Renewer implements Channel.Listener {
    * A renewal is never sent again: later ones overlap it, and each response counts from its own
    * send time.
    */
-  private void sendRenewal(List<Attachment> batch) {
+  private void sendRenewal(List<NamespaceSession> batch) {
     Request.Builder request =
         Request.newBuilder()
             .setOperation(Operation.OPERATION_RENEW)
             .setNamespace(batch.get(0).namespace);
     long longestTtlMs = 0;
-    for (Attachment attachment : batch) {
-      request.addSessionIds(attachment.sessionId).addIncarnations(attachment.getIncarnation());
-      longestTtlMs = Math.max(longestTtlMs, attachment.ttlMs);
+    for (NamespaceSession namespaceSession : batch) {
+      request
+          .addSessionIds(namespaceSession.sessionId)
+          .addIncarnations(namespaceSession.getIncarnation());
+      longestTtlMs = Math.max(longestTtlMs, namespaceSession.ttlMs);
     }
     // After the longest TTL, a response could extend no deadline.
     Scheduler.Timer timer =
@@ -151,16 +157,16 @@ final class Renewer implements Channel.Listener {
         });
   }
 
-  private static void applyRenewals(List<Attachment> batch, Response response, long sentAt) {
+  private static void applyRenewals(List<NamespaceSession> batch, Response response, long sentAt) {
     double retryFraction = ThreadLocalRandom.current().nextDouble(0.5, 1) / RETRIES_PER_TTL;
     for (int index = 0; index < batch.size(); index++) {
-      Attachment attachment = batch.get(index);
+      NamespaceSession namespaceSession = batch.get(index);
       if (response.getSessionsLost()) {
-        attachment.expire(response.getMessage());
+        namespaceSession.expire(response.getMessage());
       } else if (response.getStatus() == Status.STATUS_OK && index < response.getRenewalsCount()) {
-        attachment.handleRenewal(response.getRenewals(index), sentAt, response);
+        namespaceSession.handleRenewal(response.getRenewals(index), sentAt, response);
       } else {
-        attachment.scheduleRenewal((long) (retryFraction * attachment.ttlMs));
+        namespaceSession.scheduleRenewal((long) (retryFraction * namespaceSession.ttlMs));
       }
     }
   }

@@ -23,14 +23,14 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
 
   boolean isStale;
 
-  private final SilenceMonitor monitor;
+  private final InactivityMonitor monitor;
   private final Condition changed = scheduler.createCondition();
   private final Outcome<Void> establishment = new Outcome<>(scheduler);
   private boolean survivesOutage;
   private Scheduler.Timer interruptionTimer;
   private MeridianException endCause;
 
-  WatchCall(SilenceMonitor monitor) {
+  WatchCall(InactivityMonitor monitor) {
     super(monitor.channel);
     this.monitor = monitor;
   }

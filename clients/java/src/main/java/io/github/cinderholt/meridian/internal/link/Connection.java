@@ -67,14 +67,14 @@ final class Connection {
   /**
    * Waits, without the mutex, until the first PING is answered.
    *
-   * @throws SocketTimeoutException if the address is silent for {@code silenceTimeoutMs}
+   * @throws SocketTimeoutException if the address is unresponsive for {@code inactivityTimeoutMs}
    */
-  void open(long silenceTimeoutMs) throws IOException, InterruptedException {
+  void open(long inactivityTimeoutMs) throws IOException, InterruptedException {
     long deadline = BootClock.now() + DIAL_TIMEOUT_MS;
     Scheduler.createThread("reader", this::readFrames).start();
     try {
-      if (detectSilence(silenceTimeoutMs)) {
-        close(new SocketTimeoutException("no response for " + silenceTimeoutMs + " ms"));
+      if (detectInactivity(inactivityTimeoutMs)) {
+        close(new SocketTimeoutException("no response for " + inactivityTimeoutMs + " ms"));
       } else if (!handshakeEnded.await(deadline - BootClock.now(), TimeUnit.MILLISECONDS)) {
         close(new IOException("the handshake took over " + DIAL_TIMEOUT_MS + " ms"));
       }
@@ -140,7 +140,7 @@ final class Connection {
         });
   }
 
-  private boolean detectSilence(long timeoutMs) throws InterruptedException {
+  private boolean detectInactivity(long timeoutMs) throws InterruptedException {
     if (!connected.await(timeoutMs, TimeUnit.MILLISECONDS)) {
       return true;
     }

@@ -23,7 +23,7 @@ final class Dialer {
    * How long an address may take to accept a connection, and then to send its first byte, before
    * the next is tried.
    */
-  private static final long INITIAL_SILENCE_TIMEOUT_MS = 500;
+  private static final long INITIAL_INACTIVITY_TIMEOUT_MS = 500;
 
   /**
    * Authentication has failed at every address. That needs an operator, so no call waits for it to
@@ -37,7 +37,7 @@ final class Dialer {
     }
   }
 
-  private record Attempt(SocketAddress address, long silenceTimeoutMs) {}
+  private record Attempt(SocketAddress address, long inactivityTimeoutMs) {}
 
   private final Scheduler scheduler;
   private final ClientConfig.TlsFiles tlsFiles;
@@ -51,7 +51,8 @@ final class Dialer {
 
   /**
    * Returns the first connection that answers a PING, preferring one that is not degraded. It tries
-   * every address once, and then for a limited time repeats the silent ones with twice the timeout.
+   * every address once, and then for a limited time repeats the unresponsive ones with twice the
+   * timeout.
    */
   Connection dialAnyAddress(List<String> endpoints, SocketAddress previous)
       throws IOException, InterruptedException {
@@ -59,7 +60,7 @@ final class Dialer {
     List<String> lookupFailures = new ArrayList<>();
     Queue<Attempt> attempts = new ArrayDeque<>();
     for (SocketAddress address : resolver.listAddresses(endpoints, previous, lookupFailures)) {
-      attempts.add(new Attempt(address, INITIAL_SILENCE_TIMEOUT_MS));
+      attempts.add(new Attempt(address, INITIAL_INACTIVITY_TIMEOUT_MS));
     }
     Map<SocketAddress, IOException> failures = new LinkedHashMap<>();
     List<Connection> degraded = new ArrayList<>();
@@ -72,7 +73,7 @@ final class Dialer {
         }
         try {
           Connection connection = new Connection(scheduler, attempt.address, credentials);
-          connection.open(attempt.silenceTimeoutMs);
+          connection.open(attempt.inactivityTimeoutMs);
           if (!connection.getFirstPong().getGatewayDegraded()) {
             return connection;
           }
@@ -80,7 +81,7 @@ final class Dialer {
         } catch (IOException error) {
           failures.put(attempt.address, error);
           if (error instanceof SocketTimeoutException) {
-            attempts.add(new Attempt(attempt.address, 2 * attempt.silenceTimeoutMs));
+            attempts.add(new Attempt(attempt.address, 2 * attempt.inactivityTimeoutMs));
           }
         }
       }

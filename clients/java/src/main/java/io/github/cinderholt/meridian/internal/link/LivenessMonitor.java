@@ -31,7 +31,7 @@ final class LivenessMonitor {
   /** Estimates the responses due. */
   private int unansweredCount;
 
-  private int silentTicks;
+  private int unresponsiveTicks;
   private int ticksSinceRequest;
   private int timeoutTicks = MIN_TIMEOUT_TICKS;
   private long busyUntil;
@@ -68,12 +68,12 @@ final class LivenessMonitor {
   }
 
   void recordInput() {
-    int doubledDelayTicks = 2 * (silentTicks - PING_TICKS + 1);
+    int doubledDelayTicks = 2 * (unresponsiveTicks - PING_TICKS + 1);
     if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
       timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
       busyUntil = BootClock.now() + BUSY_DURATION_MS;
     }
-    silentTicks = isIdle ? 0 : -1; // The current tick is not silent.
+    unresponsiveTicks = isIdle ? 0 : -1; // The current tick does not count.
     if (isSuspect) {
       isSuspect = false;
       connection.reportStateChange();
@@ -82,7 +82,7 @@ final class LivenessMonitor {
 
   private void startIdleTimer() {
     isIdle = true;
-    silentTicks = 0;
+    unresponsiveTicks = 0;
     timer = scheduler.schedule(IDLE_PING_INTERVAL_MS, connection::sendPing);
   }
 
@@ -92,20 +92,20 @@ final class LivenessMonitor {
       return;
     }
     timer = scheduler.schedule(TICK_MS, this::handleTick);
-    silentTicks++;
+    unresponsiveTicks++;
     ticksSinceRequest++;
-    if (silentTicks == PING_TICKS && BootClock.now() >= busyUntil) {
+    if (unresponsiveTicks == PING_TICKS && BootClock.now() >= busyUntil) {
       timeoutTicks = MIN_TIMEOUT_TICKS;
     }
-    if (silentTicks == PING_TICKS || ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) {
+    if (unresponsiveTicks == PING_TICKS || ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) {
       connection.sendPing();
     }
-    int overdueTicks = silentTicks - PING_TICKS - timeoutTicks;
+    int overdueTicks = unresponsiveTicks - PING_TICKS - timeoutTicks;
     if (overdueTicks == 0) {
       isSuspect = true;
       connection.reportStateChange();
     } else if (overdueTicks == SUSPECT_TICKS) {
-      connection.close(new IOException("no response for " + silentTicks * TICK_MS + " ms"));
+      connection.close(new IOException("no response for " + unresponsiveTicks * TICK_MS + " ms"));
     }
   }
 }

@@ -5,8 +5,8 @@ import java.util.Set;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
 
-/** Marks a client's established watches stale when its connection is silent. */
-public final class SilenceMonitor {
+/** Marks a client's established watches stale when its connection is unresponsive. */
+public final class InactivityMonitor {
   private static final long TICK_MS = 250;
   // The tick that has input is not counted, so these are at most 1.5 s and 3 s.
   private static final int PING_TICKS = 5;
@@ -16,14 +16,14 @@ public final class SilenceMonitor {
   private final Set<WatchCall<?>> watches = new HashSet<>();
   private boolean isRunning;
 
-  public SilenceMonitor(Channel channel) {
+  public InactivityMonitor(Channel channel) {
     this.channel = channel;
   }
 
   void addWatch(WatchCall<?> watch) {
     watches.add(watch);
     if (!isRunning) {
-      checkSilence(-1, 0);
+      checkInactivity(-1, 0);
     }
   }
 
@@ -31,17 +31,19 @@ public final class SilenceMonitor {
     watches.remove(watch);
   }
 
-  private void checkSilence(long previousResponseCount, int previousTicks) {
+  private void checkInactivity(long previousResponseCount, int previousTicks) {
     isRunning = !watches.isEmpty();
     if (!isRunning) {
       return;
     }
     long responseCount = channel.getResponseCount();
-    int silentTicks = responseCount == previousResponseCount ? previousTicks + 1 : 0;
-    channel.getScheduler().schedule(TICK_MS, () -> checkSilence(responseCount, silentTicks));
-    if (silentTicks == PING_TICKS) {
+    int unresponsiveTicks = responseCount == previousResponseCount ? previousTicks + 1 : 0;
+    channel
+        .getScheduler()
+        .schedule(TICK_MS, () -> checkInactivity(responseCount, unresponsiveTicks));
+    if (unresponsiveTicks == PING_TICKS) {
       channel.sendRequest(Request.newBuilder().setOperation(Operation.OPERATION_PING), null);
-    } else if (silentTicks == STALE_TICKS) {
+    } else if (unresponsiveTicks == STALE_TICKS) {
       for (WatchCall<?> watch : watches) {
         watch.setStale(true);
         watch.transmit();

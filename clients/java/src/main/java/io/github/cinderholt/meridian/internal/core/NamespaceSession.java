@@ -18,13 +18,13 @@ import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
 
 /**
- * A session's state in one namespace. It implements the sections Attachments and Deadlines of
- * docs/design/protocol.md.
+ * A session's state in one namespace. It implements the sections Namespace sessions and Deadlines
+ * of docs/design/protocol.md.
  */
-final class Attachment {
+final class NamespaceSession {
   /**
-   * An attachment ends this long before its deadline, to absorb the clock's resolution and timer
-   * latency.
+   * A namespace session ends this long before its deadline, to absorb the clock's resolution and
+   * timer latency.
    */
   static final long EXPIRY_MARGIN_MS = BootClock.RESOLUTION_MS + 20;
 
@@ -35,7 +35,7 @@ final class Attachment {
 
   /** A grant or an unfinished command. */
   interface Dependent {
-    void handleAttachmentEnd(MeridianException cause);
+    void handleNamespaceSessionEnd(MeridianException cause);
 
     /** Runs before CLOSE_SESSION is sent. */
     default void handleSessionClose(MeridianException cause) {}
@@ -82,7 +82,8 @@ final class Attachment {
   private long notificationCount;
   private Scheduler.Timer timer;
 
-  Attachment(ClientState client, ClientSession session, String namespace, SessionOptions options) {
+  NamespaceSession(
+      ClientState client, ClientSession session, String namespace, SessionOptions options) {
     this.session = session;
     this.namespace = namespace;
     channel = client.getChannel();
@@ -98,12 +99,12 @@ final class Attachment {
     scheduleMaintenance();
   }
 
-  /** Returns 0 until a response confirms the attachment. */
+  /** Returns 0 until a response confirms the namespace session. */
   long getIncarnation() {
     return incarnation;
   }
 
-  /** Returns null until the attachment has ended. */
+  /** Returns null until the namespace session has ended. */
   MeridianException getEndCause() {
     return endCause;
   }
@@ -117,7 +118,8 @@ final class Attachment {
   }
 
   /**
-   * Reads the clock, ends the attachment if no time is left, and returns whether it is still valid.
+   * Reads the clock, ends the namespace session if no time is left, and returns whether it is still
+   * valid.
    */
   boolean checkDeadline() {
     if (getRemainingMs() == 0) {
@@ -133,8 +135,8 @@ final class Attachment {
   }
 
   /**
-   * Ends the attachment without telling the server: the application may rely on the deadline while
-   * it stops.
+   * Ends the namespace session without telling the server: the application may rely on the deadline
+   * while it stops.
    */
   void end(MeridianException cause) {
     if (endCause != null) {
@@ -143,8 +145,8 @@ final class Attachment {
     endCause = cause;
     sendBinding();
     Scheduler.Timer.cancel(timer);
-    session.removeAttachment(this);
-    notifyDependents(dependent -> dependent.handleAttachmentEnd(cause));
+    session.removeNamespaceSession(this);
+    notifyDependents(dependent -> dependent.handleNamespaceSessionEnd(cause));
   }
 
   void notifyDependents(Consumer<Dependent> notification) {
@@ -155,7 +157,7 @@ final class Attachment {
     }
   }
 
-  /** Sets the fields that make {@code request} a command of this attachment. */
+  /** Sets the fields that make {@code request} a command of this namespace session. */
   Request.Builder addressRequest(Request.Builder request) {
     long now = BootClock.now();
     renewer.recordCommand(now);
@@ -168,8 +170,8 @@ final class Attachment {
   }
 
   /**
-   * Tells a host agent to close the attachment once this process has exited, or no longer to if it
-   * has ended.
+   * Tells a host agent to close the namespace session once this process has exited, or no longer to
+   * if it has ended.
    */
   void sendBinding() {
     ProcessName process = channel.getProcessName();
@@ -212,7 +214,7 @@ final class Attachment {
     }
   }
 
-  /** Applies this attachment's element of {@code Response.renewals}. */
+  /** Applies this namespace session's element of {@code Response.renewals}. */
   void handleRenewal(long renewal, long sentAt, Response response) {
     if (renewal == 0) {
       expire("the session has expired or was revoked");
@@ -234,7 +236,7 @@ final class Attachment {
       return;
     }
     Acquisition waiter = waiters.get(event.getAcquireId());
-    // An event has no validity, so an unconfirmed attachment needs a response.
+    // An event has no validity, so an unconfirmed namespace session needs a response.
     if (waiter != null && isConfirmed && event.getToken() != 0) {
       waiter.acceptGrant(event.getToken());
     } else if (waiter != null) {
@@ -253,10 +255,10 @@ final class Attachment {
     }
   }
 
-  /** Ends or renews the attachment if that is due. */
+  /** Ends or renews the namespace session if that is due. */
   void runMaintenance() {
     long now = BootClock.now();
-    // An idle attachment ends while its next command would still have time to be answered.
+    // An idle namespace session ends while its next command would still have time to be answered.
     if (dependents.isEmpty() && now - extendedAt >= ttlMs / Renewer.RENEWALS_PER_TTL) {
       expire("the session was idle");
     }

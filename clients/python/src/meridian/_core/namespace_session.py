@@ -29,7 +29,7 @@ class SessionSettings:
 class Dependent(Protocol):
     """A grant or an unfinished command."""
 
-    def handle_attachment_end(self, cause: MeridianError) -> None: ...
+    def handle_namespace_session_end(self, cause: MeridianError) -> None: ...
     def handle_session_close(self, cause: MeridianError) -> None:
         """Runs before CLOSE_SESSION is sent."""
 
@@ -41,13 +41,13 @@ class Waiter(Protocol):
     def accept_grant(self, token: int) -> None: ...
 
 
-class AttachmentOwner(Protocol):
-    def handle_renewal_due(self, attachment: "Attachment") -> None: ...
-    def remove_attachment(self, attachment: "Attachment") -> None: ...
+class NamespaceSessionOwner(Protocol):
+    def handle_renewal_due(self, namespace_session: "NamespaceSession") -> None: ...
+    def remove_namespace_session(self, namespace_session: "NamespaceSession") -> None: ...
 
 
 class RenewalSchedule:
-    """The renewal times of a client. Its attachments share them, so that they renew in one request."""
+    """The renewal times of a client. Its namespace sessions share them, so that they renew in one request."""
 
     def __init__(self) -> None:
         self.last_command_at = 0.0
@@ -63,21 +63,21 @@ class RenewalSchedule:
         return min(delay, max(remaining / 3, MIN_RENEWAL_INTERVAL))
 
 
-class Attachment:
-    """Implements the sections Attachments and Deadlines of docs/design/protocol.md."""
+class NamespaceSession:
+    """Implements the sections Namespace sessions and Deadlines of docs/design/protocol.md."""
 
     def __init__(
         self,
         channel: Channel,
         schedule: RenewalSchedule,
-        owner: AttachmentOwner,
+        owner: NamespaceSessionOwner,
         namespace: str,
         settings: SessionSettings,
     ) -> None:
         self.channel, self.namespace, self.ttl = channel, namespace, settings.ttl_ms / 1000
         self.session_id = system_random.randrange(1, 2**64)
         self.incarnation = 0
-        """0 until a response confirms the attachment."""
+        """0 until a response confirms the namespace session."""
         self.deadline = Deadline()
         self.end_cause: MeridianError | None = None
         self.throttle: tuple[float, MeridianError] | None = None
@@ -97,25 +97,25 @@ class Attachment:
         self._timer: asyncio.TimerHandle = channel.loop.call_later(self.ttl / RENEWALS_PER_TTL, self.run_maintenance)
 
     def check_deadline(self) -> bool:
-        """Reads the clock, ends the attachment if no time is left, and returns whether it is still valid."""
+        """Reads the clock, ends the namespace session if no time is left, and returns whether it is still valid."""
         if self.deadline.get_remaining() == 0:
             self.end(LockLostError("the session was not renewed before its deadline"))
         return self.end_cause is None
 
     def end(self, cause: MeridianError) -> None:
-        """Ends the attachment without telling the server: the application may rely on the deadline while it stops."""
+        """Ends the namespace session only locally: the application may rely on the deadline while it stops."""
         if self.end_cause:
             return
         self.end_cause = cause
         self.send_binding()
         self._timer.cancel()
-        self._owner.remove_attachment(self)
+        self._owner.remove_namespace_session(self)
         for dependent in list(self.dependents):
             if dependent in self.dependents:
-                dependent.handle_attachment_end(cause)
+                dependent.handle_namespace_session_end(cause)
 
     def address_request(self, request: wire.Request) -> wire.Request:
-        """Sets the fields that make request a command of this attachment."""
+        """Sets the fields that make request a command of this namespace session."""
         self._schedule.last_command_at = read_clock()
         if not self.deadline.is_started:
             self.deadline.start(self.ttl)
@@ -126,7 +126,7 @@ class Attachment:
         return request
 
     def send_binding(self) -> None:
-        """Tells a host agent to close the attachment once this process has exited, or no longer to if it has ended."""
+        """Binds the namespace session to this process at the host agent, or unbinds it if it has ended."""
         if self._settings.release_on_exit and self.channel.process_name and self.deadline.is_started:
             request = wire.Request(
                 operation=wire.OPERATION_BIND_SESSION, namespace=self.namespace, session_id=self.session_id
@@ -155,7 +155,7 @@ class Attachment:
                 self.schedule_renewal(self._schedule.get_delay(self.ttl, self.deadline.get_remaining()))
 
     def handle_renewal(self, renewal: int, sent_at: float, validity_ms: int) -> None:
-        """Applies this attachment's element of Response.renewals."""
+        """Applies this namespace session's element of Response.renewals."""
         if renewal == 0:
             self.end(LockLostError("the session has expired or was revoked"))
         if not self.check_deadline():
@@ -174,7 +174,7 @@ class Attachment:
         if is_confirmed and not self._check_incarnation(event):
             return
         if waiter := self.waiters.get(event.acquire_id):
-            # An event has no validity, so an unconfirmed attachment needs a response.
+            # An event has no validity, so an unconfirmed namespace session needs a response.
             if is_confirmed and event.token:
                 waiter.accept_grant(event.token)
             else:
@@ -189,9 +189,9 @@ class Attachment:
             self._schedule_maintenance()
 
     def run_maintenance(self) -> None:
-        """Ends or renews the attachment if that is due."""
+        """Ends or renews the namespace session if that is due."""
         now = read_clock()
-        # An idle attachment is not renewed. It ends while its next command would still have time to be answered.
+        # An idle namespace session is not renewed. It ends while its next command would still have time to be answered.
         if not self.dependents and now - self._extended_at >= self.ttl / RENEWALS_PER_TTL:
             self.end(LockLostError("the session was idle"))
         if not self.check_deadline():
