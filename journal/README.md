@@ -26,6 +26,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
 - [Recovery by a majority](majority-recovery.md)
 - [The fencing quorum](fencing-quorum.md)
+- [Groups that did not recover from a restore](abandoned-memberships.md)
 
 ## Locks, sessions and elections
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -89,29 +90,29 @@ func (s *simulation) addRecordedMembers(g *group) {
 	}
 }
 
-// hasLostMajority reports whether g is leaderless, and half of the voters of its newest log
-// have images from before they joined, or only removed nodes have that log's membership.
-// Either equals the loss of those voters' disks.
+// hasLostMajority reports whether g is leaderless, and half of the voters in the newest log of a
+// voter have images from before they joined, or from after they left. That equals the loss of their disks.
 func (s *simulation) hasLostMajority(g *group) bool {
+	isVoter := func(r *role) bool { return slices.Contains(r.member.ListVoters(), r.node.Name) }
 	var newest *role
 	for r := range g.iterateRoles {
-		if newest == nil || newest.member.Applied().IsBehind(r.member.Applied()) {
+		if isVoter(r) && (newest == nil || newest.member.Applied().IsBehind(r.member.Applied())) {
 			newest = r
 		}
 	}
 	if newest == nil || g.findLeader() != nil {
-		return false
+		return newest == nil && directory.FindGroup(s.directory, g.name).GetLogId() != 0
 	}
-	lostCount, isKnownToAVoter := 0, false
+	lostCount := 0
 	for _, member := range newest.member.Membership().Members {
 		stored := s.readDurableState(s.nodesByName[member.Node], g)
-		if !member.Learner && (stored.HardState.MemberID != member.Id || stored.Snapshot.Index == 0) {
+		r := s.nodesByName[member.Node].roles[g.slot]
+		hasLeft := r != nil && newest.member.Applied().IsBehind(r.member.Applied()) && raftadapter.FindMember(r.member.Membership(), member.Id) == nil
+		if !member.Learner && (hasLeft || stored.HardState.MemberID != member.Id || stored.Snapshot.Index == 0) {
 			lostCount++
 		}
-		r := s.nodesByName[member.Node].roles[g.slot]
-		isKnownToAVoter = isKnownToAVoter || r != nil && r.member.Membership().EqualVT(newest.member.Membership())
 	}
-	return !isKnownToAVoter || 2*lostCount >= len(newest.member.ListVoters())
+	return 2*lostCount >= len(newest.member.ListVoters())
 }
 
 func (s *simulation) areLogsRegistered() bool {

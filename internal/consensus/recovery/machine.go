@@ -40,8 +40,8 @@ type Machine struct {
 	// provenTerm is the last term whose leader was seen with a proven history.
 	provenTerm raftlog.Term
 	// startedTimeline is the one that this process has started, until the history is proven. Otherwise it is 0.
-	startedTimeline uint64
-	stall           stall
+	startedTimeline                     uint64
+	stall, abandonment, lineageConflict stall
 	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
@@ -106,6 +106,7 @@ func (m *Machine) Tick(local Local, now clock.Instant) []Action {
 		m.sendQuery(now)
 	}
 	m.recoverByMajority(local, now)
+	m.recoverFromAbandonedReport(local, now)
 	return m.takeActions()
 }
 

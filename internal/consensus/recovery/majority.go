@@ -19,8 +19,22 @@ const (
 	forgottenIncarnationMargin = 1 << 52
 )
 
-// stall is an interval in which isStalled was true at every tick.
+// stall is an interval in which a condition was true at every tick.
 type stall struct{ since, until clock.Instant }
+
+// measure returns the length of the interval. A gap above maxGap starts a new one: after a pause
+// of the process, its replies are older than they seem.
+func (s *stall) measure(isStalled bool, now clock.Instant, maxGap time.Duration) time.Duration {
+	if !isStalled {
+		*s = stall{}
+		return 0
+	}
+	if s.since == 0 || now.Sub(s.until) > maxGap {
+		s.since = now
+	}
+	s.until = now
+	return now.Sub(s.since)
+}
 
 type timedReply struct {
 	Reply
@@ -31,10 +45,12 @@ func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
 	return local.HasLeader || now < m.leaderExpiresAt
 }
 
-// isLeaderless is false for a store that init has just created, or that was copied from another
+// hasOwnStore is false for a store that init has just created, or that was copied from another
 // machine. Its machine may be a replacement for one that still runs.
+func (l Local) hasOwnStore() bool { return l.Last.Index > FoundingIndex && !l.IsStoreForeign }
+
 func (m *Machine) isLeaderless(local Local, now clock.Instant) bool {
-	return m.knowsMembership(local) && local.Last.Index > FoundingIndex && !local.IsStoreForeign && !m.knowsLeader(local, now)
+	return m.knowsMembership(local) && local.hasOwnStore() && !m.knowsLeader(local, now)
 }
 
 // hasRecentMajority reports whether the voters with a recent reply that matches are a
@@ -78,21 +94,20 @@ func (m *Machine) isStalled(local Local, now clock.Instant) bool {
 	return !m.hasRecentMajority(local, now, false, func(reply Reply) bool { return reply.Proof == ProofCurrent })
 }
 
+func (m *Machine) getMissingMemberTimeout() time.Duration {
+	return max(MissingMemberTimeout, 2*m.options.ElectionTimeout)
+}
+
 func (m *Machine) recoverByMajority(local Local, now clock.Instant) {
-	if !m.isStalled(local, now) {
-		m.stall = stall{}
+	stalledTime := m.stall.measure(m.isStalled(local, now), now, m.getMaxReplyAge())
+	if stalledTime == 0 {
 		return
 	}
-	// After a pause of the process, its replies are older than they seem.
-	if m.stall.since == 0 || now.Sub(m.stall.until) > m.getMaxReplyAge() {
-		m.stall.since = now
-	}
-	m.stall.until = now
-	timeout := max(MissingMemberTimeout, 2*m.options.ElectionTimeout)
+	timeout := m.getMissingMemberTimeout()
 	if m.hasRecentMajority(local, now, m.getProof(local) != ProofCurrent, func(reply Reply) bool { return reply.Proof != ProofCurrent }) {
 		timeout = m.options.ElectionTimeout // The missing members could prove nothing.
 	}
-	if now.Sub(m.stall.since) >= timeout {
+	if stalledTime >= timeout {
 		m.activateWithoutMissingMembers(RuleMajority, local, now)
 	}
 }

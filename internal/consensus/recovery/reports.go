@@ -41,16 +41,22 @@ func (m *Machine) isReportNewer(local Local) bool {
 		return false
 	case m.isReportInOwnTimeline(local):
 		return local.Applied.IsBehind(reported)
+	case m.isActive && local.HasLeader && local.Term.Timeline() != reported.Term.Timeline():
+		return false // Such a member sends no query that could correct the report.
 	default:
 		isFromLeader := m.leaderTerm != 0 && m.leaderTerm.Timeline() == reported.Term.Timeline()
 		return isFromLeader && !m.isActive || local.Applied.IsBehind(reported) && (isFromLeader || !m.isActive)
 	}
 }
 
-func (m *Machine) getNewestMembership(local Local) Membership {
+func (m *Machine) usesReportedMembership(local Local) bool {
 	// Indexes of different timelines are not comparable.
 	isOtherTimeline := m.reportedCommitted.Position.Term.Timeline() != local.Applied.Term.Timeline()
-	if (isOtherTimeline || m.reportedMembership.Index > local.Membership.Index) && m.isReportNewer(local) {
+	return (isOtherTimeline || m.reportedMembership.Index > local.Membership.Index) && m.isReportNewer(local)
+}
+
+func (m *Machine) getNewestMembership(local Local) Membership {
+	if m.usesReportedMembership(local) {
 		return m.reportedMembership
 	}
 	return local.Membership

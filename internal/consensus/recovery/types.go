@@ -155,12 +155,13 @@ type Rule string
 
 // The rules of the package comment.
 const (
-	RuleMarker      Rule = "the disk has reached its marker"
-	RuleAllReplies  Rule = "every member replied"
-	RuleRejoin      Rule = "the group committed a rejoin entry"
-	RuleAttestation Rule = "an operator attested the disk"
-	RuleMajority    Rule = "a majority has no leader"
-	RuleNewTimeline Rule = "this candidate starts a timeline"
+	RuleMarker          Rule = "the disk has reached its marker"
+	RuleAllReplies      Rule = "every member replied"
+	RuleRejoin          Rule = "the group committed a rejoin entry"
+	RuleAttestation     Rule = "an operator attested the disk"
+	RuleMajority        Rule = "a majority has no leader"
+	RuleAbandonedReport Rule = "the voters of a newer membership elect no leader"
+	RuleNewTimeline     Rule = "this candidate starts a timeline"
 )
 
 // Activate makes the member a follower with MemberID that casts no new vote in any

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -44,11 +45,15 @@ func (m *Member) isOtherLineage(lineage uint64) bool {
 	return own != lineage && own != 0 && lineage != 0
 }
 
-// checkLineage reports whether reply is from this member's own group. A member
-// stops if the other group has a leader.
+// checkLineage reports whether reply is from this member's own group. If the other group has a leader, a replica joins
+// it. A voter stops instead, because its store may have the only copy of the directory.
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
 	isOther := m.isOtherLineage(reply.Membership.GetLineage())
-	if isOther && reply.IsLeader {
+	switch {
+	case !isOther || !reply.IsLeader:
+	case m.options.Role == meridianv1.Role_ROLE_REPLICA:
+		m.performActions(m.recovery.ObserveOtherLineageLeader(m.describeLocal(), m.environment.Now()))
+	default:
 		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
 			from, m.options.Directory))
 	}

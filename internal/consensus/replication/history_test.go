@@ -196,22 +196,40 @@ func TestInitializingMembersOfALiveGroupLosesNoEntry(t *testing.T) {
 	}
 }
 
-func TestDiskOfAnEarlierInitializationStopsItsNode(t *testing.T) {
-	g, leader, followers := startGroup(t)
-	leader.commit("old")
-	earlierDisk := leader.fs.Clone()
-	for _, node := range append(followers, leader) {
+// restoreEarlierInitialization returns a node whose disk is from before its group was initialized again.
+func restoreEarlierInitialization(t *testing.T) *testNode {
+	g, restored, followers := startGroup(t)
+	restored.commit("old")
+	earlierDisk := restored.fs.Clone()
+	for _, node := range append(followers, restored) {
 		node.initializeMember()
 	}
 	g.waitForLeader().commit("new")
+	restored.fs = earlierDisk
+	restored.startMember()
+	return restored
+}
 
+func TestDiskOfAnEarlierInitializationStopsAVoter(t *testing.T) {
+	restored := restoreEarlierInitialization(t)
+	for index := range restored.config.Nodes {
+		restored.config.Nodes[index].Voter = true
+	}
 	var failures []error
-	leader.fs, leader.OnFail = earlierDisk, func(err error) { failures = append(failures, err) }
-	leader.startMember()
-	leader = g.waitForLeader()
+	restored.member.options.Role, restored.OnFail = meridianv1.Role_ROLE_VOTER, func(err error) { failures = append(failures, err) }
+	leader := restored.waitForLeader()
 	require.True(t, leader.member.IsHistoryProven())
 	require.Equal(t, "new", leader.state)
 	require.ErrorContains(t, errors.Join(failures...), "different initializations")
+}
+
+func TestReplicaReplacesADiskOfAnEarlierInitialization(t *testing.T) {
+	restored := restoreEarlierInitialization(t)
+	leader := restored.waitForLeader()
+	require.NotEqual(t, leader.member.Membership().Lineage, restored.member.Membership().Lineage)
+	restored.runFor(2 * recovery.MissingMemberTimeout)
+	require.True(t, leader.member.IsLeader() && leader.member.IsHistoryProven())
+	require.Equal(t, "new", restored.state)
 }
 
 // The first process receives nothing while the second runs, and then resumes.

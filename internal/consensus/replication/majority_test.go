@@ -113,3 +113,21 @@ func TestPausedLeaderOfAnAbandonedTimelineGainsNoFollower(t *testing.T) {
 	})
 	require.False(t, helper.member.recovery.IsActive())
 }
+
+func TestMembersAbandonAMembershipThatOnlyARemovedNodeHas(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	images := g.copyDisks()
+	for _, node := range followers {
+		leader.executeRequest(newRemoval(node))
+		g.runFor(recovery.MissingMemberTimeout)
+	}
+	leader.isIsolated = true
+	followers[0].rebootMember(images[followers[0].name])
+	g.runFor(5 * recovery.MissingMemberTimeout)
+	require.False(t, followers[0].member.recovery.IsActive(), "the silent voter may have the newer membership")
+
+	leader.rebootMember(images[leader.name])
+	leader.isIsolated = false
+	g.runFor(4 * recovery.MissingMemberTimeout)
+	require.False(t, g.waitForLeader().member.IsHistoryProven())
+}

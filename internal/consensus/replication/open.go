@@ -108,7 +108,7 @@ func (m *Member) discardStore() {
 		return
 	}
 	m.counters.diskRollbacks++
-	m.environment.Logger().Error("moving a store from an abandoned timeline aside to recover from the other members", "term", m.Term())
+	m.environment.Logger().Error("moving a store from an abandoned timeline or initialization aside to recover from the other members", "term", m.Term())
 	if err := m.replaceStore(); err != nil {
 		m.fail(fmt.Errorf("replace the store %s: %w", m.options.Directory, err))
 	}
@@ -122,6 +122,7 @@ func (m *Member) replaceStore() error {
 	m.setMembership(m.Membership())
 	m.writer, m.snapshots, m.sender, m.receiver = writerState{}, snapshotState{}, snapshotSender{}, snapshotReceiver{}
 	clear(m.peers)
+	m.hardware.storedIDs = nil
 	m.startRecovery(recovery.Marker{})
 
 	if err := m.store.Close(); err != nil {

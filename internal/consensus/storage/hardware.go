@@ -10,15 +10,20 @@ import (
 const (
 	hardwareName          = "hardware"
 	temporaryHardwareName = "hardware.tmp"
+	hardwareHeader        = "version 1\n"
 )
 
-// ReadHardwareIDs returns the argument of the last SaveHardwareIDs, or nil.
+// ReadHardwareIDs returns the argument of the last SaveHardwareIDs, or nil. A file of another
+// version, or with a damaged header, gives an ID that no machine has.
 func (s *Store) ReadHardwareIDs() ([]string, error) {
 	data, err := s.options.FS.ReadFile(s.getPath(hardwareName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return strings.Fields(string(data)), err
+	if ids, isKnown := strings.CutPrefix(string(data), hardwareHeader); isKnown {
+		return strings.Fields(ids), err
+	}
+	return []string{"unreadable"}, err
 }
 
 // SaveHardwareIDs durably records the machine on which the store is in use.
@@ -31,7 +36,7 @@ func (s *Store) SaveHardwareIDs(ids []string) error {
 		return err
 	}
 	err := s.writeBulkFile(temporaryHardwareName, func(writer io.Writer) error {
-		_, err := io.WriteString(writer, strings.Join(ids, "\n"))
+		_, err := io.WriteString(writer, hardwareHeader+strings.Join(ids, "\n"))
 		return err
 	})
 	if err != nil {

@@ -1,0 +1,40 @@
+package recovery
+
+// A member defers to a newer membership that another node reports. After a restore, that membership
+// may survive only on nodes that cannot elect a leader for it, and the member would wait forever.
+// So if all of its voters answer and still elect nobody, the member resumes under its own
+// membership. The history is then unproven, which is safe even if that membership is obsolete.
+
+import (
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// abandonedTimeoutFactor lets the reported membership recover by a majority first.
+const abandonedTimeoutFactor = 3
+
+func (m *Machine) isReportAbandoned(local Local, now clock.Instant) bool {
+	if !m.IsRecovering(local) || m.knowsLeader(local, now) || !m.usesReportedMembership(local) ||
+		!local.hasOwnStore() || local.Membership.findID(local.MemberID) == nil || !m.hasConfiguredMajority() {
+		return false
+	}
+	isSilent := func(node string) bool { return node != m.options.Node && !m.hasRecentReply(node, now) }
+	return local.Membership.HasMajority(func(node string) bool { return !isSilent(node) }) &&
+		!slices.ContainsFunc(m.reportedMembership.Members, func(member Member) bool { return !member.IsLearner && isSilent(member.Node) })
+}
+
+func (m *Machine) recoverFromAbandonedReport(local Local, now clock.Instant) {
+	if m.abandonment.measure(m.isReportAbandoned(local, now), now, m.getMaxReplyAge()) >= abandonedTimeoutFactor*m.getMissingMemberTimeout() {
+		m.activateWithoutMissingMembers(RuleAbandonedReport, local, now)
+	}
+}
+
+// ObserveOtherLineageLeader handles the reply of a leader from another initialization of the group. If that
+// leader has outlasted its quorum check while this member had none, the member's store is abandoned.
+func (m *Machine) ObserveOtherLineageLeader(local Local, now clock.Instant) []Action {
+	if m.lineageConflict.measure(!m.knowsLeader(local, now), now, m.getMaxReplyAge()) >= m.getMissingMemberTimeout() {
+		m.addAction(DiscardStore{})
+	}
+	return m.takeActions()
+}
