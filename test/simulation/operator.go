@@ -169,6 +169,7 @@ func (s *simulation) startRepairs() {
 		// Only now, because a delayed request could otherwise meet a damaged disk.
 		if s.now >= s.faultsEndAt {
 			s.attestCurrentDisks()
+			s.deleteBlockingReplicas()
 			s.repairWallClocks()
 		}
 		return false
@@ -177,6 +178,27 @@ func (s *simulation) startRepairs() {
 
 func (s *simulation) attestDestroyed(attestation *meridianv1.AttestDestroyed) {
 	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: attestation}})
+}
+
+// deleteBlockingReplicas deletes the destroyed replicas from the voters' configuration, if a
+// global recovery awaits a running group that has several.
+func (s *simulation) deleteBlockingReplicas() {
+	var names []string
+	isBlocked := false
+	for _, g := range s.groups {
+		awaited := directory.FindRecoveryGroup(s.directory.GetRecovery(), g.name)
+		destroyed := s.selectNodes(func(n *node) bool { return n.isDestroyed && slices.Contains(g.nodes, n) })
+		if awaited != nil && len(destroyed) > 0 && !g.isDestroyed() {
+			isBlocked = isBlocked || !awaited.Reported && len(destroyed) > 1
+			for _, n := range destroyed {
+				names = append(names, n.Name)
+			}
+		}
+	}
+	if isBlocked {
+		s.countEvent("deletions of destroyed replicas")
+		reloadConfig(s.global.nodes, s.buildConfigWithout(names...))
+	}
 }
 
 // attestCurrentDisks resumes the undamaged members that wait for a destroyed one.

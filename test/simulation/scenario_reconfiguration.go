@@ -25,7 +25,8 @@ func (s *simulation) buildConfigWithout(names ...string) *config.Config {
 	edited := *s.config
 	edited.Nodes = slices.Clone(edited.Nodes)
 	for _, name := range names {
-		edited.FindNode(name).Group = ""
+		n := edited.FindNode(name)
+		n.Group, n.AdditionalGroups = "", nil
 	}
 	return &edited
 }
