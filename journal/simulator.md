@@ -35,3 +35,15 @@ timing. I fixed that scenario, and a safety mutation now counts only if a safety
 
 The rule that an expiring session is never renewed cannot be seen through the client core, which has given up by then. Its
 scenario sends raw requests.
+
+## Expected outcomes of the directed scenarios
+
+Most scripts ended with the general checks only, so a reader could not tell what each was meant to show, and a script that no longer reached its fault would still pass.
+
+A text format with an interpreter, as in etcd's datadriven tests, was considered and not built. The scripts draw from the seed, keep rules in variables and act in the
+instant after a message, so the format would have needed variables, branches and callbacks. They stay Go functions. Each comment states the outcome, `expect` steps assert it,
+and named set operations replace the bit masks on nodes. The assertions were chosen by recording the owner, leader and grants at the end of 80 seeds (10 for the long scenarios), and keeping those
+that follow from the protocol. Outcomes that vary with the seed, as in `revoked-destination` and most operator mistakes, are left to the general checks.
+
+An unmet expectation is reported only at the end of the run. Otherwise it would stop a mutated build before the safety violation that the mutation run requires.
+The fingerprints of 1,020 runs, covering every directed scenario, were equal before and after.
