@@ -3,6 +3,7 @@ package electionset
 // This file decides when a pass runs, and turns the plan into each member's assignment.
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -20,9 +21,10 @@ const (
 	// plan. While a holder is unknown, as at a new leader, it waits for up to recoveryDelay.
 	startDelay    = 200 * time.Millisecond
 	recoveryDelay = idleInterval + responseTimeout
-	// cooldownPerItem is the delay between an identity's passes, for each member and for
-	// each election of each catalog. It is several times the cost of a pass.
-	cooldownPerItem = time.Microsecond
+	// A pass delays its identity's later ones by several times its cost. cooldownPerItem is
+	// for each member, and for each listing of an election that the pass visits.
+	cooldownPerItem       = time.Microsecond
+	cooldownPerComparison = 20 * time.Nanosecond
 	// maxHandovers keeps an assignment within one frame, even with the longest labels.
 	// Further handovers start as earlier ones finish.
 	maxHandovers = protocol.MaxFrameSize * 3 / 4 / protocol.MaxLabelLength
@@ -42,36 +44,27 @@ func (s *set) isPassDue(now clock.Instant) bool {
 	return now.Sub(s.startedAt) >= startDelay && (s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= s.getInterval(now, s.hasHandovers))
 }
 
-// getCooldown returns the delay between a pass and the next that the same identity may cause.
-func (s *set) getCooldown() time.Duration {
-	itemCount := len(s.members)
-	for _, c := range s.catalogs {
-		itemCount += len(c.elections)
-	}
-	return time.Duration(itemCount) * cooldownPerItem
-}
-
 func (p *pass) publishAssignments() {
 	for _, m := range p.members {
-		m.isInHandover, m.nextAssignment = false, &meridianv1.ElectionAssignment{CampaignIndexes: make([]uint32, 0, len(m.assignment.GetCampaignIndexes()))}
+		m.isInHandover, m.nextAssignment = false, &meridianv1.ElectionAssignment{}
 	}
 	p.hasHandovers = false
-	for _, e := range p.elections {
-		e.addCampaign(e.target)
-		p.addStandbyCampaigns(e)
+	for _, e := range p.pending {
+		e.setCampaigners(p.selectCampaigners(e))
 		if e.holder != e.target && !e.hasUnknownHolder() {
 			p.addHandover(e)
 		}
 	}
 	p.addRevocations()
-	var encoded []byte
 	for _, m := range p.members {
-		encoded = protocol.MarshalInto(encoded, m.nextAssignment)
-		if m.nextAssignment.Version = hashBytes(encoded); m.nextAssignment.Version != m.assignment.GetVersion() {
-			m.assignment, m.resendAt, p.changedAt = m.nextAssignment, p.now, p.now
-			p.requestPoll(m)
+		next := m.nextAssignment
+		if next.CampaignIndexes, next.Version, m.nextAssignment = m.campaignIndexes, m.assignment.GetVersion(), nil; next.EqualVT(m.assignment) {
+			continue
 		}
-		m.nextAssignment = nil
+		next.CampaignIndexes, next.Version = slices.Clone(m.campaignIndexes), 0
+		next.Version = hashBytes(protocol.Marshal(next))
+		m.assignment, m.resendAt, p.changedAt = next, p.now, p.now
+		p.requestPoll(m)
 	}
 }
 
@@ -80,13 +73,6 @@ func (p *pass) requestPoll(m *member) {
 	if m.pollDueAt > p.now {
 		m.pollDueAt = p.now
 		p.table.RequestPoll(m.sender, m.id)
-	}
-}
-
-func (e *election) addCampaign(m *member) {
-	if m != nil {
-		index, _ := e.findIndex(m)
-		m.nextAssignment.CampaignIndexes = append(m.nextAssignment.CampaignIndexes, index)
 	}
 }
 

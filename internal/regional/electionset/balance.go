@@ -19,6 +19,7 @@ const (
 type donor struct {
 	*member
 	elections []*election
+	isListed  bool
 }
 
 // balanceLoads is step 3. Each move raises the leader's rank, or leaves the recipient below
@@ -29,41 +30,50 @@ func (p *pass) balanceLoads() {
 	}
 	p.needsBalancing = false // A move sets it again.
 	// Elections beyond an even share would move again once such a member may take them.
-	isShareReserved := slices.ContainsFunc(p.members, func(m *member) bool { return m.isAvailable && !m.isFailing() && !m.hasAllowance() })
+	p.isShareReserved = slices.ContainsFunc(p.members, func(m *member) bool { return m.isAvailable && !m.isFailing() && !m.hasAllowance() })
 	// Stopping only after a move lets every pass make progress.
 	for donors := p.listDonors(); len(donors) > 0 && (p.hasBudget() || !p.needsBalancing); {
 		p.comparisonCount += len(donors)
 		busiest := slices.MaxFunc(donors, func(a, b *donor) int {
 			return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.load*b.weight, b.load*a.weight))
 		})
-		if !p.moveOneElection(busiest, isShareReserved) {
+		if !p.mayDonate(busiest.member, p.findBestOfAll()) || !p.moveOneElection(busiest) {
 			donors = slices.DeleteFunc(donors, func(d *donor) bool { return d == busiest })
 		}
 	}
 	p.mayMoveAll = p.mayMoveAll && p.needsBalancing
 }
 
-// listDonors orders each donor's movable elections by their cost.
+// findBestOfAll returns the best recipient of an optional move, whatever its list.
+func (p *pass) findBestOfAll() (best *member) {
+	p.comparisonCount += len(p.catalogs)
+	for _, c := range p.catalogs {
+		best = p.chooseRecipient(best, p.findBestMember(c, optionalMove))
+	}
+	return best
+}
+
 func (p *pass) listDonors() (donors []*donor) {
+	best := p.findBestOfAll()
+	for _, m := range p.members {
+		if p.mayDonate(m, best) {
+			donors = append(donors, &donor{member: m})
+		}
+	}
+	return donors
+}
+
+// listMovableElections returns those whose target is m, in the order of their cost.
+func (p *pass) listMovableElections(m *member) []*election {
+	p.comparisonCount += len(m.targets)
 	var electionsByCost [maxMoveCost + 1][]*election
-	for _, e := range p.elections {
-		if e.target != nil && e.target.isAvailable && !e.isPinned && e.failures.count == 0 && (p.mayMoveAll || p.now < e.relistedUntil) {
+	for _, e := range m.targets {
+		if !e.isPinned && e.failures.count == 0 && (p.mayMoveAll || p.now < e.relistedUntil) {
 			cost := e.getMoveCost()
 			electionsByCost[cost] = append(electionsByCost[cost], e)
 		}
 	}
-	donorsByMember := make(map[*member]*donor, len(p.members))
-	for _, elections := range electionsByCost {
-		for _, e := range elections {
-			d := donorsByMember[e.target]
-			if d == nil {
-				d = &donor{e.target, make([]*election, 0, e.target.load)}
-				donors, donorsByMember[e.target] = append(donors, d), d
-			}
-			d.elections = append(d.elections, e)
-		}
-	}
-	return donors
+	return slices.Concat(electionsByCost[:]...)
 }
 
 // getMoveCost rises with the recent moves, which spreads them over the elections. It is lowest if the
@@ -75,20 +85,28 @@ func (e *election) getMoveCost() int {
 	return min(frequentMoveCount+e.moveCount+countIf(e.holder != e.target), maxMoveCost)
 }
 
-func (p *pass) moveOneElection(d *donor, isShareReserved bool) (hasMoved bool) {
+func (p *pass) moveOneElection(d *donor) (hasMoved bool) {
+	if !d.isListed {
+		d.isListed, d.elections = true, p.listMovableElections(d.member)
+	}
 	for index, e := range d.elections {
-		recipient := p.findRecipient(e, optionalMove)
-		if recipient == nil || recipient.rank < d.rank {
-			continue
-		}
-		isFull := isShareReserved && float64(recipient.load) >= p.evenShare*float64(recipient.weight)
-		if recipient.rank > d.rank || !isFull && exceedsTolerance(d.member, recipient) {
+		p.scannedCount++
+		if recipient := p.findRecipient(e, optionalMove); p.mayDonate(d.member, recipient) {
 			p.setTarget(e, recipient, p.now)
 			d.elections = d.elections[index+1:]
 			return true
 		}
 	}
 	return false
+}
+
+// mayDonate reports whether a move from d to recipient, which may be nil, improves the plan.
+func (p *pass) mayDonate(d, recipient *member) bool {
+	if recipient == nil || recipient.rank < d.rank || !d.isAvailable || d.load == 0 {
+		return false
+	}
+	isFull := p.isShareReserved && float64(recipient.load) >= p.evenShare*float64(recipient.weight)
+	return recipient.rank > d.rank || !isFull && exceedsTolerance(d, recipient)
 }
 
 func exceedsTolerance(d, recipient *member) bool {

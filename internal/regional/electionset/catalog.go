@@ -40,6 +40,7 @@ type election struct {
 	listings       []listing
 	// decliners has the candidates that do not campaign for it now.
 	decliners []*member
+	isPending bool
 
 	// holder is nil if the lock is free, or held by a session of no known candidate.
 	isHeld bool
@@ -51,14 +52,18 @@ type election struct {
 	waiters []*member
 
 	// target is the member that should lead. isPinned says that an operator chose it.
-	target     *member
-	targetedAt clock.Instant
-	isPinned   bool
+	target *member
+	// targetIndex is the election's in target.targets.
+	targetIndex int
+	targetedAt  clock.Instant
+	isPinned    bool
 	// standby stays queued, so that a crash needs no planner. It is the best of the
 	// members whose standbyVersion is at most this one.
 	standby        *member
 	standbyVersion uint64
 	standbyAt      clock.Instant
+	// campaigners is what the assignments say.
+	campaigners campaigners
 
 	// moveCount counts the recent changes of leader.
 	moveCount int
@@ -115,6 +120,7 @@ func (s *set) addCatalog(owner protocol.IdentityID, poll *meridianv1.ElectionSet
 			lockName := protocol.JoinElectionName(s.key.name, name)
 			e = &election{lockName: lockName, name: lockName[len(lockName)-len(name):], nameHash: hashBytes([]byte(name))}
 			s.elections, s.electionsByName[e.name] = append(s.elections, e), e
+			s.markElection(e)
 		}
 		e.listings, c.elections[index] = append(e.listings, listing{c, uint32(index)}), e
 	}
@@ -130,6 +136,7 @@ func (p *pass) markRelistedElections() {
 	if changingCount == 0 {
 		return
 	}
+	p.scannedCount += len(p.elections)
 	for _, e := range p.elections {
 		listingCount := 0
 		for _, l := range e.listings {
@@ -144,7 +151,7 @@ func (p *pass) markRelistedElections() {
 	}
 }
 
-func (s *set) removeUnusedCatalogs() {
+func (s *set) removeUnusedCatalogs() (scannedCount int) {
 	catalogCount := len(s.catalogs)
 	s.catalogs = slices.DeleteFunc(s.catalogs, func(c *catalog) bool {
 		if len(c.members) == 0 {
@@ -153,15 +160,25 @@ func (s *set) removeUnusedCatalogs() {
 		return len(c.members) == 0
 	})
 	if len(s.catalogs) == catalogCount {
-		return
+		return 0
 	}
 	s.elections = slices.DeleteFunc(s.elections, func(e *election) bool {
 		if e.listings = slices.DeleteFunc(e.listings, func(l listing) bool { return len(l.catalog.members) == 0 }); len(e.listings) == 0 {
-			e.target.addLoad(-1)
+			e.target.removeTarget(e)
+			e.addToMemberCounts(-1)
 			delete(s.electionsByName, e.name)
 		}
 		return len(e.listings) == 0
 	})
+	s.pending = slices.DeleteFunc(s.pending, func(e *election) bool { return len(e.listings) == 0 })
+	return len(s.elections)
+}
+
+func (s *set) countListings() (count int) {
+	for _, c := range s.catalogs {
+		count += len(c.elections)
+	}
+	return count
 }
 
 func countIf(condition bool) int {

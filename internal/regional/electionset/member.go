@@ -47,14 +47,19 @@ type member struct {
 
 	// isAvailable says that the current pass may give the member more elections.
 	isAvailable bool
-	// load counts the elections whose target is this member. It leads or is queued for readyCount of them.
-	load, readyCount int64
+	// hasChanged makes the next pass examine the member's elections.
+	hasChanged bool
+	// targets has the elections whose target is this member, in no order.
+	targets []*election
+	// load is their number. The member has yet to queue for unreadyCount of them.
+	load, unreadyCount int64
 	// heldCount and queuedCount are for operators.
-	heldCount, queuedCount uint32
+	heldCount, queuedCount int
 	// standbyVersion is renewed when standbyTier or catalog changes.
 	standbyTier    int
 	standbyVersion uint64
 
+	campaignIndexes            []uint32
 	assignment, nextAssignment *meridianv1.ElectionAssignment
 	// isInHandover says that an election is on its way to or from this member.
 	isInHandover bool
@@ -64,9 +69,8 @@ type member struct {
 
 func (m *member) recordPoll(now clock.Instant, sender Sender, poll *meridianv1.ElectionSetPoll) {
 	hasReturned := !m.isAvailable && !m.isLeaving
-	if hasReturned || m.sessionID != poll.SessionId || m.leaderCount != poll.LeaderCount || poll.Leaving && !m.isLeaving {
-		m.set.needsPass = true
-	}
+	m.hasChanged = m.hasChanged || m.sessionID != poll.SessionId || poll.Leaving && !m.isLeaving
+	m.set.needsPass = m.set.needsPass || hasReturned || m.hasChanged || m.leaderCount != poll.LeaderCount
 	// A delayed poll must undo neither an end nor a departure.
 	m.hasEnded, m.isLeaving = m.hasEnded && m.sessionID == poll.SessionId, m.isLeaving || poll.Leaving
 	m.sender, m.sessionID, m.leaderCount = sender, poll.SessionId, poll.LeaderCount
@@ -98,6 +102,7 @@ func (m *member) replaceDeclined(indexes []uint32, now clock.Instant) {
 	for _, e := range previous {
 		if !isDeclined[e] {
 			e.decliners, e.standbyVersion, m.set.needsPass = deleteMember(e.decliners, m), 0, true
+			m.set.markElection(e)
 		}
 	}
 }
@@ -107,7 +112,8 @@ func (m *member) recordEnd(now clock.Instant) {
 	if m.hasEnded {
 		return
 	}
-	m.hasEnded, m.isAvailable, m.set.needsPass, m.set.isUrgent = true, false, true, true
+	m.hasEnded, m.hasChanged, m.isAvailable = true, true, false
+	m.set.needsPass, m.set.isUrgent = true, true
 	m.set.requestFullBalancing()
 	if !m.isLeaving {
 		m.set.failureTotal++
@@ -121,6 +127,7 @@ func (m *member) hasJoinedDuringTerm(e *election) bool {
 }
 
 func (m *member) changeCatalog(c *catalog, memberID uint64) {
+	m.clearCampaigns()
 	previous := m.catalog
 	previous.members = deleteMember(previous.members, m)
 	c.members = append(c.members, m)

@@ -1,6 +1,6 @@
 package electionset
 
-// A pass compares the plan with the locks, and repairs it:
+// A pass compares the plan with the locks of the pending elections (pending.go), and repairs it:
 //
 //  1. An election keeps its target, or else takes its holder, if that member may lead it.
 //  2. Any other election goes to its best candidate (recipient.go).
@@ -12,6 +12,7 @@ package electionset
 import (
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
@@ -24,34 +25,44 @@ type pass struct {
 	now             clock.Instant
 	table           Table
 	comparisonCount int
+	// scannedCount counts the elections that the pass has visited.
+	scannedCount int
 	// evenShare is the number of elections for each unit of the healthy members' weight.
 	evenShare float64
+	// isShareReserved limits the recipients of balancing to an even share.
+	isShareReserved bool
 }
 
-func (s *set) runPass(now clock.Instant, table Table) {
+// runPass returns the delay that the pass adds to later ones of the same identity.
+func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
 	p := pass{set: s, now: now, table: table}
-	defer s.countElections()
-	s.needsPass = s.needsPass || now >= s.nextTimeoutAt || len(s.revocations) > 0
-	s.plannedAt, s.nextTimeoutAt, s.isUrgent = now, clock.Never, false
 	if len(s.members) > 0 { // Otherwise the elections are kept for operators.
 		p.markRelistedElections()
-		s.removeUnusedCatalogs()
+		p.scannedCount += s.removeUnusedCatalogs()
 	}
 	p.updateAvailability()
-	if hasUnknownHolder := p.observeLocks(); hasUnknownHolder && !s.hasPlan && !p.checkTimeout(s.startedAt.Add(recoveryDelay)) {
-		return
+	p.markChangedMembers()
+	p.advanceSweep(now.Sub(s.plannedAt))
+	s.plannedAt, s.nextTimeoutAt, s.isUrgent = now, clock.Never, false
+	p.scannedCount += len(s.pending)
+	if hasUnknownHolder := p.observeLocks(); !hasUnknownHolder || s.hasPlan || p.checkTimeout(s.startedAt.Add(recoveryDelay)) {
+		p.repairPlan()
 	}
+	s.countElections()
+	return time.Duration(len(s.members)+p.scannedCount*s.countListings()/max(len(s.elections), 1))*cooldownPerItem + time.Duration(p.comparisonCount)*cooldownPerComparison
+}
+
+func (p *pass) repairPlan() {
 	p.advanceProbations()
 	p.updateEvenShare()
 	p.assignTargets()
-	if s.needsPass || s.needsBalancing || s.hasHandovers {
-		p.balanceLoads()
-		p.assignStandbys()
-		s.needsPass = !p.hasBudget() || s.needsBalancing
-		// Part of a first plan would withdraw the standbys that an earlier planner has queued.
-		if s.hasPlan = s.hasPlan || p.hasBudget(); s.hasPlan {
-			p.publishAssignments()
-		}
+	p.balanceLoads()
+	p.assignStandbys()
+	p.needsPass = !p.hasBudget() || p.needsBalancing
+	// Part of a first plan would withdraw the standbys that an earlier planner has queued.
+	if p.hasPlan = p.hasPlan || p.hasBudget(); p.hasPlan {
+		p.publishAssignments()
+		p.removeSettledElections()
 	}
 }
 
@@ -69,7 +80,7 @@ func (p *pass) updateAvailability() {
 	timeout := responseTimeout + p.getGracePeriod(p.now)
 	for _, m := range p.members {
 		if isAvailable := !m.isLeaving && !m.hasEnded && p.now.Sub(m.pollDueAt) <= timeout; isAvailable != m.isAvailable {
-			m.isAvailable = isAvailable
+			m.isAvailable, m.hasChanged = isAvailable, true
 			p.requestFullBalancing()
 		}
 		clear(m.catalog.isBestKnown[:])
@@ -80,18 +91,18 @@ func (p *pass) updateAvailability() {
 func (p *pass) observeLocks() (hasUnknownHolder bool) {
 	membersBySession := make(map[uint64]*member, len(p.members))
 	for _, m := range p.members {
-		if m.readyCount = 0; m.sessionID != 0 {
+		if m.unreadyCount = 0; m.sessionID != 0 {
 			membersBySession[m.sessionID] = m
 		}
 	}
 	var lock Lock
-	for _, e := range p.elections {
+	for _, e := range p.pending {
 		previous := e.holder
 		p.table.ReadLock(e.lockName, &lock)
 		p.recordLock(e, &lock, membersBySession)
 		p.reviseTarget(e, previous)
-		if e.target != nil && (e.target == e.holder || e.isQueued(e.target)) {
-			e.target.readyCount++
+		if e.target != nil && e.target != e.holder && !e.isQueued(e.target) {
+			e.target.unreadyCount++
 		}
 		p.expireElectionHistory(e)
 		hasUnknownHolder = hasUnknownHolder || e.hasUnknownHolder()
@@ -100,7 +111,8 @@ func (p *pass) observeLocks() (hasUnknownHolder bool) {
 }
 
 func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*member) {
-	previous, wasHeld, waiterCount := e.holder, e.isHeld, len(e.waiters)
+	previous, wasHeld := e.holder, e.isHeld
+	e.addToMemberCounts(-1)
 	e.holder, e.isHeld, e.waiters = nil, lock.SessionID != 0, e.waiters[:0]
 	if m := membersBySession[lock.SessionID]; m != nil {
 		if _, isListed := e.findIndex(m); isListed {
@@ -122,7 +134,7 @@ func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*
 		}
 		e.token, e.termSeenAt = lock.Token, p.now
 	}
-	p.needsPass = p.needsPass || e.holder != previous || e.isHeld != wasHeld || len(e.waiters) != waiterCount
+	e.addToMemberCounts(1)
 }
 
 func (p *pass) reviseTarget(e *election, previousHolder *member) {
@@ -153,15 +165,25 @@ func (s *set) setTarget(e *election, target *member, now clock.Instant) {
 	if e.target == target {
 		return
 	}
-	e.target.addLoad(-1)
-	target.addLoad(1)
+	e.target.removeTarget(e)
+	target.addTarget(e)
 	e.target, e.targetedAt, e.standbyVersion, e.isPinned = target, now, 0, false
 	s.needsBalancing, s.changedAt = true, now
+	s.markElection(e)
 }
 
-func (m *member) addLoad(count int64) {
+func (m *member) addTarget(e *election) {
 	if m != nil {
-		m.load += count
+		e.targetIndex, m.targets, m.load = len(m.targets), append(m.targets, e), m.load+1
+		clear(m.catalog.isBestKnown[:])
+	}
+}
+
+func (m *member) removeTarget(e *election) {
+	if m != nil {
+		last := m.targets[len(m.targets)-1]
+		m.targets[e.targetIndex], last.targetIndex = last, e.targetIndex
+		m.targets, m.load = slices.Delete(m.targets, len(m.targets)-1, len(m.targets)), m.load-1
 		clear(m.catalog.isBestKnown[:])
 	}
 }
@@ -169,7 +191,7 @@ func (m *member) addLoad(count int64) {
 // assignTargets is step 2. The elections that have moved most choose first.
 func (p *pass) assignTargets() {
 	for minMoveCount := frequentMoveCount; minMoveCount >= 0; minMoveCount-- {
-		for _, e := range p.elections {
+		for _, e := range p.pending {
 			if e.target == nil && min(e.moveCount, frequentMoveCount) == minMoveCount && !e.hasUnknownHolder() && p.hasBudget() && p.checkRetryDue(e) {
 				p.setTarget(e, p.chooseTarget(e), p.now)
 			}

@@ -234,7 +234,9 @@ func (f *fleet) requireBalance() {
 func BenchmarkPassOverSettledSet(b *testing.B) {
 	f, _ := startFleet(b, 100, 12_000)
 	for b.Loop() {
-		f.registry.setsByKey[setKey{"orders", "set"}].runPass(f.now, f)
+		s := f.registry.setsByKey[setKey{"orders", "set"}]
+		s.plannedAt = f.now.Add(-idleInterval)
+		s.runPass(f.now, f)
 	}
 }
 

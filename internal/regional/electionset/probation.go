@@ -121,7 +121,7 @@ func (p *pass) advanceProbations() {
 		case isColdStart && !m.isFailing():
 			m.probation = nil
 		case !m.isAvailable: // A late poll does not restart the step, or a distant member would never pass a long one.
-		case m.readyCount < min(m.load, m.probation.allowance): // The time to prepare does not count.
+		case m.load-m.unreadyCount < min(m.load, m.probation.allowance): // The time to prepare does not count.
 			m.probation.startedAt = p.now
 		case p.checkTimeout(m.getStepEnd()):
 			if m.probation.step > 1 && m.hasAllowance() {
@@ -143,6 +143,7 @@ func (s *set) recordElectionFailure(e *election, m *member, now clock.Instant) {
 	e.failures.count++
 	e.failures.failedAt, s.needsPass = now, true
 	e.avoidMember(m)
+	s.markElection(e)
 	if e.target == m {
 		s.setTarget(e, nil, now)
 	}
@@ -169,7 +170,7 @@ func (p *pass) checkRetryDue(e *election) bool {
 func (p *pass) expireElectionHistory(e *election) {
 	quietPeriod := p.now.Sub(max(e.termSeenAt, e.failures.failedAt))
 	if e.isHeld && len(e.failures.avoidedHashes) > 0 && quietPeriod >= stableTerm {
-		e.failures, e.standbyVersion, p.needsPass = electionFailures{}, 0, true
+		e.failures, e.standbyVersion = electionFailures{}, 0
 		p.requestFullBalancing()
 	}
 	if e.isHeld && quietPeriod > historyRetention {

@@ -195,8 +195,8 @@ func (r *Registry) RecordSessionEnd(now clock.Instant, namespace string, session
 
 func (r *Registry) runPassIfDue(s *set, now clock.Instant, table Table, identity protocol.IdentityID) {
 	if nextPassAt := max(r.accounts[identity].nextPassAt, now); nextPassAt.Sub(now) <= maxCooldownDebt && s.isPassDue(now) {
-		r.accounts[identity] = account{r.accounts[identity].size, nextPassAt.Add(s.getCooldown())}
-		s.runPass(now, table)
+		cooldown := s.runPass(now, table)
+		r.accounts[identity] = account{r.accounts[identity].size, nextPassAt.Add(cooldown)}
 	}
 }
 

@@ -36,7 +36,10 @@ type set struct {
 	catalogs        []*catalog
 	elections       []*election
 	electionsByName map[string]*election
-	revocations     []revocation
+	// pending has the elections with isPending. sweepIndex is that of the last one that the sweep marked.
+	pending     []*election
+	sweepIndex  int
+	revocations []revocation
 	// standbyVersion is the source of the members' standbyVersion.
 	standbyVersion                  uint64
 	leaderChangeTotal, failureTotal uint64
@@ -48,7 +51,7 @@ type set struct {
 	changedAt clock.Instant
 	// nextTimeoutAt is when the plan may change without any input.
 	nextTimeoutAt clock.Instant
-	// needsPass is set by a change of a member or a lock, and isUrgent by a member's end.
+	// needsPass is set by a change of a member, and isUrgent by a member's end.
 	needsPass, isUrgent bool
 	// needsBalancing is set by a change of a load. Unless mayMoveAll is set too, only the
 	// elections whose candidates have just changed may move, so a new list disturbs no other.
@@ -100,6 +103,7 @@ func (s *set) addMember(now clock.Instant, identity protocol.IdentityID, c *cata
 func (s *set) removeMember(m *member, now clock.Instant) {
 	m.recordEnd(now)
 	m.replaceDeclined(nil, now)
+	m.clearCampaigns()
 	s.members, m.catalog.members = deleteMember(s.members, m), deleteMember(m.catalog.members, m)
 	if s.membersByInstance[m.instanceKey] = deleteMember(s.membersByInstance[m.instanceKey], m); len(s.membersByInstance[m.instanceKey]) == 0 {
 		delete(s.membersByInstance, m.instanceKey)

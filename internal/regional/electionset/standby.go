@@ -42,9 +42,10 @@ func (p *pass) assignStandbys() {
 		if tier := m.getStandbyTier(); tier != m.standbyTier {
 			m.standbyTier = tier
 			m.renewStandbyVersion()
+			m.markCampaigns()
 		}
 	}
-	for _, e := range p.elections {
+	for _, e := range p.pending {
 		previous := e.standby
 		if previous != nil && !e.isHeld && e.target != nil && p.now.Sub(max(e.standbyAt, e.targetedAt)) > standbyTimeout {
 			e.avoidMember(previous)
@@ -101,18 +102,17 @@ func (e *election) isBetterStandby(m *member, sufficientTier int) bool {
 
 func (e *election) hashMember(m *member) uint64 { return rand.NewPCG(e.nameHash, m.hash).Uint64() }
 
-func (p *pass) addStandbyCampaigns(e *election) {
+func (p *pass) selectCampaigners(e *election) campaigners {
 	// A standby that campaigned for a free election at once might win it before the target.
 	// For an election in backoff it would start the next term with no delay.
 	if e.isFailingRepeatedly() || !e.isHeld && !p.checkTimeout(e.targetedAt.Add(responseTimeout)) {
-		return
-	}
-	e.addCampaign(e.standby)
-	if e.isQueued(e.standby) {
-		return
+		return campaigners{e.target}
 	}
 	// The previous standby stays until its replacement is prepared.
-	if index := slices.IndexFunc(e.waiters, func(m *member) bool { return m != e.target && e.isCandidate(m) }); index >= 0 {
-		e.addCampaign(e.waiters[index])
+	if !e.isQueued(e.standby) {
+		if index := slices.IndexFunc(e.waiters, func(m *member) bool { return m != e.target && e.isCandidate(m) }); index >= 0 {
+			return campaigners{e.target, e.standby, e.waiters[index]}
+		}
 	}
+	return campaigners{e.target, e.standby}
 }

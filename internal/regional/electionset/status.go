@@ -49,21 +49,23 @@ type electionCounts struct {
 
 func (s *set) countElections() {
 	s.electionCounts = electionCounts{}
-	for _, m := range s.members {
-		m.heldCount, m.queuedCount = 0, 0
-	}
-	for _, e := range s.elections {
+	for _, e := range s.pending {
 		if e.holder != nil {
-			e.holder.heldCount++
 			s.pendingHandoverCount += uint32(countIf(e.holder != e.target))
 		} else if !e.isHeld {
 			if s.leaderlessCount++; s.leaderlessCount <= maxListedLeaderless {
 				s.leaderlessNames = append(s.leaderlessNames, e.name)
 			}
 		}
-		for _, m := range e.waiters {
-			m.queuedCount++
-		}
+	}
+}
+
+func (e *election) addToMemberCounts(count int) {
+	if e.holder != nil {
+		e.holder.heldCount += count
+	}
+	for _, m := range e.waiters {
+		m.queuedCount += count
 	}
 }
 
@@ -84,7 +86,7 @@ func (s *set) buildSummary() *meridianv1.ElectionSetStatus {
 func (m *member) describe(now clock.Instant) *meridianv1.ElectionSetMember {
 	described := &meridianv1.ElectionSetMember{
 		Label: m.label, Weight: uint32(m.weight), Priority: int32(m.rank >> 1), ElectionCount: uint32(len(m.catalog.elections)),
-		LeaderCount: m.heldCount, StandbyCount: m.queuedCount, FailureCount: uint32(m.history.failureCount),
+		LeaderCount: uint32(m.heldCount), StandbyCount: uint32(m.queuedCount), FailureCount: uint32(m.history.failureCount),
 	}
 	switch {
 	case m.isLeaving:
