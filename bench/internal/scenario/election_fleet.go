@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ type electionFleet struct {
 	// environments are used by the instances in turn.
 	environments [][]string
 	instances    []*fleetInstance
+	// processGroups has, by index, the process group that an instance joins.
+	processGroups map[int]int
 
 	mutex     sync.Mutex
 	terms     map[string][]*fleetTerm
@@ -62,7 +65,7 @@ func (t *trial) runElectionFleet(warmUp time.Duration, measure func(*electionFle
 	}
 	f := &electionFleet{
 		trial: t, electionCount: t.scaleCount(12_000), warmUp: warmUp, environments: [][]string{settings.FormatEnvironment()},
-		instances: make([]*fleetInstance, max(t.scaleCount(100), 3)), terms: map[string][]*fleetTerm{},
+		instances: make([]*fleetInstance, max(t.scaleCount(100), 3)), terms: map[string][]*fleetTerm{}, processGroups: map[int]int{},
 	}
 	err = measure(f)
 	f.killInstances(slices.DeleteFunc(f.instances, func(instance *fleetInstance) bool { return instance == nil })...)
@@ -73,6 +76,9 @@ func (f *electionFleet) startInstance(ctx context.Context, index int, failsEvery
 	description, err := json.Marshal(ElectorInstance{fmt.Sprint("instance-", index), f.electionCount, f.warmUp, failsEveryTerm})
 	command := exec.CommandContext(ctx, f.BenchBinary, "elect", string(description))
 	command.Env, command.Stderr = append(slices.Clip(f.environments[index%len(f.environments)]), "GOMAXPROCS=2"), f.Progress
+	if group := f.processGroups[index]; group != 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(err, inputErr, outputErr, command.Start()); err != nil {
@@ -105,6 +111,33 @@ func (f *electionFleet) killInstances(instances ...*fleetInstance) {
 	for _, instance := range instances {
 		_ = instance.waitForExit() // It reports the signal.
 	}
+}
+
+// groupInstances precedes the start of those from first up to end. killGroup signals them all at
+// one instant. A loop would take longer than the failover, because each exit preempts it.
+func (f *electionFleet) groupInstances(ctx context.Context, first, end int) (killGroup func() error, err error) {
+	leader := exec.CommandContext(ctx, "cat")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	_, inputErr := leader.StdinPipe() // It stays open until Wait.
+	if err := errors.Join(inputErr, leader.Start()); err != nil {
+		return nil, err
+	}
+	for index := first; index < end; index++ {
+		f.processGroups[index] = leader.Process.Pid
+	}
+	return func() error {
+		for _, instance := range f.instances[first:end] {
+			instance.killedAt.Store(int64(readMachineClock()))
+		}
+		if err := syscall.Kill(-leader.Process.Pid, syscall.SIGKILL); err != nil {
+			return err
+		}
+		for _, instance := range f.instances[first:end] {
+			_ = instance.waitForExit() // It reports the signal.
+		}
+		_ = leader.Wait() // So does this.
+		return nil
+	}, nil
 }
 
 func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) error {

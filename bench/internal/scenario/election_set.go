@@ -134,13 +134,19 @@ func runElectorCrashes(ctx context.Context, t *trial) error {
 			}
 			f.environments = append(f.environments, []string{"MERIDIAN_ENDPOINTS=" + endpoint})
 		}
+		waves := [][2]int{{0, 1}, {1, len(f.instances) * 4 / 5}}
+		killGroups := make([]func() error, len(waves))
+		for index, wave := range waves {
+			if killGroups[index], err = f.groupInstances(ctx, wave[0], wave[1]); err != nil {
+				return err
+			}
+		}
 		if err := f.startAndSettle(ctx); err != nil {
 			return err
 		}
-		for _, wave := range [][2]int{{0, 1}, {1, len(f.instances) * 4 / 5}} {
+		for index, wave := range waves {
 			start := readMachineClock()
-			f.killInstances(f.instances[wave[0]:wave[1]]...)
-			if err := f.waitUntilEven(ctx, f.instances[wave[1]:]); err != nil {
+			if err := errors.Join(killGroups[index](), f.waitUntilEven(ctx, f.instances[wave[1]:])); err != nil {
 				return err
 			}
 			load.SleepUntil(ctx, time.Now().Add(standbySettleTime))
