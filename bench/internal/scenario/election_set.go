@@ -145,13 +145,16 @@ func runElectorCrashes(ctx context.Context, t *trial) error {
 			return err
 		}
 		for index, wave := range waves {
-			start := readMachineClock()
-			if err := errors.Join(killGroups[index](), f.waitUntilEven(ctx, f.instances[wave[1]:])); err != nil {
+			start, event := readMachineClock(), fmt.Sprintf("kill %d of %d", wave[1]-wave[0], len(f.instances)-wave[0])
+			err := killGroups[index]()
+			// An agent learns of an exit only after the kernel has freed the process's memory.
+			f.outcome.RecordValue(event+": until the last exit, ms", toMilliseconds(readMachineClock()-start))
+			if err := errors.Join(err, f.waitUntilEven(ctx, f.instances[wave[1]:])); err != nil {
 				return err
 			}
 			load.SleepUntil(ctx, time.Now().Add(standbySettleTime))
 			phase := f.summarizePhase(start, minService)
-			f.recordUnserved(fmt.Sprintf("kill %d of %d", wave[1]-wave[0], len(f.instances)-wave[0]), &phase, toMilliseconds(maxCrashFailoverTime))
+			f.recordUnserved(event, &phase, toMilliseconds(maxCrashFailoverTime))
 		}
 		return nil
 	})
