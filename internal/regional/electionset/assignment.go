@@ -25,6 +25,8 @@ const (
 	// for each member, and for each listing of an election that the pass visits.
 	cooldownPerItem       = time.Microsecond
 	cooldownPerComparison = 20 * time.Nanosecond
+	// comparisonsPerPending is the cost of a pending election whose lock is not read.
+	comparisonsPerPending = 8
 	// maxHandovers keeps an assignment within one frame, even with the longest labels.
 	// Further handovers start as earlier ones finish.
 	maxHandovers = protocol.MaxFrameSize * 3 / 4 / protocol.MaxLabelLength

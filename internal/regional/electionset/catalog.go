@@ -40,7 +40,8 @@ type election struct {
 	listings       []listing
 	// decliners has the candidates that do not campaign for it now.
 	decliners []*member
-	isPending bool
+	// isMarked is set from markElection until a pass has read the lock.
+	isPending, isMarked bool
 
 	// holder is nil if the lock is free, or held by a session of no known candidate.
 	isHeld bool

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *set) markElection(e *election) {
-	if !e.isPending {
+	if e.isMarked = true; !e.isPending {
 		e.isPending, s.pending = true, append(s.pending, e)
 	}
 }

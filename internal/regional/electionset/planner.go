@@ -31,11 +31,15 @@ type pass struct {
 	evenShare float64
 	// isShareReserved limits the recipients of balancing to an even share.
 	isShareReserved bool
+	// readsOnlyMarked keeps the passes short that a wave of crashes causes. The next regular one reads all pending locks.
+	readsOnlyMarked bool
+	// isInFailover postpones balancing and the choice of standbys.
+	isInFailover bool
 }
 
 // runPass returns the delay that the pass adds to later ones of the same identity.
 func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := pass{set: s, now: now, table: table}
+	p := pass{set: s, now: now, table: table, readsOnlyMarked: s.isUrgent}
 	if len(s.members) > 0 { // Otherwise the elections are kept for operators.
 		p.markRelistedElections()
 		p.scannedCount += s.removeUnusedCatalogs()
@@ -44,21 +48,27 @@ func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
 	p.markChangedMembers()
 	p.advanceSweep(now.Sub(s.plannedAt))
 	s.plannedAt, s.nextTimeoutAt, s.isUrgent = now, clock.Never, false
-	p.scannedCount += len(s.pending)
 	if hasUnknownHolder := p.observeLocks(); !hasUnknownHolder || s.hasPlan || p.checkTimeout(s.startedAt.Add(recoveryDelay)) {
 		p.repairPlan()
 	}
 	s.countElections()
-	return time.Duration(len(s.members)+p.scannedCount*s.countListings()/max(len(s.elections), 1))*cooldownPerItem + time.Duration(p.comparisonCount)*cooldownPerComparison
+	return p.getCooldown()
+}
+
+func (p *pass) getCooldown() time.Duration {
+	itemCount := len(p.members) + p.scannedCount*p.countListings()/max(len(p.elections), 1)
+	return time.Duration(itemCount)*cooldownPerItem + time.Duration(p.comparisonCount+comparisonsPerPending*len(p.pending))*cooldownPerComparison
 }
 
 func (p *pass) repairPlan() {
 	p.advanceProbations()
 	p.updateEvenShare()
 	p.assignTargets()
+	// Other campaigns would delay those for the elections that have lost their leaders.
+	p.isInFailover = p.hasPlan && p.now < p.failoverUntil && slices.ContainsFunc(p.pending, func(e *election) bool { return !e.isHeld })
 	p.balanceLoads()
 	p.assignStandbys()
-	p.needsPass = !p.hasBudget() || p.needsBalancing
+	p.needsPass = !p.hasBudget() || p.needsBalancing || p.isInFailover || p.readsOnlyMarked
 	// Part of a first plan would withdraw the standbys that an earlier planner has queued.
 	if p.hasPlan = p.hasPlan || p.hasBudget(); p.hasPlan {
 		p.publishAssignments()
@@ -98,8 +108,12 @@ func (p *pass) observeLocks() (hasUnknownHolder bool) {
 	var lock Lock
 	for _, e := range p.pending {
 		previous := e.holder
-		p.table.ReadLock(e.lockName, &lock)
-		p.recordLock(e, &lock, membersBySession)
+		if e.isMarked || !p.readsOnlyMarked || e.isHeld && e.holder != e.target {
+			e.isMarked = false
+			p.table.ReadLock(e.lockName, &lock)
+			p.recordLock(e, &lock, membersBySession)
+			p.scannedCount++
+		}
 		p.reviseTarget(e, previous)
 		if e.target != nil && e.target != e.holder && !e.isQueued(e.target) {
 			e.target.unreadyCount++

@@ -30,8 +30,8 @@ const (
 	electionSize    = 320
 	// sweepInterval is the time between searches for members that have stopped polling.
 	sweepInterval = 250 * time.Millisecond
-	// maxCooldownDebt is how far ahead of its cooldowns an identity's passes may run.
-	maxCooldownDebt = 5 * time.Millisecond
+	// maxCooldownDebt is how far ahead of its cooldowns an identity's passes may run. It covers a wave of crashes.
+	maxCooldownDebt = 50 * time.Millisecond
 )
 
 // Lock is the state of an election's lock.
@@ -87,7 +87,9 @@ type Registry struct {
 	startedAt, nextSweepAt clock.Instant
 	// hasUrgentSet is true if set.isUrgent is for any set.
 	hasUrgentSet bool
-	handovers    handoverHistory
+	// hasNewEnd is set from the end of a member's session until the next tick.
+	hasNewEnd bool
+	handovers handoverHistory
 }
 
 // DropSets is for a replica that no longer leads. Members declare themselves to the next leader.
@@ -185,11 +187,11 @@ func (r *Registry) unindexSession(m *member) {
 }
 
 // RecordSessionEnd follows the close or expiry of any session. If it is a member's, the
-// next tick replaces that member, with no timeout.
+// next Tick replaces that member, with no timeout.
 func (r *Registry) RecordSessionEnd(now clock.Instant, namespace string, sessionID uint64) {
 	if m := r.membersBySession[sessionKey{namespace, sessionID}]; m != nil {
 		m.recordEnd(now)
-		r.hasUrgentSet = true
+		r.hasUrgentSet, r.hasNewEnd = true, true
 	}
 }
 
@@ -199,6 +201,9 @@ func (r *Registry) runPassIfDue(s *set, now clock.Instant, table Table, identity
 		r.accounts[identity] = account{r.accounts[identity].size, nextPassAt.Add(cooldown)}
 	}
 }
+
+// NeedsTick reports whether Tick should run before its next regular time.
+func (r *Registry) NeedsTick() bool { return r.hasNewEnd }
 
 // Tick forgets the members that have stopped polling, and runs the passes that no poll has
 // run. findTable returns nil for a namespace that the group no longer has.
@@ -210,7 +215,7 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 	} else if !r.hasUrgentSet {
 		return
 	}
-	r.hasUrgentSet = false
+	r.hasUrgentSet, r.hasNewEnd = false, false
 	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
 		if !isSweepDue && !s.isUrgent {
 			return false

@@ -56,7 +56,7 @@ func (p *pass) assignStandbys() {
 		} else if previous != nil && previous.standbyVersion > e.standbyVersion {
 			e.standbyVersion = 0
 		}
-		if e.standbyVersion != p.standbyVersion && p.hasBudget() {
+		if e.standbyVersion != p.standbyVersion && p.hasBudget() && !p.isInFailover {
 			p.compareStandbys(e)
 		}
 		if e.standby != previous {
@@ -73,9 +73,13 @@ func (p *pass) compareStandbys(e *election) {
 		sufficientTier = newTier
 	}
 	for _, l := range e.listings {
+		p.comparisonCount += countIf(e.standbyVersion == 0) * len(l.catalog.members) / skipsPerComparison
 		for _, m := range slices.Backward(l.catalog.members) {
 			if m.standbyVersion <= e.standbyVersion {
 				break
+			}
+			if m.hasEnded {
+				continue
 			}
 			p.comparisonCount++
 			if m != e.target && e.isBetterStandby(m, sufficientTier) && e.isCandidate(m) {

@@ -25,6 +25,15 @@ func (s *State) SummarizeElectionSets() map[string][]*meridianv1.ElectionSetStat
 	return s.electionSets.SummarizeSets()
 }
 
+// ReplaceEndedMembers plans at once for the election sets that have lost a member, and reports whether there are any.
+func (s *State) ReplaceEndedMembers(getContext func() *Context) bool {
+	needsTick := s.electionSets.NeedsTick()
+	if needsTick {
+		s.tickElectionSets(getContext())
+	}
+	return needsTick
+}
+
 func (s *State) tickElectionSets(context *Context) {
 	s.electionSets.Tick(context.Now, func(namespace string) electionset.Table {
 		if table := s.tablesByName[namespace]; table != nil {
