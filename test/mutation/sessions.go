@@ -25,7 +25,7 @@ func init() {
 // Without these, one session could monopolize a queue, or replicas could order it differently.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"missed-turn-once", "regional/lockstate/missedturn.go", " && key.acquireID != owner.promotedAcquireID", ""},
+		{"missed-turn-once", "regional/lockstate/missedturn.go", "key.acquireID != t.sessions.get(key.session).promotedAcquireID", "true"},
 		{"remote-turn-version", "regional/lockstate/missedturn.go", "c.version >= remoteTurnVersion && ", ""},
 		{"remote-turn-once", "regional/lockstate/missedturn.go", "record.remoteTurnCount--", ""},
 		{"missed-turn-version", "regional/lockstate/missedturn.go", "c.version >= missedTurnVersion && ", ""},

@@ -25,11 +25,15 @@ const (
 // checksumName is replicated, unlike hashName. It is never 0.
 func checksumName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
 
+func (t *rules) mayKeepTurn(key waiterKey) bool {
+	return key.acquireID != t.sessions.get(key.session).promotedAcquireID
+}
+
 // recordMissedTurn precedes the release of a grant by a CANCEL. A single-use
 // acquisition stays queued when its call times out, so it misses no turn.
 func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 	owner := t.sessions.edit(key.session)
-	isMissed := t.locks.get(key.lock).waiters != 0 && key.acquireID != owner.promotedAcquireID
+	isMissed := t.locks.get(key.lock).waiters != 0 && t.mayKeepTurn(key)
 	if c.version >= missedTurnVersion && !c.request.SingleUse && isMissed {
 		owner.missedLockChecksum = checksumName(c.request.Name)
 	}
@@ -41,7 +45,7 @@ func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 
 // recordSkippedTurn precedes the removal of a waiter, or of a tentative grant, whose turn has come.
 func (t *rules) recordSkippedTurn(key waiterKey) {
-	if owner := t.sessions.edit(key.session); owner.isDisconnected && *t.version >= skippedTurnVersion && key.acquireID != owner.promotedAcquireID {
+	if owner := t.sessions.edit(key.session); owner.isDisconnected && *t.version >= skippedTurnVersion && t.mayKeepTurn(key) {
 		owner.missedLockChecksum = checksumName(string(t.getLockName(key.lock)))
 	}
 }
