@@ -39,7 +39,7 @@ type pass struct {
 
 // runPass returns the delay that the pass adds to later ones of the same identity.
 func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := pass{set: s, now: now, table: table, readsOnlyMarked: s.isUrgent}
+	p := pass{set: s, now: now, table: table, readsOnlyMarked: s.isUrgent && s.hasPlan}
 	if len(s.members) > 0 { // Otherwise the elections are kept for operators.
 		p.markRelistedElections()
 		p.scannedCount += s.removeUnusedCatalogs()
