@@ -6,8 +6,10 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-// runElectorRules checks what a longer list, a failure of every term and the exit of most members may cost.
-func (s *simulation) runElectorRules() {
+// runElectorRules lengthens the list of elections, fails every term, and ends most members.
+//
+// Expected: each event stays within its limit on new terms or on the time without a leader.
+func runElectorRules(s *simulation) {
 	const electionCount, memberCount, exitCount, failureDuration = 40, 10, 8, 30 * time.Second
 	s.configureScript(3, 1)
 	s.startScript()
@@ -59,7 +61,9 @@ func (f *electionFleet) requireLeadersWithin(timeout time.Duration, event string
 }
 
 // runFrozenWaitersAfterMove has waiters to which the new owner has no route.
-func (s *simulation) runFrozenWaitersAfterMove() {
+//
+// Expected: they time out together, and not one after another.
+func runFrozenWaitersAfterMove(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	maxHandoverDelay := s.timing.MaxClockDrift.Stretch(500 * time.Millisecond)
@@ -87,8 +91,10 @@ func (s *simulation) queueWaiters(count int, onGrant func(*grant)) (waiters []*c
 	return waiters
 }
 
-// runSkippedWaiter pauses the first waiter during its turn, and requires that it loses only that turn.
-func (s *simulation) runSkippedWaiter() {
+// runSkippedWaiter pauses the first waiter during its turn.
+//
+// Expected: it loses only that turn.
+func runSkippedWaiter(s *simulation) {
 	const pauseDuration = 1500 * time.Millisecond
 	s.configureScript(3, 1)
 	s.startScript()

@@ -147,8 +147,10 @@ func (f *electionFleet) validateRepeatedly(g *grant, ttl time.Duration) {
 	}
 }
 
-// runBadElectors checks, on a healthy cluster, what bad instances and a redeploy may cost.
-func (s *simulation) runBadElectors() {
+// runBadElectors redeploys every member, and adds one that crash-loops and then fails every term.
+//
+// Expected: every handover is warm, the crash loop starts no term, and the failures start at most nine.
+func runBadElectors(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
 	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a", warmUp: 2 * time.Second}

@@ -7,14 +7,16 @@ import (
 )
 
 // runRestartedLeaderBehindSplit elects a leader that has just restarted, in a region that reaches
-// no other. It must serve for the rest of the lease, whose deadline only its followers still know.
-func (s *simulation) runRestartedLeaderBehindSplit() {
+// no other.
+//
+// Expected: it serves for the rest of the lease, whose deadline only its followers still know.
+func runRestartedLeaderBehindSplit(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.timing.DelegationDuration = config.DefaultTiming().DelegationDuration
 	s.startScript()
 	leader, followers := s.splitMembers(s.groups[0])
 	held := s.holdLock("a", scriptDuration)
-	s.separateNodes(s.selectRegion("a"), ^s.selectRegion("a"), allKinds)
+	s.isolateNodes(s.selectRegion("a"))
 	s.dropMessages(newNodeSet(followers...), allNodes, kindPreVote|kindVote)
 	leader.kill(s.now)
 	s.runFor(6 * time.Second)

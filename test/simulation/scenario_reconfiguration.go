@@ -10,14 +10,14 @@ import (
 
 // directedReconfigurations change configuration files and partitions during a global recovery.
 var directedReconfigurations = []Scenario{
-	{"reload-after-rollback", (*simulation).runReloadAfterRollback},
-	{"reload-during-fence", (*simulation).runReloadDuringFence},
-	{"restart-during-fence", (*simulation).runRestartDuringFence},
-	{"removal-of-second-voter", (*simulation).runRemovalOfSecondVoter},
-	{"voter-reboot-with-replicas-down", (*simulation).runVoterRebootWithReplicasDown},
-	{"reply-from-serving-member", (*simulation).runReplyFromServingMember},
-	{"restored-founders-after-healing", (*simulation).runRestoredFoundersAfterHealing},
-	{"backup-with-stopped-replica", (*simulation).runBackupWithStoppedReplica},
+	{"reload-after-rollback", runReloadAfterRollback},
+	{"reload-during-fence", runReloadDuringFence},
+	{"restart-during-fence", runRestartDuringFence},
+	{"removal-of-second-voter", runRemovalOfSecondVoter},
+	{"voter-reboot-with-replicas-down", runVoterRebootWithReplicasDown},
+	{"reply-from-serving-member", runReplyFromServingMember},
+	{"restored-founders-after-healing", runRestoredFoundersAfterHealing},
+	{"backup-with-stopped-replica", runBackupWithStoppedReplica},
 }
 
 // buildConfigWithout returns a configuration in which the nodes called names are no replicas.
@@ -42,8 +42,10 @@ func (s *simulation) waitForGlobalRecovery() {
 }
 
 // runReloadAfterRollback restores the voters while one or two of five replicas are destroyed.
-// Two block the recovery, until one of them is deleted from the voters' configuration.
-func (s *simulation) runReloadAfterRollback() {
+//
+// Expected: one does not block the recovery. Two do, until one of them is deleted from the voters'
+// configuration.
+func runReloadAfterRollback(s *simulation) {
 	s.configureScript(5, 3, 3)
 	s.needsWallClocks = true
 	s.startScript()
@@ -94,9 +96,10 @@ func (s *simulation) restoreFoundersBehindPartition() (running, others []*node, 
 	return running, others, cuts
 }
 
-// runRestoredFoundersAfterHealing ends the partition as the serving replicas reboot. The time until
-// then must not count toward the wait, whichever configuration a0 and a1 have had.
-func (s *simulation) runRestoredFoundersAfterHealing() {
+// runRestoredFoundersAfterHealing ends the partition as the serving replicas reboot.
+//
+// Expected: the time until then does not count toward the wait, whichever configuration a0 and a1 have had.
+func runRestoredFoundersAfterHealing(s *simulation) {
 	_, _, cuts := s.restoreFoundersBehindPartition()
 	g := s.groups[0]
 	if s.random.drawBool(0.5) {
@@ -112,9 +115,15 @@ func (s *simulation) runRestoredFoundersAfterHealing() {
 	s.addRemoteContendersFor(2 * scriptDuration)
 }
 
-func (s *simulation) runReloadDuringFence() { s.deleteServingMembers(func(*node) {}) }
+// runReloadDuringFence deletes serving replicas from the configuration of running voters.
+//
+// Expected: the recovery waits again, so no contender is granted the lock beside the holder.
+func runReloadDuringFence(s *simulation) { s.deleteServingMembers(func(*node) {}) }
 
-func (s *simulation) runRestartDuringFence() {
+// runRestartDuringFence also restarts or reboots those voters.
+//
+// Expected: the recovery waits again, so no contender is granted the lock beside the holder.
+func runRestartDuringFence(s *simulation) {
 	s.deleteServingMembers(drawItem(s.random, func(n *node) { n.kill(s.now) }, func(n *node) { s.rebootNodes(n) }))
 }
 
@@ -137,20 +146,24 @@ func (s *simulation) deleteServingMembers(restartVoter func(*node)) {
 }
 
 // runReplyFromServingMember gives a0 and a1 the current configuration, and lets them query a3 and a4.
-func (s *simulation) runReplyFromServingMember() {
+//
+// Expected: the restored side grants nothing while the running replicas' holder is valid.
+func runReplyFromServingMember(s *simulation) {
 	running, others, cuts := s.restoreFoundersBehindPartition()
 	g := s.groups[0]
 	reloadConfig(g.nodes[:2], s.config)
 	s.removeRules(cuts...)
-	s.separateNodes(newNodeSet(running...)&^newNodeSet(g.nodes[3:]...), newNodeSet(others...), allKinds)
-	s.separateNodes(newNodeSet(g.nodes[3:]...), newNodeSet(others...)&^newNodeSet(g.nodes[:2]...), allKinds)
+	s.separateNodes(newNodeSet(running...).without(newNodeSet(g.nodes[3:]...)), newNodeSet(others...), allKinds)
+	s.separateNodes(newNodeSet(g.nodes[3:]...), newNodeSet(others...).without(newNodeSet(g.nodes[:2]...)), allKinds)
 	s.separateNodes(newNodeSet(running...), newNodeSet(others...), raftKinds)
 	s.runFor(s.getRecoveryTime())
 	s.addRemoteContendersFor(2 * scriptDuration)
 }
 
 // runBackupWithStoppedReplica initializes the voters from a backup, and then cuts all power repeatedly.
-func (s *simulation) runBackupWithStoppedReplica() {
+//
+// Expected: the cluster grants again without the destroyed replica, and without an operator.
+func runBackupWithStoppedReplica(s *simulation) {
 	s.startThreeGroupScript()
 	backup := s.directory
 	s.removeMembers(s.groups[1], s.groups[1].nodes[2:])
@@ -165,8 +178,10 @@ func (s *simulation) runBackupWithStoppedReplica() {
 	s.holdLock("b", scriptDuration)
 }
 
-// runRemovalOfSecondVoter must leave no sole voter, because a fencing quorum of three replicas could omit it.
-func (s *simulation) runRemovalOfSecondVoter() {
+// runRemovalOfSecondVoter removes two of three configured replicas.
+//
+// Expected: the second removal is rejected, because a fencing quorum could omit a sole voter.
+func runRemovalOfSecondVoter(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.startScript()
 	g := s.groups[0]
@@ -178,8 +193,10 @@ func (s *simulation) runRemovalOfSecondVoter() {
 	}
 }
 
-// runVoterRebootWithReplicasDown shows that an intact group needs no fencing quorum.
-func (s *simulation) runVoterRebootWithReplicasDown() {
+// runVoterRebootWithReplicasDown reboots the voters while two of a running group's five replicas are destroyed.
+//
+// Expected: the global log recovers without a fencing quorum, and the holder keeps the lock.
+func runVoterRebootWithReplicasDown(s *simulation) {
 	s.configureScript(5, 1, 1)
 	s.startScript()
 	held := s.holdLock("a", scriptDuration)

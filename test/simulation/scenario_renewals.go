@@ -9,7 +9,9 @@ import (
 
 // runDeadHolderUnderRestarts restarts each leader in turn while a holder is dead.
 // A restarted leader is often elected again at once.
-func (s *simulation) runDeadHolderUnderRestarts() {
+//
+// Expected: the restarts do not give the dead session a new TTL.
+func runDeadHolderUnderRestarts(s *simulation) {
 	const ttl = 10 * time.Second
 	s.configureScript(3, 1)
 	s.timing.DelegationDuration = ttl
@@ -34,7 +36,9 @@ func (s *simulation) runDeadHolderUnderRestarts() {
 
 // runRenewalsMissedBySuccessor elects a replica that has missed the holder's renewals. The other
 // follower has them, or has lost them in a restart.
-func (s *simulation) runRenewalsMissedBySuccessor() {
+//
+// Expected: the new leader does not expire the session before the holder's deadline.
+func runRenewalsMissedBySuccessor(s *simulation) {
 	g, leader, followers := s.startGroupScript(3)
 	successor, other := followers[0], followers[1]
 	s.renewWithout(successor)
@@ -49,7 +53,9 @@ func (s *simulation) runRenewalsMissedBySuccessor() {
 }
 
 // runRenewalsOfRemovedVoters removes the followers that have the holder's renewals, and then loses the leader.
-func (s *simulation) runRenewalsOfRemovedVoters() {
+//
+// Expected: the new leader does not expire the session before the holder's deadline.
+func runRenewalsOfRemovedVoters(s *simulation) {
 	g, leader, followers := s.startGroupScript(5)
 	s.renewWithout(followers[2:]...)
 	for _, removed := range followers[:2] {

@@ -9,19 +9,19 @@ import (
 )
 
 var directedRollbacks = []Scenario{
-	{"second-group-rollback", (*simulation).runSecondGroupRollback},
-	{"second-cluster-rollback", (*simulation).runSecondClusterRollback},
-	{"restored-founder", (*simulation).runRestoredFounder},
-	{"restored-founder-and-config", (*simulation).runRestoredFounderAndConfig},
-	{"restored-founder-and-voter-reboot", (*simulation).runRestoredFounderAndVoterReboot},
-	{"restored-founder-and-voters", (*simulation).runRestoredFounderAndVoters},
-	{"restored-removed-members", (*simulation).runRestoredRemovedMembers},
-	{"group-from-earlier-global-log", (*simulation).runGroupFromEarlierGlobalLog},
-	{"majority-from-abandoned-timeline", (*simulation).runMajorityFromAbandonedTimeline},
-	{"single-attestation", (*simulation).runSingleAttestation},
-	{"reboot-during-maintenance", (*simulation).runRebootDuringMaintenance},
-	{"copied-disk", (*simulation).runCopiedDisk},
-	{"power-failure-with-machines-down", (*simulation).runPowerFailureWithMachinesDown},
+	{"second-group-rollback", runSecondGroupRollback},
+	{"second-cluster-rollback", runSecondClusterRollback},
+	{"restored-founder", runRestoredFounder},
+	{"restored-founder-and-config", runRestoredFounderAndConfig},
+	{"restored-founder-and-voter-reboot", runRestoredFounderAndVoterReboot},
+	{"restored-founder-and-voters", runRestoredFounderAndVoters},
+	{"restored-removed-members", runRestoredRemovedMembers},
+	{"group-from-earlier-global-log", runGroupFromEarlierGlobalLog},
+	{"majority-from-abandoned-timeline", runMajorityFromAbandonedTimeline},
+	{"single-attestation", runSingleAttestation},
+	{"reboot-during-maintenance", runRebootDuringMaintenance},
+	{"copied-disk", runCopiedDisk},
+	{"power-failure-with-machines-down", runPowerFailureWithMachinesDown},
 }
 
 // rebootNodes cuts the power of nodes briefly. Their disks stay intact.
@@ -33,7 +33,9 @@ func (s *simulation) rebootNodes(nodes ...*node) {
 
 // runSecondGroupRollback restores a group from an older image, and then from a newer
 // one, whose terms exceed those of the markers.
-func (s *simulation) runSecondGroupRollback() {
+//
+// Expected: each grant starts after the previous one has ended, and has a higher token.
+func runSecondGroupRollback(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.startScript()
 	g, olderImage := s.groups[0], s.saveClusterImage()
@@ -41,7 +43,7 @@ func (s *simulation) runSecondGroupRollback() {
 		s.rebootNodes(g.nodes...)
 		s.runFor(3 * scriptDuration)
 	}
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "a"})
+	s.startMove("a")
 	s.runFor(scriptDuration)
 	s.waitForOwner("a")
 	newerImage := s.saveClusterImage()
@@ -53,7 +55,9 @@ func (s *simulation) runSecondGroupRollback() {
 }
 
 // runSecondClusterRollback does the same to every node, with a complete recovery in between.
-func (s *simulation) runSecondClusterRollback() {
+//
+// Expected: each grant starts after the previous one has ended, and has a higher token.
+func runSecondClusterRollback(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.needsWallClocks = true
 	s.startScript()
@@ -126,9 +130,10 @@ func (s *simulation) addRemoteContendersFor(duration time.Duration) {
 	}
 }
 
-// runRestoredFounder restores a disk on which the founder is the only member. It must
-// wait for the others, and catch up.
-func (s *simulation) runRestoredFounder() {
+// runRestoredFounder restores a disk on which the founder is the only member.
+//
+// Expected: it waits for the others and catches up, and the holder keeps the lock.
+func runRestoredFounder(s *simulation) {
 	_, image := s.growFromOneReplica()
 	held := s.holdLock("a", scriptDuration)
 	cuts := s.restoreIsolatedFounder(image)
@@ -141,7 +146,9 @@ func (s *simulation) runRestoredFounder() {
 
 // runRestoredFounderAndConfig also restores the founder's configuration file, so it elects
 // itself. The running replicas reach no voter and receive no directory, and region b reaches only the founder.
-func (s *simulation) runRestoredFounderAndConfig() {
+//
+// Expected: the table is not dropped, and the holder keeps the lock.
+func runRestoredFounderAndConfig(s *simulation) {
 	founding, image := s.growFromOneReplica()
 	g, held := s.groups[0], s.holdLock("a", scriptDuration)
 	tableID := s.getScriptNamespace().TableId
@@ -162,12 +169,16 @@ func (s *simulation) runRestoredFounderAndConfig() {
 
 // runRestoredFounderAndVoterReboot reboots the voters while only the restored founder of
 // group a can report to them. The other replicas keep serving their own gateway.
-func (s *simulation) runRestoredFounderAndVoterReboot() {
+//
+// Expected: the restored side grants nothing while the running replicas' holder is valid.
+func runRestoredFounderAndVoterReboot(s *simulation) {
 	s.runGlobalRecoveryWithRestoredFounder(func(clusterImage) { s.rebootNodes(s.global.nodes...) })
 }
 
 // runRestoredFounderAndVoters restores the voters instead, so their record lists only the founder.
-func (s *simulation) runRestoredFounderAndVoters() {
+//
+// Expected: the restored side grants nothing while the running replicas' holder is valid.
+func runRestoredFounderAndVoters(s *simulation) {
 	s.runGlobalRecoveryWithRestoredFounder(func(image clusterImage) { s.rollBackDisks(s.global.nodes, image, true) })
 }
 
@@ -188,7 +199,10 @@ func (s *simulation) runGlobalRecoveryWithRestoredFounder(restartVoters func(clu
 
 // runRestoredRemovedMembers shrinks group a from five replicas to three. It restores the voters, one
 // member and both removed nodes to before that, while the other two members serve behind a partition.
-func (s *simulation) runRestoredRemovedMembers() {
+//
+// Expected: the restored side grants nothing while the running replicas' holder is valid. It grants once
+// the partition has ended.
+func runRestoredRemovedMembers(s *simulation) {
 	s.configureScript(5, 1, 1)
 	s.policies, s.needsWallClocks = []string{"pinned"}, true
 	s.startScript()
@@ -221,8 +235,10 @@ func (s *simulation) startThreeGroupScript() {
 }
 
 // runGroupFromEarlierGlobalLog restores group c to before the voters were initialized
-// again. Region a must keep its lock.
-func (s *simulation) runGroupFromEarlierGlobalLog() {
+// again.
+//
+// Expected: the holder keeps the lock, also through a move to group c.
+func runGroupFromEarlierGlobalLog(s *simulation) {
 	s.startThreeGroupScript()
 	image := s.saveClusterImage()
 	s.reinitializeNodes(s.global.nodes, s.directory)
@@ -230,7 +246,7 @@ func (s *simulation) runGroupFromEarlierGlobalLog() {
 	held := s.holdLock("a", scriptDuration)
 	s.rollBackDisks(s.groups[2].nodes, image, true)
 	s.runFor(4 * scriptDuration)
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, Region: "c"})
+	s.startMove("c")
 	s.waitForOwner("c")
 	s.runFor(scriptDuration)
 	s.requireHeld(held)
@@ -238,7 +254,10 @@ func (s *simulation) runGroupFromEarlierGlobalLog() {
 
 // runMajorityFromAbandonedTimeline restores two replicas to a timeline that an earlier
 // restore has abandoned, while the third keeps running.
-func (s *simulation) runMajorityFromAbandonedTimeline() {
+//
+// Expected: every member votes again, and each grant starts after the previous one has ended, and has a
+// higher token.
+func runMajorityFromAbandonedTimeline(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
@@ -253,9 +272,10 @@ func (s *simulation) runMajorityFromAbandonedTimeline() {
 	s.holdLock("a", scriptDuration)
 }
 
-// runSingleAttestation reboots the voters while group c is destroyed. One attestation
-// must end the wait for it.
-func (s *simulation) runSingleAttestation() {
+// runSingleAttestation reboots the voters while group c is destroyed.
+//
+// Expected: one attestation ends the wait for that group.
+func runSingleAttestation(s *simulation) {
 	s.startThreeGroupScript()
 	for _, n := range s.groups[2].nodes {
 		n.destroy()
@@ -267,7 +287,9 @@ func (s *simulation) runSingleAttestation() {
 }
 
 // runRebootDuringMaintenance leaves one of three replicas with a marker, and one without.
-func (s *simulation) runRebootDuringMaintenance() {
+//
+// Expected: those two grant again without an operator, and the third's return costs no lock.
+func runRebootDuringMaintenance(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
@@ -281,8 +303,10 @@ func (s *simulation) runRebootDuringMaintenance() {
 }
 
 // runCopiedDisk starts a copy of a0's disk on another machine, while a2 is cut off. The original machine may
-// be serving with a2, so the copy and a1 must not recover until a2 answers or an operator attests the disk.
-func (s *simulation) runCopiedDisk() {
+// be serving with a2.
+//
+// Expected: the copy and a1 do not recover until a2 answers or an operator attests the disk.
+func runCopiedDisk(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
@@ -324,7 +348,9 @@ func (s *simulation) requireReturnKeepsLock(held *grant) {
 
 // runPowerFailureWithMachinesDown uses the default timing. One machine of each region stays
 // down, and the global leader changes during the wait.
-func (s *simulation) runPowerFailureWithMachinesDown() {
+//
+// Expected: the first grant comes within 30 s, and the machines' return costs no lock.
+func runPowerFailureWithMachinesDown(s *simulation) {
 	const maxTimeOnServerClocks = 30 * time.Second
 	s.configureScript(3, 3, 3)
 	s.timing, s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = config.DefaultTiming(), true, false, 3

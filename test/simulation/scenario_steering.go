@@ -35,25 +35,30 @@ func (s *simulation) requireMovedFrom(held *grant, gateway *node) {
 	s.requireHeld(held)
 }
 
-// runSlowGateway expects a holder to leave a slow gateway, and to keep its lock.
-func (s *simulation) runSlowGateway() {
+// runSlowGateway delays the messages of a holder's gateway.
+//
+// Expected: the holder changes gateways within steeringTimeout, and keeps the lock.
+func runSlowGateway(s *simulation) {
 	held := s.startSteeringScript()
 	s.setMachineDelay(40*time.Millisecond, held.getGatewayNode())
 	s.requireMovedFrom(held, held.getGatewayNode())
 	s.finishScript()
 }
 
-// runIsolatedGateway expects the same if the gateway still answers its clients, but reaches no peer.
-func (s *simulation) runIsolatedGateway() {
+// runIsolatedGateway cuts a holder's gateway off from its peers. It still answers its clients.
+//
+// Expected: the holder changes gateways within steeringTimeout, and keeps the lock.
+func runIsolatedGateway(s *simulation) {
 	held := s.startSteeringScript()
 	s.separateNodes(newNodeSet(held.getGatewayNode()), allNodes, allKinds)
 	s.requireMovedFrom(held, held.getGatewayNode())
 	s.finishScript()
 }
 
-// runSlowLeader slows four successive leaders. Each must hand over once, although the last
-// can do so only to a machine that was slow before.
-func (s *simulation) runSlowLeader() {
+// runSlowLeader slows four successive leaders.
+//
+// Expected: each hands over once, although the last can do so only to a machine that was slow before.
+func runSlowLeader(s *simulation) {
 	held := s.startSteeringScript()
 	for range 4 {
 		leader := s.groups[0].findLeader()
@@ -72,8 +77,10 @@ func (s *simulation) runSlowLeader() {
 	s.finishScript()
 }
 
-// runAllMachinesSlow expects that neither the holder nor the leadership moves.
-func (s *simulation) runAllMachinesSlow() {
+// runAllMachinesSlow delays the messages of every machine of a region.
+//
+// Expected: neither the holder nor the leadership moves.
+func runAllMachinesSlow(s *simulation) {
 	held := s.startSteeringScript()
 	connection, term := held.client.connection, s.groups[0].findLeader().member.Term()
 	for _, n := range s.listGateways("a") {
