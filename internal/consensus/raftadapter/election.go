@@ -75,8 +75,30 @@ func (n *Node) resetElectionTimer(now clock.Instant) {
 func (n *Node) recordLeaderContact(message *raftpb.Message) {
 	if raftlog.Term(message.GetTerm()) >= n.hardState.Term {
 		n.election.lastLeaderContactAt = n.environment.Now()
-		n.resetElectionTimer(n.election.lastLeaderContactAt)
+		delay := n.options.ElectionTimeout + n.getSuccessorDelay(message.GetFrom())
+		n.election.campaignAt, n.election.retriesEndAt = n.election.lastLeaderContactAt.Add(delay), 0
 	}
+}
+
+// getSuccessorDelay spreads the first campaigns of the followers of leaderID evenly over half a
+// timeout, in an order that rotates with the term. Random delays would start later, and split more votes.
+func (n *Node) getSuccessorDelay(leaderID uint64) (delay time.Duration) {
+	var position, voterCount uint64
+	for _, member := range n.membership.Members {
+		if member.Id == n.hardState.MemberID {
+			position = voterCount
+		}
+		if member.Id != leaderID && !member.Learner {
+			voterCount++
+		}
+	}
+	if voterCount > 0 {
+		delay = n.options.ElectionTimeout / 2 * time.Duration((position+uint64(n.hardState.Term))%voterCount) / time.Duration(voterCount)
+	}
+	if n.options.CampaignsLast {
+		delay += n.options.ElectionTimeout
+	}
+	return delay
 }
 
 // observeElection is called when the soft state has changed from previous.
