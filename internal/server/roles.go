@@ -62,6 +62,15 @@ func (s *Server) newRole(kind meridianv1.Role, group string) *role {
 	return r
 }
 
+// reportExit tells this node's Raft members that the process of node has probably ended.
+func (s *Server) reportExit(node string) {
+	for _, recipient := range s.listRoles() {
+		if recipient.kind != meridianv1.Role_ROLE_GATEWAY {
+			recipient.loop.Post(func() { recipient.member.ReportExit(node) })
+		}
+	}
+}
+
 // handleFailure runs on the thread of failed.
 func (s *Server) handleFailure(failed *role, err error) {
 	founding, isFounding := errors.AsType[*regional.FoundingError](err)

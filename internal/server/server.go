@@ -95,7 +95,7 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	s.roles.Store(&roles)
 
 	s.transport, err = transport.Start(transport.Options{
-		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope,
+		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope, ReportExit: s.reportExit,
 	})
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package transport
 import (
 	"net"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 const (
@@ -26,6 +28,18 @@ type dialState struct {
 	// answers late is overloaded, and more TLS handshakes would keep it so
 	// (journal/history-checker.md).
 	isHandshaking bool
+	// suspectsExit is set from the failure of a connection until the result of the next attempt.
+	suspectsExit bool
+}
+
+// checkForExitLocked follows the failure of the link's connection. A kernel closes the connections of a
+// process that has ended, and rejects new ones, which shows its end long before a timeout does.
+func (l *link) checkForExitLocked(now time.Time) {
+	isInUse := l.lane != peerpb.Lane_LANE_BULK && now.Sub(l.lastUsedAt) < idleTimeout
+	if isInUse && l.peer.region == l.transport.region && l.transport.reportExit != nil {
+		l.dialer.suspectsExit = true
+		l.startDialLocked(now)
+	}
 }
 
 // startDialLocked starts an attempt, unless the backoff or a running attempt forbids it.
@@ -93,6 +107,10 @@ func (l *link) finishConnect(isPrimary bool, err error) bool {
 func (l *link) recordDialFailureLocked(err error) {
 	l.transport.counters.dialFailures.Add(1)
 	l.dialer.lastError = err
+	if l.dialer.suspectsExit {
+		l.dialer.suspectsExit = false
+		l.transport.startGoroutine(func() { l.transport.reportExit(l.peer.name) })
+	}
 }
 
 // finishHandshake returns the link's new connection, or nil if it does not adopt stream.

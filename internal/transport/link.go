@@ -143,7 +143,7 @@ func (l *link) handleAcknowledgement(connection *connection) {
 // recordAnswerLocked returns the link to direct operation.
 func (l *link) recordAnswerLocked() {
 	l.unansweredSince, l.relay = time.Time{}, relayState{}
-	l.dialer.backoff, l.dialer.lastError = 0, nil
+	l.dialer.backoff, l.dialer.lastError, l.dialer.suspectsExit = 0, nil, false
 }
 
 func (l *link) handleConnectionFailure(connection *connection, err error) {
@@ -154,6 +154,7 @@ func (l *link) handleConnectionFailure(connection *connection, err error) {
 	if l.connection == connection {
 		l.setConnectionLocked(nil)
 		l.dialer.lastError = err
+		l.checkForExitLocked(time.Now())
 	}
 }
 

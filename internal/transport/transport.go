@@ -48,6 +48,9 @@ type Options struct {
 	// The strings and byte slices of the body alias one buffer that is never
 	// reused: retaining any of them retains the whole envelope's bytes.
 	Deliver func(*peerpb.Envelope)
+	// ReportExit, if set, receives a node of the local region whose process has probably ended: a
+	// connection to it has failed, and so has the next dial. It is called like Deliver.
+	ReportExit func(node string)
 
 	// ignoresSchedulingDelay lets tests of datagrams run on a saturated machine, which otherwise sends none.
 	ignoresSchedulingDelay bool
@@ -62,6 +65,7 @@ type Transport struct {
 	credentials  *pki.Credentials
 	logger       *slog.Logger
 	deliver      func(*peerpb.Envelope)
+	reportExit   func(node string)
 	listener     net.Listener
 	// endpoint is nil if the UDP port is not available.
 	endpoint *datagram.Endpoint
@@ -95,7 +99,7 @@ func Start(options Options) (*Transport, error) {
 	t := &Transport{
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
-		processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
+		reportExit: options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
 	"github.com/cinderholt/meridian/internal/transport/redundancy"
 )
@@ -61,8 +62,31 @@ func (n *node) start() {
 	}
 }
 
-// kill stops the process until restartAt. Unsynced writes stay in the page cache.
+// kill stops the process until restartAt. Unsynced writes stay in the page cache, and the kernel closes its connections.
 func (n *node) kill(restartAt time.Duration) {
+	if n.isRunning {
+		n.reportExit()
+	}
+	n.stopProcess(restartAt)
+}
+
+// reportExit models transport.Options.ReportExit. A network fault may lose the report, or delay it until it is wrong.
+func (n *node) reportExit() {
+	for _, peer := range n.simulation.listRegionNodes(n.Region) {
+		if peer == n {
+			continue
+		}
+		n.simulation.sendPacket(n, nil, peer, allKinds, peerpb.Lane_LANE_CONTROL, func() {
+			for _, r := range peer.roles {
+				if r != nil && r.member != nil {
+					r.post(func() { r.member.ReportExit(n.Name) })
+				}
+			}
+		})
+	}
+}
+
+func (n *node) stopProcess(restartAt time.Duration) {
 	if !n.isRunning {
 		return
 	}
@@ -81,7 +105,7 @@ func (n *node) kill(restartAt time.Duration) {
 
 // cutPower also drops or tears unsynced writes, loses the markers, and resets the clock.
 func (n *node) cutPower(restartAt time.Duration) {
-	n.kill(restartAt)
+	n.stopProcess(restartAt)
 	n.disk.Crash(n.simulation.random.Rand)
 	n.markers = nil
 	n.clock, n.bootedAt = n.simulation.newClock(true, n.isRemoteAcceptor()), n.simulation.now

@@ -101,6 +101,15 @@ func (n *Node) getSuccessorDelay(leaderID uint64) (delay time.Duration) {
 	return delay
 }
 
+// SkipElectionTimeout makes a follower vote and campaign as if its leader had been silent for a whole
+// timeout. The leader's next message reverses that, and a pre-vote fails unless a majority has
+// lost the leader. The campaign is repeated, because other followers may lose it later.
+func (n *Node) SkipElectionTimeout() {
+	n.election.campaignAt = min(n.election.campaignAt, n.environment.Now().Add(n.getSuccessorDelay(n.LeaderID())))
+	n.election.retriesEndAt = n.election.campaignAt.Add(n.options.ElectionTimeout)
+	_ = n.raw.ForgetLeader()
+}
+
 // observeElection is called when the soft state has changed from previous.
 func (n *Node) observeElection(previous raft.SoftState) {
 	if n.Role() == RoleCandidate {

@@ -36,6 +36,13 @@ func (m *Member) TransferLeadership(isEligible func(node string) bool) bool {
 	})
 }
 
+// ReportExit starts an election without its timeout, if node leads and its process has probably ended.
+func (m *Member) ReportExit(node string) {
+	if m.Leader() == node {
+		m.node.SkipElectionTimeout()
+	}
+}
+
 // IsCaughtUp reports whether node is a responsive voter to which this leader could hand over at once.
 func (m *Member) IsCaughtUp(node string) (isCaughtUp bool) {
 	m.node.VisitProgress(func(progress raftadapter.Progress) {
