@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // Progress is what a leader knows of one member's log.
@@ -49,6 +50,11 @@ func (n *Node) checkHeartbeatCommit(heartbeat *raftpb.Message) {
 	}
 	heartbeat.Commit = nil
 	n.rejectIndex(heartbeat, commit.Index, last.Index)
+}
+
+// RejectHeartbeatCommit makes the sender of heartbeat probe this member's log again.
+func (n *Node) RejectHeartbeatCommit(heartbeat *peerpb.RaftMessage) {
+	n.rejectIndex(decodeMessage(heartbeat, nil), raftlog.Index(heartbeat.Commit), 0)
 }
 
 // rejectIndex answers the leader's message as if it were an append after index

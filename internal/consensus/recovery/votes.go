@@ -15,6 +15,13 @@ type campaign struct {
 // MayCampaign reports whether the member's own log reaches its vote floor.
 func (m *Machine) MayCampaign(local Local) bool { return !local.Last.IsBehind(m.marker.VoteFloor) }
 
+// LacksAcknowledgedEntries takes the term and commit index of a heartbeat. It reports that the leader
+// presumes this member to have the entry at its vote floor, although its log ends in an earlier term.
+func (m *Machine) LacksAcknowledgedEntries(last, commit raftlog.Position) bool {
+	floor := m.marker.VoteFloor
+	return last.Term < floor.Term && commit.Term == floor.Term && commit.Index >= floor.Index
+}
+
 // MaySupport reports whether the member may vote for a log that ends at candidate.
 func (m *Machine) MaySupport(local Local, candidate raftlog.Position) bool {
 	return !local.hasEmptyLog() && !candidate.IsBehind(m.marker.VoteFloor) // Guard VOTE_FLOOR

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -63,6 +64,12 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 		m.options.Attachments.ReceiveAttachments(message.Attachments)
 	}
 	m.node.Step(message, nil)
+	// A disk of an abandoned timeline can have a higher commit index than the leader, which an idle leader would never notice.
+	commit := raftlog.NewPosition(message.Term, message.Commit)
+	if raftadapter.MessageType(message.Type) == raftadapter.MessageHeartbeat && commit.Index <= m.node.HardState().Commit &&
+		m.recovery.LacksAcknowledgedEntries(m.node.LastPosition(), commit) {
+		m.node.RejectHeartbeatCommit(message)
+	}
 }
 
 func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
