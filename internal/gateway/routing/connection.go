@@ -158,7 +158,7 @@ func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *me
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: unsupported.Error()}
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		// Without a version, the gateway has no directory, and may have started cut off.
-		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsDegraded()}
+		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsAvoided()}
 		if request.ListCapabilities {
 			response.Capabilities = protocol.ListCapabilities(version)
 		}

@@ -38,7 +38,7 @@ type Reachability struct {
 	HasUnresponsiveGroup bool
 }
 
-// Balancer is one gateway's part in steering. Except for IsDegraded, its methods must run on
+// Balancer is one gateway's part in steering. Except for IsAvoided, its methods must run on
 // the actor's thread.
 type Balancer struct {
 	environment actor.Environment
@@ -51,7 +51,7 @@ type Balancer struct {
 	health     health
 	// degradation is the cause for which the current moves were planned.
 	degradation string
-	isDegraded  atomic.Bool
+	isAvoided   atomic.Bool
 
 	clients clientSet
 	// hosts is the list that this gateway reports.
@@ -83,8 +83,13 @@ func (b *Balancer) AddRun(client *Client) {
 	client.runCount++
 }
 
-// IsDegraded reports that new clients should prefer another gateway. Any goroutine may call it.
-func (b *Balancer) IsDegraded() bool { return b.isDegraded.Load() }
+// IsDegraded reports that the gateway sends its clients away.
+func (b *Balancer) IsDegraded() bool { return b.degradation != "" }
+
+// IsAvoided reports that a dialing client should try the other gateways first. That is false for one that
+// only lags: a client that has lost its gateway gets its answers sooner here, and is redirected afterwards.
+// Any goroutine may call it.
+func (b *Balancer) IsAvoided() bool { return b.isAvoided.Load() }
 
 // StartDrain sends all clients away, because the gateway is stopping.
 func (b *Balancer) StartDrain() {
@@ -129,7 +134,7 @@ func (b *Balancer) updateDegradation() bool {
 		return false
 	}
 	b.degradation = cause
-	b.isDegraded.Store(cause != "")
+	b.isAvoided.Store(cause != "" && cause != causeLag)
 	if logger := b.environment.Logger(); cause == "" {
 		logger.Info("the gateway takes clients again")
 	} else if !b.health.isStopping {

@@ -66,6 +66,21 @@ func TestLaggingGatewayIsEmptiedUntilAnotherIsSlow(t *testing.T) {
 	require.False(t, r.gateways[0].balancer.IsDegraded())
 }
 
+func TestLaggingGatewayAcceptsAClientAndThenRedirectsIt(t *testing.T) {
+	r := newBalancedRegion(t, 5)
+	lagging, direct, proxied := r.gateways[0], &instance{hostID: "direct"}, &instance{hostID: "proxied", isProxied: true}
+	lagging.delay = 8 * time.Millisecond
+	r.runFor(12 * time.Second)
+	require.True(t, lagging.balancer.IsDegraded())
+	require.False(t, lagging.balancer.IsAvoided())
+	r.instances = append(r.instances, direct, proxied)
+	r.connectInstance(direct, lagging)
+	r.connectInstance(proxied, lagging)
+	r.runFor(time.Second)
+	require.NotSame(t, lagging, direct.gateway)
+	require.Empty(t, proxied.addresses)
+}
+
 func TestGatewayUnderACPUQuotaIsEmptiedAndStaysEmpty(t *testing.T) {
 	for seed := range uint64(10) {
 		r := newRegion(3)

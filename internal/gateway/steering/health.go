@@ -46,6 +46,8 @@ type health struct {
 	isSlow, isLagging, isCutOff, isStopping bool
 }
 
+const causeLag = "its machine is slower than the others"
+
 // describeDegradation returns "" if the gateway takes clients.
 func (h *health) describeDegradation() string {
 	switch {
@@ -53,8 +55,10 @@ func (h *health) describeDegradation() string {
 		return "it is stopping"
 	case h.isCutOff:
 		return "it is cut off from a group's leader"
-	case h.isSlow || h.isLagging:
+	case h.isSlow:
 		return "its machine is slow"
+	case h.isLagging:
+		return causeLag
 	default:
 		return ""
 	}

@@ -110,14 +110,15 @@ func (p *plan) moveHost(h *host, target *gateway) {
 }
 
 // evacuateClients moves every client, the busiest first. A client that cannot be given an
-// address, or that has stayed after a redirect, searches among its own endpoints.
+// address, or that has stayed after a redirect, searches among its own endpoints. A search could
+// end at another gateway that lags, so lag causes none.
 func (p *plan) evacuateClients() {
 	if p.health.isStopping && len(p.targets) == 0 {
 		return // The end of the connection starts the same search.
 	}
 	unresponsivePeers := slices.DeleteFunc(p.meter.ListUnresponsivePeers(p.now), func(name string) bool { return p.peers[name].clientAddress == "" })
 	needsSearch := func(c *Client) bool {
-		return len(p.targets)+len(unresponsivePeers) == 0 || !c.isDirect || c.redirectCount%2 == 1
+		return len(p.targets)+len(unresponsivePeers) == 0 || !c.isDirect || p.IsAvoided() && c.redirectCount%2 == 1
 	}
 	hosts := slices.Concat(splitLargeHosts(p.clients.groupByHost(p.now, func(c *Client) bool { return !needsSearch(c) }), p.maxHostLoad))
 	slices.SortStableFunc(hosts, func(a, b *host) int { return cmp.Compare(b.load, a.load) })
@@ -128,6 +129,9 @@ func (p *plan) evacuateClients() {
 			continue
 		}
 		p.moveHost(h, slices.MinFunc(p.targets, func(a, b *gateway) int { return cmp.Compare(a.getUtilization(h.load), b.getUtilization(h.load)) }))
+	}
+	if !p.IsAvoided() {
+		return
 	}
 	for _, h := range slices.Concat(splitLargeHosts(p.clients.groupByHost(p.now, needsSearch), p.maxHostLoad)) {
 		p.moves.addMove(h.clients, "")

@@ -112,7 +112,7 @@ func (r *region) followRedirect(i *instance, address string) {
 	if address != "" {
 		candidates = []*testGateway{r.findGateway(address)}
 	}
-	index := slices.IndexFunc(candidates, func(g *testGateway) bool { return !g.balancer.IsDegraded() })
+	index := slices.IndexFunc(candidates, func(g *testGateway) bool { return !g.balancer.IsAvoided() })
 	if index >= 0 && (address == "" || !i.isStuck) {
 		r.moveCount++
 		r.connectInstance(i, candidates[index])
