@@ -50,6 +50,7 @@ type Link struct {
 	core  Core
 	// connection is nil while no gateway is connected.
 	connection *connection
+	standby    *connection
 	isDialing  bool
 	nextDialAt time.Time
 	// cancelRedirect is nil unless the dial in progress follows a redirect.
@@ -84,6 +85,9 @@ func (l *Link) Connect(ctx context.Context, shouldRetry bool) error {
 	l.mutex.Lock()
 	defer l.endUpdate()
 	l.adoptConnection(connection)
+	if usesStandby {
+		go l.maintainStandby()
+	}
 	return nil
 }
 
