@@ -69,11 +69,6 @@ func (l *Link) needsConnection() bool {
 func (l *Link) replaceConnection() {
 	l.mutex.Lock()
 	defer l.endUpdate()
-	if l.needsConnection() {
-		if standby := l.takeStandby(); standby != nil {
-			l.adoptConnection(standby)
-		}
-	}
 	for backoff := redialBackoff(0); l.needsConnection(); l.nextDialAt = backoff.getNextDialTime() {
 		switch next, err := l.dialWhileNeeded(); {
 		case err == nil && l.needsConnection():

@@ -50,7 +50,6 @@ type Link struct {
 	core  Core
 	// connection is nil while no gateway is connected.
 	connection *connection
-	standby    *connection
 	isDialing  bool
 	nextDialAt time.Time
 	// cancelRedirect is nil unless the dial in progress follows a redirect.
@@ -85,9 +84,6 @@ func (l *Link) Connect(ctx context.Context, shouldRetry bool) error {
 	l.mutex.Lock()
 	defer l.endUpdate()
 	l.adoptConnection(connection)
-	if usesStandby {
-		go l.maintainStandby()
-	}
 	return nil
 }
 

@@ -11,9 +11,11 @@ const (
 	// idlePingInterval keeps a connection from reaching the gateway's idle timeout.
 	idlePingInterval = 2 * time.Second
 	// pingDelay is the silence, while a response is expected, that causes a PING.
+	pingDelay = 100 * time.Millisecond
 	// minPingTimeout is how long that PING may be unanswered before a new connection
 	// is dialed. A gateway that has answered one slowly is busy: for busyDuration,
 	// it gets twice that delay, up to maxPingTimeout.
+	minPingTimeout = 150 * time.Millisecond
 	maxPingTimeout = 2 * time.Second
 	busyDuration   = 5 * time.Second
 	// disconnectTimeout is the further silence after which the connection is
