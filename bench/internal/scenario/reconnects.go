@@ -12,7 +12,12 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-const maxConnectionsPerDisplacedClient = 1.2
+const (
+	maxConnectionsPerDisplacedClient = 1.2
+	// A gateway that returns gets its share again. A new leader also passes on a tenth of the
+	// region's clients, which with five gateways is half of a share.
+	maxRedirectsPerDisplacedClient = 1.5
+)
 
 // oneCoreLoadFlags keep the peak's population, with a rate that servers of one core sustain.
 var oneCoreLoadFlags = []string{"--rate=30000"}
@@ -75,7 +80,7 @@ func (c *redirectCounter) sumRedirects() (sum int64) {
 func (t *trial) recordReconnects(displacedCount, redirectCount int64) {
 	report := t.outcome.Load
 	t.outcome.RecordValue("displaced clients", float64(displacedCount))
-	t.outcome.RecordValue("new connections allowed for redirects", float64(redirectCount))
+	t.outcome.ExpectAtMost("new connections allowed for redirects", float64(redirectCount), maxRedirectsPerDisplacedClient*float64(displacedCount))
 	t.outcome.ExpectAtMost("other new connections", float64(report.CohortCounts[cohort.NewConnections]-redirectCount), maxConnectionsPerDisplacedClient*float64(displacedCount))
 	t.outcome.ExpectZero("lost sessions", report.Total.LostSessions)
 }
