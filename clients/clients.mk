@@ -18,7 +18,7 @@ CLIENT_LANGUAGES := $(if $(filter true,$(CI)),$(ALL_CLIENT_LANGUAGES),$(shell \
 	command -v npm >/dev/null && echo typescript))
 SKIPPED_LANGUAGES := $(filter-out $(CLIENT_LANGUAGES),$(ALL_CLIENT_LANGUAGES))
 
-.PHONY: list-client-languages clients-lint clients-test
+.PHONY: list-client-languages clients-lint clients-test clients-benchmark-build
 .PHONY: $(foreach step,build lint test,$(ALL_CLIENT_LANGUAGES:=-$(step)))
 
 list-client-languages:
@@ -31,6 +31,9 @@ clients-lint clients-test: clients-%:
 
 clients-test $(ALL_CLIENT_LANGUAGES:=-test): build
 $(ALL_CLIENT_LANGUAGES:=-test): export MERIDIAN_BINARY := $(CURDIR)/bin/meridian
+
+clients-benchmark-build: $(ALL_CLIENT_LANGUAGES:=-build)
+	go build -o bin/client-benchmark ./clients/benchmark
 
 $(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
 	cd $(TYPESCRIPT) && npm ci --no-audit --no-fund

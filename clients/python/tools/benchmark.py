@@ -18,7 +18,9 @@ WARMUP = 1.0
 
 
 class Recorder:
-    def __init__(self, seconds: float) -> None:
+    def __init__(self, seconds: float, is_shared: bool) -> None:
+        self.is_shared = is_shared
+        """A holder then yields, so that a second holder could run."""
         self.cycle_times: list[float] = []
         self._start = time.monotonic() + WARMUP
         self._end = self._start + seconds
@@ -39,23 +41,25 @@ class Recorder:
         assert grant.is_valid(), f"the grant of {grant.path} ended before its release"
 
 
-async def run_tasks(paths: list[str], recorder: Recorder) -> None:
+async def run_tasks(paths: list[str], value: bytes, recorder: Recorder) -> None:
     async def run_worker(path: str) -> None:
         for _ in recorder.time_cycles():
-            async with await session.acquire(path) as grant:
+            async with await session.campaign(path, value) as grant:
                 with recorder.check_grant(grant):
-                    await asyncio.sleep(0)
+                    if recorder.is_shared:
+                        await asyncio.sleep(0)
 
     async with await aio.Client.connect() as client:
         session = client.create_session(label="benchmark")
         await asyncio.gather(*map(run_worker, paths))
 
 
-def run_threads(paths: list[str], recorder: Recorder) -> None:
+def run_threads(paths: list[str], value: bytes, recorder: Recorder) -> None:
     def run_worker(path: str) -> None:
         for _ in recorder.time_cycles():
-            with session.acquire(path) as grant, recorder.check_grant(grant):
-                time.sleep(0)
+            with session.campaign(path, value) as grant, recorder.check_grant(grant):
+                if recorder.is_shared:
+                    time.sleep(0)
 
     with meridian.Client.connect() as client, ThreadPoolExecutor(len(paths)) as pool:
         session = client.create_session(label="benchmark")
@@ -66,17 +70,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--namespace", default="us-east")
     parser.add_argument("--concurrency", type=int, default=1)
-    parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--seconds", type=float, default=2)
     parser.add_argument("--shared", action="store_true")
+    parser.add_argument("--large", action="store_true", help="add 400 bytes to each name, and a value of 4 KiB")
     parser.add_argument("--blocking", action="store_true", help="use threads instead of asyncio")
     flags = parser.parse_args()
-    prefix = f"{flags.namespace}/benchmark/{os.getpid()}"
+    prefix = f"{flags.namespace}/benchmark/{os.getpid()}" + "x" * (400 if flags.large else 0)
+    value = bytes(4096 if flags.large else 0)
     paths = [prefix if flags.shared else f"{prefix}/{index}" for index in range(flags.concurrency)]
-    recorder = Recorder(flags.seconds)
+    recorder = Recorder(flags.seconds, flags.shared)
     if flags.blocking:
-        run_threads(paths, recorder)
+        run_threads(paths, value, recorder)
     else:
-        asyncio.run(run_tasks(paths, recorder))
+        asyncio.run(run_tasks(paths, value, recorder))
     times = sorted(recorder.cycle_times)
     p50, p99 = (1000 * times[int(quantile * len(times))] for quantile in (0.5, 0.99))
     print(f"{2 * len(times) / flags.seconds:.0f} operations/s; acquire + release: p50 {p50:.2f} ms, p99 {p99:.2f} ms")

@@ -12,13 +12,16 @@ const { values } = parseArgs({
   options: {
     namespace: { type: "string", default: "us-east" },
     concurrency: { type: "string", default: "1" },
-    seconds: { type: "string", default: "3" },
+    seconds: { type: "string", default: "2" },
     shared: { type: "boolean", default: false },
+    large: { type: "boolean", default: false },
   },
 });
 const concurrency = Number(values.concurrency);
 const seconds = Number(values.seconds);
 assert(concurrency >= 1 && seconds > 0, `--concurrency (${concurrency}) and --seconds (${seconds}) must be positive`);
+const namePadding = "x".repeat(values.large ? 400 : 0);
+const value = new Uint8Array(values.large ? 4096 : 0);
 
 const client = await Client.connect();
 const session = client.createSession({ label: "benchmark" });
@@ -40,9 +43,9 @@ async function checkGrant(path: string, grant: Grant): Promise<void> {
 }
 
 async function runWorker(index: number): Promise<void> {
-  const path = `${values.namespace}/benchmark/${process.pid}/${values.shared ? 0 : index}`;
+  const path = `${values.namespace}/benchmark/${process.pid}/${namePadding}${values.shared ? 0 : index}`;
   for (let start = performance.now(); start < measurementStart + seconds * 1000; start = performance.now()) {
-    const grant = await (values.shared ? session.acquire(path) : session.tryAcquire(path));
+    const grant = await session.campaign(path, value);
     await checkGrant(path, grant);
     await grant.release();
     if (start >= measurementStart) cycleTimesMs.push(performance.now() - start);

@@ -1,5 +1,6 @@
 package io.github.cinderholt.meridian.tools;
 
+import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianClient;
 import io.github.cinderholt.meridian.Session;
@@ -18,12 +19,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Times acquire and release in a closed loop, on the cluster that the MERIDIAN_ variables name. The
- * arguments are {@code NAMESPACE THREAD_COUNT [--shared]}. Each thread has its own lock, or with
- * {@code --shared} all wait for one. A wrong answer fails the run.
+ * arguments are {@code --concurrency N [--large] [--shared]}. Each thread has its own lock in
+ * us-east, or with {@code --shared} all wait for one. A wrong answer fails the run.
  */
 public final class Benchmark {
   private static final long WARMUP_SECONDS = 4;
-  private static final long MEASURED_SECONDS = 3;
+  private static final long MEASURED_SECONDS = 2;
 
   private final long measurementStart =
       System.nanoTime() + TimeUnit.SECONDS.toNanos(WARMUP_SECONDS);
@@ -38,11 +39,14 @@ public final class Benchmark {
     try (MeridianClient client = MeridianClient.connect()) {
       Session session = client.createSession();
       Benchmark benchmark = new Benchmark();
-      String prefix = arguments[0] + "/benchmark/" + ProcessHandle.current().pid() + "/";
+      boolean isLarge = List.of(arguments).contains("--large");
+      String prefix =
+          "us-east/benchmark/" + ProcessHandle.current().pid() + "x".repeat(isLarge ? 400 : 0);
+      byte[] value = new byte[isLarge ? 4096 : 0];
       List<Callable<List<Long>>> workers = new ArrayList<>();
       for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
-        String path = prefix + (List.of(arguments).contains("--shared") ? 0 : index);
-        workers.add(() -> benchmark.timeCycles(session, path));
+        String path = prefix + "/" + (List.of(arguments).contains("--shared") ? 0 : index);
+        workers.add(() -> benchmark.timeCycles(session, path, value));
       }
       for (Future<List<Long>> worker : pool.invokeAll(workers)) {
         times.addAll(worker.get());
@@ -58,10 +62,11 @@ public final class Benchmark {
         times.get((int) (times.size() * 0.99)) / 1e6);
   }
 
-  private List<Long> timeCycles(Session session, String path) throws InterruptedException {
+  private List<Long> timeCycles(Session session, String path, byte[] value)
+      throws InterruptedException {
     List<Long> times = new ArrayList<>();
     for (long start = System.nanoTime(); start < measurementEnd; start = System.nanoTime()) {
-      try (Grant grant = session.acquire(path)) {
+      try (Grant grant = session.campaign(path, value, CallOptions.DEFAULT)) {
         long previous = Objects.requireNonNullElse(lastTokens.put(path, grant.getToken()), 0L);
         Thread.yield();
         if (previous >= grant.getToken()
