@@ -27,6 +27,7 @@ public final class Outcome<T> {
 
   private final Scheduler scheduler;
   private final Runnable withdrawal;
+  private boolean isComplete;
   private T result;
   private MeridianException failure;
 
@@ -77,7 +78,7 @@ public final class Outcome<T> {
 
   /** Calls {@code listener} under the mutex. */
   public void addListener(BiConsumer<T, MeridianException> listener) {
-    if (future.isDone()) {
+    if (isComplete) {
       listener.accept(result, failure);
     } else {
       listeners.add(listener);
@@ -158,9 +159,12 @@ public final class Outcome<T> {
   }
 
   private void complete(T value, MeridianException error) {
-    if (error == null ? future.complete(value) : future.completeExceptionally(error)) {
+    if (!isComplete) {
+      isComplete = true;
       result = value;
       failure = error;
+      scheduler.deferWakeup(
+          error == null ? () -> future.complete(value) : () -> future.completeExceptionally(error));
       listeners.forEach(listener -> listener.accept(value, error));
     }
   }

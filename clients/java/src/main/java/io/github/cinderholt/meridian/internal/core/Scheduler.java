@@ -1,5 +1,7 @@
 package io.github.cinderholt.meridian.internal.core;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -17,6 +19,7 @@ public final class Scheduler {
   private final ReentrantLock mutex = new ReentrantLock();
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(1, task -> createThread("timer", task));
+  private List<Runnable> wakeups = new ArrayList<>();
 
   /** A scheduled action. */
   public static final class Timer {
@@ -64,7 +67,7 @@ public final class Scheduler {
     try {
       return action.get();
     } finally {
-      mutex.unlock();
+      releaseMutex();
     }
   }
 
@@ -101,7 +104,22 @@ public final class Scheduler {
       }
       return result;
     } finally {
-      mutex.unlock();
+      releaseMutex();
     }
+  }
+
+  /** Runs {@code wakeup} after the release of the mutex, for which a woken thread would wait. */
+  void deferWakeup(Runnable wakeup) {
+    wakeups.add(wakeup);
+  }
+
+  private void releaseMutex() {
+    List<Runnable> due = List.of();
+    if (mutex.getHoldCount() == 1 && !wakeups.isEmpty()) {
+      due = wakeups;
+      wakeups = new ArrayList<>();
+    }
+    mutex.unlock();
+    due.forEach(Runnable::run);
   }
 }

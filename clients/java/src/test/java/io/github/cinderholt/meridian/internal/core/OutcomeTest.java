@@ -2,33 +2,31 @@ package io.github.cinderholt.meridian.internal.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class OutcomeTest {
+  /** Only the completing thread holds the mutex. */
   @Test
-  @Timeout(120)
-  void listenersRunOnlyOnCompletingThread() throws InterruptedException {
-    Outcome<Void> outcome = new Outcome<>(new Scheduler());
-    CompletableFuture<Void> waiterReturned = new CompletableFuture<>();
-    Set<Thread> listenerThreads = ConcurrentHashMap.newKeySet();
-    outcome.addListener((value, error) -> listenerThreads.add(Thread.currentThread()));
-    // A future runs its latest stage first, so the waiter would take the one above meanwhile.
-    outcome.addListener((value, error) -> waiterReturned.join());
-    Thread waiter =
-        new Thread(
-            () -> {
-              outcome.awaitUninterruptibly();
-              waiterReturned.complete(null);
-            });
-    waiter.start();
-    while (waiter.getState() != Thread.State.WAITING) {
-      Thread.sleep(1);
+  void listenersRunOnlyOnCompletingThread() throws Exception {
+    Scheduler scheduler = new Scheduler();
+    Outcome<Void> outcome = new Outcome<>(scheduler);
+    CompletableFuture<Void> waiter = CompletableFuture.runAsync(outcome::awaitUninterruptibly);
+    List<Thread> threads = new CopyOnWriteArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      outcome.addListener(
+          (value, error) -> {
+            threads.add(Thread.currentThread());
+            // A waiter that woke now could run the other listener.
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+          });
     }
-    outcome.succeed(null);
-    assertEquals(Set.of(Thread.currentThread()), listenerThreads);
+    scheduler.runLocked(() -> outcome.succeed(null));
+    waiter.get(1, TimeUnit.MINUTES);
+    assertEquals(List.of(Thread.currentThread(), Thread.currentThread()), threads);
   }
 }
