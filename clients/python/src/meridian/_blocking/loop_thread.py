@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import threading
+from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from typing import TypeVar
@@ -20,6 +21,9 @@ class LoopThread:
         # Orders the start of each call before or after stop. A signal handler may call while its thread does.
         self._lock = threading.RLock()
         self._is_stopped = False
+        self._callbacks: deque[Callable[[], None]] = deque()
+        self._waking_thread_id: int | None = None
+        """The thread whose wakeup of the loop is pending. It covers the callbacks of other threads."""
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._stop_requested = asyncio.Event()
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
@@ -43,12 +47,13 @@ class LoopThread:
 
         def cancel_task() -> None:
             if not outcome.done():
-                self._tasks[outcome].cancel()
+                if task := self._tasks.get(outcome):
+                    task.cancel()
             elif discard and not outcome.exception():
                 discard(outcome.result())
 
-        self._schedule_callback(start_task)
         try:
+            self._schedule_callback(start_task)
             outcome.exception()
         except BaseException:
             with contextlib.suppress(ClosedError):
@@ -75,7 +80,17 @@ class LoopThread:
         with self._lock:
             if self._is_stopped:
                 raise ClosedError("the client is closed")
-            self._loop.call_soon_threadsafe(callback)
+            self._callbacks.append(callback)
+        # A signal can interrupt a thread before its own wakeup, so a thread relies only on those of others.
+        if self._waking_thread_id in (None, thread_id := threading.get_ident()):
+            self._waking_thread_id = thread_id
+            with contextlib.suppress(RuntimeError):  # The loop has already run callback, and closed.
+                self._loop.call_soon_threadsafe(self._run_callbacks)
+
+    def _run_callbacks(self) -> None:
+        self._waking_thread_id = None
+        while self._callbacks:
+            self._loop.call_soon(self._callbacks.popleft())
 
     def _run_loop(self) -> None:
         async def serve_calls() -> None:
