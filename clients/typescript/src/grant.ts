@@ -10,7 +10,8 @@ const RELEASED = new MeridianError("NOT_HELD", "the grant was released");
 
 /** A held lock, several that were acquired together, or a won election. Once it ends it is never valid again. */
 export class Grant {
-  readonly #controller = new AbortController();
+  /** Created on demand, because aborting a signal costs more than the rest of a release. */
+  #controller: AbortController | undefined;
   readonly #dependent: Dependent = {
     handleAttachmentEnd: (cause) => this.#end(cause),
     handleSessionClose: (cause) => this.#end(cause),
@@ -47,6 +48,8 @@ export class Grant {
   /** Aborts with LOCK_LOST just before the deadline, NOT_HELD before a release is sent, or CLOSED before a close is. */
   get signal(): AbortSignal {
     this.#checkValidity();
+    this.#controller ??= new AbortController();
+    if (this.#endCause) this.#controller.abort(this.#endCause);
     return this.#controller.signal;
   }
 
@@ -135,6 +138,6 @@ export class Grant {
     this.#endCause = cause;
     this.attachment.dependents.delete(this.#dependent);
     while (this.#proclamations.length > 0) this.#finishProclamation(cause);
-    this.#controller.abort(cause);
+    this.#controller?.abort(cause);
   }
 }
