@@ -6,7 +6,7 @@ import os
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Future
+from queue import SimpleQueue
 from typing import TypeVar
 
 from meridian.errors import ClosedError
@@ -24,7 +24,7 @@ class LoopThread:
         self._callbacks: deque[Callable[[], None]] = deque()
         self._waking_thread_id: int | None = None
         """The thread whose wakeup of the loop is pending. It covers the callbacks of other threads."""
-        self._tasks: dict[object, asyncio.Task[None]] = {}
+        self._tasks: set[asyncio.Task[object]] = set()
         self._stop_requested = asyncio.Event()
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
         self._thread.start()
@@ -33,28 +33,30 @@ class LoopThread:
         self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None
     ) -> Result:
         """Awaits start() on the loop. After a KeyboardInterrupt it is canceled, or discard gets its result."""
-        outcome: Future[Result] = Future()
+        finished: SimpleQueue[asyncio.Task[Result]] = SimpleQueue()
+        task: asyncio.Task[Result] | None = None
 
-        async def run_call() -> None:
-            try:
-                outcome.set_result(await start())
-            except Exception as error:
-                outcome.set_exception(error)
+        async def run_call() -> Result:
+            return await start()
 
         def start_task() -> None:
-            self._tasks[outcome] = task = asyncio.create_task(run_call())
-            task.add_done_callback(lambda _: self._tasks.pop(outcome))
+            nonlocal task
+            self._tasks.add(task := self._loop.create_task(run_call()))
+            task.add_done_callback(finish_task)
+
+        def finish_task(done: asyncio.Task[Result]) -> None:
+            self._tasks.remove(done)
+            if not done.cancelled():
+                done.exception()  # An interrupted caller does not retrieve it.
+            finished.put(done)
 
         def cancel_task() -> None:
-            if not outcome.done():
-                if task := self._tasks.get(outcome):
-                    task.cancel()
-            elif discard and not outcome.exception():
-                discard(outcome.result())
+            if task and not task.cancel() and discard and not task.exception():
+                discard(task.result())
 
         try:
             self._schedule_callback(start_task)
-            outcome.exception()
+            outcome = finished.get()
         except BaseException:
             with contextlib.suppress(ClosedError):
                 self._schedule_callback(cancel_task)
@@ -95,7 +97,7 @@ class LoopThread:
     def _run_loop(self) -> None:
         async def serve_calls() -> None:
             await self._stop_requested.wait()
-            await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+            await asyncio.gather(*self._tasks, return_exceptions=True)
 
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(serve_calls())
