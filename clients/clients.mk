@@ -2,6 +2,7 @@
 
 TYPESCRIPT := clients/typescript
 NODE_MODULES := $(TYPESCRIPT)/node_modules/.package-lock.json
+TYPESCRIPT_BUILD := $(TYPESCRIPT)/dist/built
 PYTHON := clients/python
 VIRTUALENV := $(PYTHON)/.venv/installed
 JAVA := clients/java
@@ -38,8 +39,19 @@ clients-benchmark-build: $(ALL_CLIENT_LANGUAGES:=-build)
 $(NODE_MODULES): $(TYPESCRIPT)/package-lock.json
 	cd $(TYPESCRIPT) && npm ci --no-audit --no-fund
 
-typescript-build typescript-lint typescript-test: typescript-%: $(NODE_MODULES)
-	cd $(TYPESCRIPT) && npm run --silent $*
+# A build deletes the previous one, which a running test may be using, so it runs only after a change.
+$(TYPESCRIPT_BUILD): $(NODE_MODULES) $(shell find $(addprefix $(TYPESCRIPT)/,src test tools tsconfig.json))
+	cd $(TYPESCRIPT) && npm run --silent build
+	touch $@
+
+typescript-build: $(TYPESCRIPT_BUILD)
+
+typescript-lint: $(NODE_MODULES)
+	cd $(TYPESCRIPT) && npm run --silent lint
+
+typescript-test: $(NODE_MODULES)
+	cd $(TYPESCRIPT) && npm run --silent test
+	touch $(TYPESCRIPT_BUILD)
 
 $(VIRTUALENV): $(PYTHON)/requirements-dev.txt $(PYTHON)/pyproject.toml
 	cd $(PYTHON) && python3 -m venv .venv && .venv/bin/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
