@@ -59,6 +59,7 @@ func (s *simulation) runRandomRollbacks() {
 			g = s.global
 		}
 		o.changeCluster()
+		s.runFor(s.random.drawDuration(0, time.Second)) // Even the last image lacks some entries.
 		o.rollBackMembers(g)
 		s.runFor(drawItem(s.random, s.random.drawLogDuration(100*time.Millisecond, 12*time.Second), 2*time.Second+2*s.timing.DelegationDuration))
 		o.saveImage()
@@ -107,7 +108,8 @@ func (s *simulation) hasLostMajority(g *group) bool {
 	for _, member := range newest.member.Membership().Members {
 		stored := s.readDurableState(s.nodesByName[member.Node], g)
 		r := s.nodesByName[member.Node].roles[g.slot]
-		hasLeft := r != nil && newest.member.Applied().IsBehind(r.member.Applied()) && raftadapter.FindMember(r.member.Membership(), member.Id) == nil
+		hasLeft := r != nil && (r.member.Membership().Lineage != newest.member.Membership().Lineage ||
+			newest.member.Applied().IsBehind(r.member.Applied()) && raftadapter.FindMember(r.member.Membership(), member.Id) == nil)
 		if !member.Learner && (hasLeft || stored.HardState.MemberID != member.Id || stored.Snapshot.Index == 0) {
 			lostCount++
 		}
