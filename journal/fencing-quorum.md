@@ -46,3 +46,7 @@ containers have no IDs, and the case stays an assumption there. The simulator ha
 
 The global leader alone remembered when a replaced history had last renewed its lease, while the new history's age outlived an election. A unit test confirmed that a new leader
 registered it early. Acceptors now report whether a renewal that they acknowledged is still valid. The leader's memory stays, because it covers restarts of the acceptors.
+
+## Cost
+
+On real processes, with five replicas per region and all of them on two cores, the last region granted 27.1 s and 27.5 s after a power failure. An earlier run without this change took 26.3 s; I did not alternate them.

@@ -78,6 +78,18 @@ func (r *Replica) hasRecordedMajority() bool {
 // a report to a round of global recovery asserts.
 func (r *Replica) mayReportRecovery() bool { return r.hasRecordedVoters || r.hasRecordedMajority() }
 
+// yieldToRecordedVoters dissolves a history that can never register beside one that they run.
+func (r *Replica) yieldToRecordedVoters() {
+	recorded := r.state.Group().GetMembers().GetNodes()
+	if r.isRegistered() || len(recorded) == 0 {
+		return
+	}
+	missing := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool { return slices.Contains(r.member.ListVoters(), node) })
+	if 2*len(missing) >= len(recorded) {
+		r.member.YieldTo(missing)
+	}
+}
+
 func (r *Replica) warnOfMissingRecordedMajority(now clock.Instant) {
 	if leader := r.leadership; now.Sub(max(leader.startedAt, leader.membersWarnedAt)) >= membersWarningInterval && !r.hasRecordedMajority() {
 		leader.membersWarnedAt = now

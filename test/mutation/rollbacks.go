@@ -14,6 +14,7 @@ func init() {
 		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
+		{"yield-to-recorded-voters", "regional/replica.go", "r.yieldToRecordedVoters()", ""},
 		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{

@@ -63,10 +63,15 @@ func (s *simulation) checkRecovery() {
 	s.waitUntil(s.checkMembersConverged)
 }
 
+// isUnusedSpare is true of a group that may have been removed before all of its stores were created.
+func (s *simulation) isUnusedSpare(g *group) bool {
+	return s.hasSharedNodes && g.name == spareGroupName && directory.FindGroup(s.directory, g.name) == nil
+}
+
 func (s *simulation) checkMembersVote() error {
 	for _, g := range s.groups {
-		if s.hasSharedNodes && g.name == spareGroupName && directory.FindGroup(s.directory, g.name) == nil {
-			continue // It may have been removed before all of its stores were created.
+		if s.isUnusedSpare(g) {
+			continue
 		}
 		if g.findLeader() == nil && !g.isDestroyed() {
 			return fmt.Errorf("group %s has no leader: %s", g.name, g.describeMembers())
@@ -91,7 +96,7 @@ func (s *simulation) checkMembersConverged() error {
 	for _, g := range s.groups {
 		leader := g.findLeader()
 		for r := range g.iterateRoles {
-			if !g.isMember(r.node) {
+			if !g.isMember(r.node) || leader == nil && s.isUnusedSpare(g) {
 				continue
 			}
 			if leader == nil || r.member.Applied() != leader.member.Applied() {

@@ -18,6 +18,7 @@ var directedReconfigurations = []Scenario{
 	{"reply-from-serving-member", runReplyFromServingMember},
 	{"restored-founders-after-healing", runRestoredFoundersAfterHealing},
 	{"backup-with-stopped-replica", runBackupWithStoppedReplica},
+	{"disjoint-majorities", runDisjointMajorities},
 }
 
 // buildConfigWithout returns a configuration in which the nodes called names are no replicas.
@@ -208,5 +209,30 @@ func runVoterRebootWithReplicasDown(s *simulation) {
 	s.rebootNodes(s.global.nodes...)
 	s.runFor(2 * scriptDuration)
 	s.waitForGlobalRecovery()
+	s.requireHeld(held)
+}
+
+// runDisjointMajorities restores two removed replicas, which elect a leader while they cannot reach the
+// remaining one. They must dissolve once they reach it.
+func runDisjointMajorities(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.startScript()
+	g := s.groups[0]
+	s.removeMembers(g, g.nodes[:1])
+	s.runFor(scriptDuration)
+	image := s.saveClusterImage()
+	s.addMember(g, g.nodes[0])
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.nodes[0]) })
+	s.shrinkToFounder(g)
+	s.runFor(scriptDuration)
+	held := s.holdLock("a", scriptDuration)
+	cuts := s.separateNodes(newNodeSet(g.nodes[1:]...), newNodeSet(append(s.listGateways("a"), g.nodes[0])...), allKinds)
+	s.rollBackDisks(g.nodes[1:], image, true)
+	s.runFor(2 * scriptDuration)
+	s.removeRules(cuts...)
+	s.runFor(2 * scriptDuration)
+	if leader := g.findLeader(); leader.node != g.nodes[0] {
+		s.failCheck(checkLiveness, "%s leads an obsolete membership", leader)
+	}
 	s.requireHeld(held)
 }

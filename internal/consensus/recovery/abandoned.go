@@ -8,6 +8,7 @@ package recovery
 import (
 	"slices"
 
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
@@ -37,4 +38,20 @@ func (m *Machine) ObserveOtherLineageLeader(local Local, now clock.Instant) []Ac
 		m.addAction(DiscardStore{})
 	}
 	return m.takeActions()
+}
+
+// YieldTo must be called at each tick while this member's membership is known to be obsolete. The member then
+// recovers again if one of nodes leads another timeline. Two disjoint majorities would otherwise never meet.
+func (m *Machine) YieldTo(nodes []string, now clock.Instant) []Action {
+	m.preferredLeaders, m.yieldsUntil = nodes, now.Add(m.getMaxReplyAge())
+	if m.isActive && now.Sub(m.round.lastQueryAt) >= m.options.QueryInterval {
+		m.sendQuery(now)
+	}
+	return m.takeActions()
+}
+
+func (m *Machine) yieldToLeader(local Local, now clock.Instant, leader string, term raftlog.Term) {
+	if now < m.yieldsUntil && slices.Contains(m.preferredLeaders, leader) && term.Timeline() != local.Term.Timeline() {
+		m.endIncarnation(Deactivate{})
+	}
 }

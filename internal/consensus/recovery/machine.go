@@ -53,6 +53,9 @@ type Machine struct {
 	leaderExpiresAt clock.Instant
 	// leaderTerm is that of the last reply of a leader.
 	leaderTerm raftlog.Term
+	// preferredLeaders is the last argument of YieldTo.
+	preferredLeaders []string
+	yieldsUntil      clock.Instant
 	// joinRequestID identifies the outstanding JoinRequest, or is 0.
 	joinRequestID uint64
 	// campaigns has each node's latest request for a vote.
@@ -132,6 +135,9 @@ func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, quer
 // ReceiveReply handles the answer of the node called from.
 func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, reply Reply) []Action {
 	m.checkNonce(reply.Nonce, from, now)
+	if m.isActive && reply.IsLeader && reply.Proof == ProofCurrent && m.IsOwnNonce(reply.Nonce) {
+		m.yieldToLeader(local, now, from, reply.Term) // The members' own replies may have ended that round.
+	}
 	if reply.Nonce == m.round.nonce {
 		m.learnIncarnations(reply.Incarnations, now)
 	}

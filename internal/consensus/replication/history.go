@@ -18,3 +18,9 @@ func (m *Member) MarkHistoryHandled() {
 		m.performActions(m.recovery.ObserveLeader(m.node.HardState().Term, true))
 	}
 }
+
+// YieldTo must be called at each tick while the membership is known to be obsolete. The member
+// then leaves its timeline if one of nodes leads another.
+func (m *Member) YieldTo(nodes []string) {
+	m.performActions(m.recovery.YieldTo(nodes, m.environment.Now()))
+}
