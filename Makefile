@@ -42,8 +42,10 @@ test-bench:
 test-rehearsal:
 	go test $(CLUSTER_TEST_FLAGS) -run TestRehearsal ./test/faults
 
+# Each package runs its tests on all CPUs, so more than two would starve each other's servers.
 test-race:
-	go test $(TEST_FLAGS) -race $(RACE_PACKAGES)
+	go build -race $(RACE_PACKAGES)
+	go test $(TEST_FLAGS) -p 2 -race $(RACE_PACKAGES)
 
 lint: page-lint shell-lint clients-lint
 	go vet ./...

@@ -25,3 +25,13 @@ They now ignore the measured delay and wait for both sessions, and a new test se
 Running twelve test packages at once on two cores failed a supervisor test: a script did not get the Ctrl-C that its command had handled. My first guess was that the observer
 process had not started within the test's sleep of 1 s. With an explicit wait for it, 2 of 1,000 runs still failed beside eight spinning processes, so the fault was the product's. The kernel
 had queued SIGINT for a thread that was not scheduled, and another thread ended the process. The observer now sends itself a higher signal and waits for that: 0 of 2,500.
+
+## Ten packages at once on two cores
+
+Five of 72 package runs failed, most of them built with the race detector.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `lock` outlived its lease under an outer `/proc`, twice | After the watchdog's death it probed all four million process IDs | It first probes the IDs that follow its own |
+| An envelope never arrived | The test queued 8 MB, of which some expired after 3 s | It waits after each 19 envelopes |
+| gRPC calls were rejected as unavailable, twice | In-process servers got no CPU for 3 s, so the rejection was right | `make test-race` runs two packages at a time. These tests still need some CPU every 3 s |

@@ -44,6 +44,9 @@ func TestEnvelopesArriveIntactOnEveryLane(t *testing.T) {
 		var sent []*peerpb.Envelope
 		for i := range 300 {
 			sent = append(sent, nodes[0].sendData(nodes[1], peerpb.Lane(i)%laneCount, data[i:][:1<<(i%19)]))
+			if i%19 == 18 { // A longer backlog would expire on a busy machine.
+				nodes[1].waitForEnvelopes(t, sent[i-18:]...)
+			}
 		}
 		nodes[1].waitForEnvelopes(t, sent...)
 		nodes[1].waitForEnvelopes(t, nodes[0].sendData(nodes[1], bulkLane, data))

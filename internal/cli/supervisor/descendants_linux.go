@@ -124,7 +124,11 @@ func killDescendants() {
 	scanner.forgetUnrelated()
 	descendants := scanner.listDescendants()
 	if len(descendants) == 0 && len(scanner.listDescendants()) == 0 && reapChildren() {
-		// A child exists that repeated scans omit. Probing every ID takes up to about a second.
+		// A child exists that repeated scans omit. Its ID usually follows this process's.
+		descendants = (&descendantScanner{cursor: &idCursor{start: os.Getpid()}}).listDescendants()
+	}
+	if len(descendants) == 0 && reapChildren() {
+		// Probing every ID takes about a second of CPU time.
 		descendants = new(descendantScanner).selectDescendants(listUsedIDs(1, getMaxProcessID()), probeProcess)
 	}
 	for id := range descendants {

@@ -272,7 +272,8 @@ func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
 	const (
 		dyingCommand    = `sh -c "echo \$((6*7))started; exec sleep 60"`
 		waitForObserver = `until [ -z \"$WRAPPER\" ] || pgrep -g 0 -f ^` + observerName + ` >/dev/null; do sleep 0.1; done`
-		handlingCommand = `sh -c "trap \"exit 0\" INT; ` + waitForObserver + `; echo \$((6*7))started; while :; do sleep 0.1; done"`
+		// bash dies of an interrupt that arrives before it waits for its command, hence the first sleep.
+		handlingCommand = `sh -c "trap \"exit 0\" INT; sleep 1; ` + waitForObserver + `; echo \$((6*7))started; while :; do sleep 0.1; done"`
 	)
 	for name, test := range map[string]struct{ script, expected string }{
 		"command dies":              {`$WRAPPER ` + dyingCommand, "code=130"},

@@ -67,7 +67,7 @@ func TestAcquireIDKeepsQueuePositionAcrossGateways(t *testing.T) {
 	requireStatus(t, err, connect.CodeDeadlineExceeded, meridianv1.Status_STATUS_QUEUED)
 	lateSession := first.openSession("late")
 	awaitLate := first.startWait(t.Context(), lateSession, 8)
-	first.waitForWaiterCount(2)
+	second.waitForWaiterCount(2) // It connects now, because a waiter without an open call has 440 ms to claim its turn.
 
 	first.releaseLock(release)
 	for _, gateway := range []*caller{second, first} {
