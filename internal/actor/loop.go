@@ -27,6 +27,7 @@ type LoopOptions struct {
 	Node   string
 	Config func() *config.Config
 	Logger *slog.Logger
+	Ticker *Ticker
 	// Send must not block.
 	Send func(*peerpb.Envelope)
 	Fail func(error)
@@ -54,10 +55,12 @@ type Loop struct {
 	actor  Actor
 	inputs []input
 	failed bool
+	// tickCount is Ticker.countTicks at the last tick.
+	tickCount int64
 
-	mutex     sync.Mutex
-	mailbox   []input
-	isTickDue bool
+	mutex           sync.Mutex
+	mailbox         []input
+	isPassRequested bool
 	// isStopping makes a pass on another goroutine end with a handoff.
 	isStopping bool
 	// isBusy is also true before Run starts and after it ends.
@@ -80,10 +83,10 @@ func NewLoop(options LoopOptions) *Loop {
 // Run lets actor run until ctx ends, then waits for its background work.
 func (l *Loop) Run(ctx context.Context, actor Actor) {
 	defer l.background.Wait()
-	ticker := time.NewTicker(TickInterval)
-	defer ticker.Stop()
+	l.options.Ticker.addLoop(l)
+	defer l.options.Ticker.removeLoop(l)
 
-	l.actor = actor
+	l.actor, l.tickCount = actor, l.options.Ticker.countTicks()
 	l.handoff <- struct{}{}
 	for {
 		select {
@@ -94,11 +97,13 @@ func (l *Loop) Run(ctx context.Context, actor Actor) {
 			return
 		case <-l.handoff:
 			l.runPass()
-		case <-ticker.C:
-			if l.claimActor(func() { l.isTickDue = true }) {
-				l.runPass()
-			}
 		}
+	}
+}
+
+func (l *Loop) requestPass() {
+	if l.claimActor(func() { l.isPassRequested = true }) {
+		l.runPass()
 	}
 }
 
@@ -144,8 +149,8 @@ func exitOnPanic() {
 func (l *Loop) runPass() {
 	defer exitOnPanic()
 	l.mutex.Lock()
-	isTickDue := l.isTickDue
-	l.inputs, l.mailbox, l.isTickDue = l.mailbox, l.inputs[:0], false
+	l.inputs, l.mailbox, l.isPassRequested = l.mailbox, l.inputs[:0], false
+	tickCount := l.options.Ticker.countTicks()
 	l.mutex.Unlock()
 
 	// Messages precede the tick, so that a late loop does not take its own delay
@@ -160,7 +165,8 @@ func (l *Loop) runPass() {
 		}
 	}
 	clear(l.inputs)
-	if isTickDue && !l.failed {
+	if tickCount != l.tickCount && !l.failed {
+		l.tickCount = tickCount
 		l.actor.Tick()
 	}
 	if !l.failed {
@@ -169,7 +175,7 @@ func (l *Loop) runPass() {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isBusy = len(l.mailbox) > 0 || l.isTickDue || l.isStopping; l.isBusy {
+	if l.isBusy = len(l.mailbox) > 0 || l.isPassRequested || l.isStopping; l.isBusy {
 		l.handoff <- struct{}{}
 	}
 }

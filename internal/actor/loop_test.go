@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,14 +17,15 @@ import (
 )
 
 // countingActor has no synchronization, so the race detector reports overlapping passes.
-type countingActor struct{ receivedCount, flushedCount int }
+type countingActor struct{ receivedCount, flushedCount, tickCount int }
 
 func (a *countingActor) Receive(*peerpb.Envelope) { a.receivedCount++ }
-func (a *countingActor) Tick()                    {}
+func (a *countingActor) Tick()                    { a.tickCount++ }
 func (a *countingActor) Flush()                   { a.flushedCount = a.receivedCount }
 
+// newTestLoop returns a loop whose ticker never wakes it.
 func newTestLoop() *Loop {
-	return NewLoop(LoopOptions{Config: func() *config.Config { return &config.Config{} }, Fail: func(error) {}})
+	return NewLoop(LoopOptions{Config: func() *config.Config { return &config.Config{} }, Fail: func(error) {}, Ticker: &Ticker{startedAt: time.Now()}})
 }
 
 // startLoop returns once loop is idle. synctest fails the test if Run never returns.
@@ -53,6 +55,38 @@ func TestConcurrentInputIsSerializedAndFlushed(t *testing.T) {
 		require.Equal(t, senderCount*messageCount, counter.flushedCount)
 	})
 }
+
+func TestLoopWithInputTicksWithoutItsTicker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop()
+		counter, _ := startLoop(t, loop)
+		for range 6 {
+			time.Sleep(TickInterval / 2)
+			loop.Deliver(&peerpb.Envelope{})
+		}
+		require.Equal(t, 3, counter.tickCount)
+	})
+}
+
+func TestTickerTicksEveryIdleLoop(t *testing.T) {
+	ticker, err := StartTicker(t.Context())
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	for range 2 {
+		ctx, cancel := context.WithCancel(t.Context())
+		loop := newTestLoop()
+		loop.options.Ticker = ticker
+		running.Go(func() { loop.Run(ctx, &tickingActor{onTick: cancel}) })
+	}
+	running.Wait()
+}
+
+type tickingActor struct {
+	countingActor
+	onTick func()
+}
+
+func (a *tickingActor) Tick() { a.onTick() }
 
 func TestFullMailboxDropsMessagesButNoCallback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

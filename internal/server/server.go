@@ -31,6 +31,7 @@ type Server struct {
 	credentials *pki.Credentials
 	transport   *transport.Transport
 	gateway     *gateway.Gateway
+	ticker      *actor.Ticker
 	http        *httpapi.Server
 	// roles is replaced, never modified. rolesMutex serializes the changes after Start.
 	roles      atomic.Pointer[[]*role]
@@ -81,6 +82,9 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		if s.credentials, err = pki.LoadNodeCredentials(cfg.TLS.Directory, s.node.Name); err != nil {
 			return err
 		}
+	}
+	if s.ticker, err = actor.StartTicker(s.lifetime); err != nil {
+		return err
 	}
 	var roles []*role
 	if s.node.Voter {
