@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,7 +49,11 @@ func (*congestionSelector) initializeSocket(socket net.Conn) {
 func (s *congestionSelector) updateSocket(socket net.Conn) (hasNewLoss bool) {
 	previousCount := s.retransmissionCount
 	controlSocket(socket, func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		// An ordinary system call would wake the runtime's monitor thread for each ping.
+		info, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
 			s.selectControl(descriptor, info)
 		}
 	})

@@ -126,7 +126,7 @@ func (c *connection) acknowledgeInput() {
 	defer l.mutex.Unlock()
 	c.owesAcknowledgement = true
 	if l.connection != c || time.Since(l.lastSentAt) >= maintenanceInterval {
-		c.flushAcknowledgementLocked()
+		c.writeAcknowledgementLocked()
 	}
 }
 

@@ -60,6 +60,16 @@ func (c *connection) beginWriteLocked() batch {
 	return next
 }
 
+// writeAcknowledgementLocked is flushAcknowledgementLocked without the writer's wake-up, if that
+// is possible. It may release the link's mutex.
+func (c *connection) writeAcknowledgementLocked() {
+	if !c.isIdle || c.needsWriterLocked() {
+		c.flushAcknowledgementLocked()
+	} else if c.writeInlineLocked(); c.needsWriterLocked() {
+		c.hasWork.Signal()
+	}
+}
+
 // flushAcknowledgementLocked does nothing for a nil connection.
 func (c *connection) flushAcknowledgementLocked() {
 	if c != nil && c.owesAcknowledgement {
