@@ -18,6 +18,8 @@ import (
 const (
 	// fullEntrySize is the size at which an entry takes no more commands.
 	fullEntrySize = 128 << 10
+	// maxSyncWait bounds the time between entries while the leader's disk is slow.
+	maxSyncWait = 2 * time.Millisecond
 	// maxUnappliedEntries bounds the pipeline of full entries. Smaller ones are paced.
 	maxUnappliedEntries = 16
 )
@@ -164,10 +166,18 @@ func (r *Replica) isEntryDue() bool {
 	case leader.pendingSize >= fullEntrySize:
 		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		return !leader.isAwaitingSuccessor && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+		return !leader.isAwaitingSuccessor && !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
 	default:
 		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
 	}
+}
+
+// isAwaitingSync reports whether an entry would only queue behind the log write in progress. All commands
+// that arrive during that write then share one entry, and one message to each follower. A slow disk
+// delays no entry once the followers have committed the earlier ones.
+func (r *Replica) isAwaitingSync() bool {
+	leader := r.leadership
+	return len(leader.proposals) > 0 && r.member.IsWriting() && r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
 }
 
 func (l *leadership) recordProposal(commandCount int, now clock.Instant) {

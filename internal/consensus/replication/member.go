@@ -157,7 +157,7 @@ func (m *Member) Tick() {
 		if isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal()) {
 			m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal())) // A sole voter receives no vote.
 		}
-		isWriting := m.writer.startedAt != 0
+		isWriting := m.IsWriting()
 		wasPaused := m.node.TickElection(now, isWriting, m.recovery.MayCampaign(m.describeLocal()))
 		if isWriting && now.Sub(m.writer.startedAt) > diskStallTimeout && !wasPaused {
 			m.TransferLeadership(nil)

@@ -14,9 +14,12 @@ type writerState struct {
 	isPreparingSegment bool
 }
 
+// IsWriting reports whether a log write is in progress. Flush follows its end.
+func (m *Member) IsWriting() bool { return m.writer.startedAt != 0 }
+
 // startWrite starts the pending write unless one is in progress.
 func (m *Member) startWrite() {
-	if m.hasFailed || m.writer.startedAt != 0 || m.node.HasPendingSnapshot() && m.snapshots.isSaving {
+	if m.hasFailed || m.IsWriting() || m.node.HasPendingSnapshot() && m.snapshots.isSaving {
 		return
 	}
 	write := m.node.TakeWrite()
