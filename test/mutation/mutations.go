@@ -32,7 +32,6 @@ var safetyMutations = []mutation{
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
 	{"session-expiry-wait", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index) / 2"},
 	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
-	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
 	{"new-leader-full-ttl", "regional/lockstate/renewals.go", "known.recordRenewal(now)", ""},
 	{"RENEWAL_SHARED", "regional/renewals.go", "return r.leadership.sharedRenewals", "return nil"},
 	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
@@ -41,7 +40,6 @@ var safetyMutations = []mutation{
 	{"forced-release-wait", "regional/lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
 	{"token-floor", "regional/lockstate/ownership.go", "max(table.revision, floor)", "max(table.revision, min(floor, 1))"},
 	{"single-use-acquire", "regional/lockstate/commands.go", "c.request.SingleUse && t.isUsedID(sessionIndex, acquireID)", "false"},
-	{"deadline-from-send-time", "client/clientcore/attachment.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
 
 	// Delegation.
 	{"REPLY_DEADLINE", "regional/lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
@@ -89,7 +87,6 @@ var safetyMutations = []mutation{
 // livenessMutations leave an orphan lock, a session that never expires, or a
 // group without a leader.
 var livenessMutations = []mutation{
-	{"request-id-order", "regional/lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
 	{"snapshot-retry", "consensus/replication/member.go", "m.expireSnapshotTransfers(now)", "if m.isLeader { m.expireSnapshotTransfers(now) }"},
 	{"progress-reset", "consensus/raftadapter/node.go", "n.resetProgress(message.GetFrom())", ""},
 	{"unfreeze", "regional/moves.go", "case hasTimedOut:", "case false:"},
@@ -97,9 +94,12 @@ var livenessMutations = []mutation{
 	{"expiry-under-elections", "regional/lockstate/renewals.go", "sharedRenewalVersion = 4", "sharedRenewalVersion = 1 << 30"},
 }
 
-// unitTestMutations remove a guard against a message order that no scenario
-// produces. The tests of the guard's package must fail instead.
+// unitTestMutations remove a guard against a message order that scenarios produce
+// rarely or never. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
+	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
+	{"deadline-from-send-time", "client/clientcore/attachment.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
+	{"request-id-order", "regional/lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
 	{"FREEZE_ONCE", "regional/lockstate/freeze.go", "table.abandonedMoveID = protocol.MoveID(step.MoveId)", ""},
 	{"SURRENDER_FINAL", "regional/lockstate/freeze.go", "table != nil && table.mayUnfreeze {", "table != nil {"},
 	{"learner-position", "consensus/recovery/machine.go", "getReportedPosition(local)", "local.Last"},
