@@ -2,16 +2,20 @@ package clusterstatus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 const (
@@ -19,6 +23,7 @@ const (
 	nodeTimeout = 3 * time.Second
 	// maxConcurrentQueries is below a gateway's limit for one identity.
 	maxConcurrentQueries = 512
+	overloadRetryDelay   = 100 * time.Millisecond
 )
 
 // Source sends admin requests to a gateway. *client.Client implements it.
@@ -53,12 +58,17 @@ func collectObservation(ctx context.Context, source Source) (*observation, error
 	if err != nil {
 		return nil, fmt.Errorf("get the gateway's status: %w", err)
 	}
-	response, err := source.Admin(ctx, &meridianv1.AdminRequest{
+	response, err := sendQuery(ctx, source, &meridianv1.AdminRequest{
 		Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}},
 	})
+	if isOverloaded(err) {
+		return nil, fmt.Errorf("get the directory: %w", err)
+	}
 	o := &observation{gateway: gateway, directory: response.GetDirectory(), directoryErr: err}
 	queriedAt := time.Now()
-	o.statuses = queryNodes(ctx, source, listTargets(gateway), &meridianv1.GetNodeStatus{})
+	if o.statuses, err = queryNodes(ctx, source, listTargets(gateway), &meridianv1.GetNodeStatus{}); err != nil {
+		return nil, err
+	}
 	o.resolveIdentities(ctx, source)
 	o.age = time.Since(queriedAt)
 	return o, ctx.Err() // A canceled query says nothing about its node.
@@ -86,7 +96,8 @@ func (o *observation) resolveIdentities(ctx context.Context, source Source) {
 	}
 	o.identityNames = map[string]string{}
 	for text, id := range unresolved {
-		for _, status := range queryNodes(ctx, source, gateways, &meridianv1.GetNodeStatus{IdentityId: id}) {
+		statuses, _ := queryNodes(ctx, source, gateways, &meridianv1.GetNodeStatus{IdentityId: id}) // The ID is shown without a name.
+		for _, status := range statuses {
 			o.identityNames[text] = max(o.identityNames[text], status.IdentityName)
 		}
 	}
@@ -114,15 +125,20 @@ func listHostedGroups(node *meridianv1.NodeDescription) []string {
 	return slices.Concat([]string{node.Group}, node.AdditionalGroups)
 }
 
-// queryNodes returns the statuses of the targets that answer.
-func queryNodes(ctx context.Context, source Source, targets []nodeRole, query *meridianv1.GetNodeStatus) map[nodeRole]*meridianv1.NodeStatus {
+// queryNodes returns the statuses of the targets that answer. It fails if the gateway
+// keeps rejecting a query, because that target is then not known to be down.
+func queryNodes(ctx context.Context, source Source, targets []nodeRole, query *meridianv1.GetNodeStatus) (map[nodeRole]*meridianv1.NodeStatus, error) {
 	statuses := map[nodeRole]*meridianv1.NodeStatus{}
 	var mutex sync.Mutex
 	var queries errgroup.Group
 	queries.SetLimit(maxConcurrentQueries)
 	for _, target := range targets {
 		queries.Go(func() error {
-			if status, _ := getNodeStatus(ctx, source, target, query); status != nil {
+			status, err := getNodeStatus(ctx, source, target, query)
+			if isOverloaded(err) {
+				return fmt.Errorf("get the status of node %s: %w", target.node, err)
+			}
+			if status != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses[target] = status
@@ -130,15 +146,29 @@ func queryNodes(ctx context.Context, source Source, targets []nodeRole, query *m
 			return nil
 		})
 	}
-	_ = queries.Wait() // No query returns an error.
-	return statuses
+	return statuses, queries.Wait()
 }
 
 func getNodeStatus(ctx context.Context, source Source, target nodeRole, query *meridianv1.GetNodeStatus) (*meridianv1.NodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	response, err := source.Admin(ctx, &meridianv1.AdminRequest{
+	response, err := sendQuery(ctx, source, &meridianv1.AdminRequest{
 		Node: target.node, Role: target.role, Group: target.group, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: query},
 	})
 	return response.GetNodeStatus(), err
+}
+
+// sendQuery repeats request for up to nodeTimeout while the gateway is overloaded.
+func sendQuery(ctx context.Context, source Source, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+	for startedAt := time.Now(); ; {
+		attemptCtx, cancel := context.WithTimeout(ctx, nodeTimeout)
+		response, err := source.Admin(attemptCtx, request)
+		cancel()
+		if !isOverloaded(err) || time.Since(startedAt) >= nodeTimeout || !retry.Sleep(ctx, overloadRetryDelay) {
+			return response, err
+		}
+	}
+}
+
+// isOverloaded accepts the errors of the Go client and of the RPC adapter.
+func isOverloaded(err error) bool {
+	return errors.Is(err, clientcore.ErrResourceExhausted) || connect.CodeOf(err) == connect.CodeResourceExhausted
 }
