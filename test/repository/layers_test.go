@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"client/meridiantest", "internal/testserver"},
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
-	{"examples/...", "test/..."},
+	{"clients/benchmark", "examples/...", "test/..."},
 	{"bench/..."},
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // BuildReport queries the cluster through source. It fails only if the gateway
-// itself does not answer or ctx ends.
+// itself does not answer or stays overloaded, or ctx ends.
 func BuildReport(ctx context.Context, source Source) (*Report, error) {
 	observed, err := collectObservation(ctx, source)
 	if err != nil {
