@@ -57,9 +57,11 @@ func TestMain(m *testing.M) {
 // regionCount regions.
 func reserveNodes(t *testing.T, regionCount int) {
 	t.Parallel()
+	time.Sleep(pollInterval) // The callers of startClusterFirst queue meanwhile.
 	acquireNodeCapacity(t, regionCount)
 }
 
+// acquireNodeCapacity must follow t.Parallel. A paused test that held capacity could block the test that it waits for.
 func acquireNodeCapacity(t *testing.T, regionCount int) {
 	const nodesPerRegion, witnessCount = 4, 2
 	nodeCount := int64(nodesPerRegion*regionCount + witnessCount)

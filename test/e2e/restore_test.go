@@ -28,11 +28,11 @@ var (
 
 // startClusterFirst is startCluster ahead of all other tests, so that the waits of this
 // file overlap, and none prolongs the end of a run. These clusters mostly wait, so each
-// counts as one region. Its callers must fit nodeCapacity together.
+// counts as one region.
 func startClusterFirst(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
-	acquireNodeCapacity(t, 1)
 	t.Parallel()
+	acquireNodeCapacity(t, 1)
 	return startReservedCluster(t, options)
 }
 

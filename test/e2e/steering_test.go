@@ -45,6 +45,7 @@ func (c *testCluster) newSteeredClient(target, hostID string) *steeredClient {
 }
 
 func TestClientsAndLeadershipLeaveAnImpairedMachine(t *testing.T) {
+	t.Parallel()
 	const impaired, path = "us-east-1", usEast + "/book"
 	for name, impair := range map[string]func(*testCluster) error{
 		"slow": func(c *testCluster) error {
