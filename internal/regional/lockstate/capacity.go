@@ -30,8 +30,8 @@ const (
 // groupCapacity is shared by a group's tables, including those being imported.
 type groupCapacity struct {
 	size, maxSize int
-	// sizesByIdentity sums those of the tables. An identity without records may have a 0.
-	sizesByIdentity map[protocol.IdentityID]int
+	// sizesByIdentity sums those of the tables.
+	sizesByIdentity identitySizes
 }
 
 func (c *groupCapacity) getIdentityShare() int { return shareFactor * max(c.maxSize-c.size, 0) }
@@ -42,12 +42,12 @@ func (s *State) GetStateSize(getName func(protocol.IdentityID) string) *meridian
 		Bytes: uint64(s.capacity.size), MaxBytes: uint64(s.capacity.maxSize), IdentityShareBytes: uint64(s.capacity.getIdentityShare()),
 	}
 	var largest protocol.IdentityID
-	for identity, size := range s.capacity.sizesByIdentity {
-		if largestSize := s.capacity.sizesByIdentity[largest]; size > largestSize || size == largestSize && identity < largest {
+	for identity, size := range s.capacity.sizesByIdentity.flush() {
+		if largestSize := s.capacity.sizesByIdentity.flush()[largest]; size > largestSize || size == largestSize && identity < largest {
 			largest = identity
 		}
 	}
-	if size := s.capacity.sizesByIdentity[largest]; size > 0 {
+	if size := s.capacity.sizesByIdentity.flush()[largest]; size > 0 {
 		described.LargestIdentityName, described.LargestIdentityBytes = getName(largest), uint64(size)
 	}
 	return described
@@ -55,12 +55,12 @@ func (s *State) GetStateSize(getName func(protocol.IdentityID) string) *meridian
 
 // recountCapacity must follow every addition or removal of a table.
 func (s *State) recountCapacity() {
-	s.capacity.size, s.capacity.sizesByIdentity = 0, map[protocol.IdentityID]int{}
+	s.capacity.size, s.capacity.sizesByIdentity = 0, identitySizes{}
 	countTable := func(table *Table) {
 		table.capacity, table.version = &s.capacity, &s.version
 		s.capacity.size += table.size
-		for identity, size := range table.sizesByIdentity {
-			s.capacity.sizesByIdentity[identity] += size
+		for identity, size := range table.sizesByIdentity.flush() {
+			s.capacity.sizesByIdentity.addSize(identity, size)
 		}
 	}
 	for _, table := range s.tables {
@@ -74,12 +74,10 @@ func (s *State) recountCapacity() {
 // addSize charges size, which may be negative, to the identity of a session.
 func (t *store) addSize(sessionIndex sessionSlot, size int) {
 	identity := t.sessions.get(sessionIndex).identity
-	t.sizesByIdentity[identity] += size
+	t.sizesByIdentity.addSize(identity, size)
 	t.size += size
 	t.capacity.size += size
-	if t.capacity.sizesByIdentity != nil { // Otherwise recountCapacity has yet to add the table.
-		t.capacity.sizesByIdentity[identity] += size
-	}
+	t.capacity.sizesByIdentity.addSize(identity, size)
 }
 
 func (t *store) getSessionSize(record *session) int {
@@ -113,10 +111,10 @@ func (t *rules) checkCapacity(c *command) bool {
 			c.request.Namespace, maxSize)
 	case c.version >= groupShareVersion:
 		return size < t.capacity.getIdentityShare() || t.checkIdentityShare(c)
-	case size >= maxSize/4*3 && t.sizesByIdentity[c.identity] >= maxSize/reserveShareDivisor:
+	case size >= maxSize/4*3 && t.sizesByIdentity.flush()[c.identity] >= maxSize/reserveShareDivisor:
 		c.reject(meridianv1.Status_STATUS_UNAVAILABLE,
 			"the identity's sessions, locks and waiters in namespace %s (%d bytes) must be below %d bytes while its group is over 75%% full",
-			c.request.Namespace, t.sizesByIdentity[c.identity], maxSize/reserveShareDivisor)
+			c.request.Namespace, t.sizesByIdentity.flush()[c.identity], maxSize/reserveShareDivisor)
 	default:
 		return true
 	}
@@ -126,7 +124,7 @@ func (t *rules) checkCapacity(c *command) bool {
 // checkIdentityShare lets sessions attach slightly beyond the share, so that the answer
 // to their first acquire can be RESOURCE_EXHAUSTED.
 func (t *rules) checkIdentityShare(c *command) bool {
-	size, share := t.capacity.sizesByIdentity[c.identity], t.capacity.getIdentityShare()
+	size, share := t.capacity.sizesByIdentity.flush()[c.identity], t.capacity.getIdentityShare()
 	limit, status := share, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED
 	if t.findSession(c.request.SessionId) == 0 || protocol.HasPriority(c.request.Operation) {
 		limit, status = share+share/shareFactor, meridianv1.Status_STATUS_UNAVAILABLE

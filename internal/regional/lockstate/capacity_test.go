@@ -111,7 +111,7 @@ func TestSizeBoundsTheSnapshotAndSurvivesARestore(t *testing.T) {
 		restored, err := Restore(snapshot, 1)
 		require.NoError(t, err)
 		require.Equal(t, f.state.capacity, restored.capacity, "seed %d", seed)
-		require.Equal(t, f.getTable().sizesByIdentity, restored.tables[0].sizesByIdentity, "seed %d", seed)
+		require.Equal(t, f.getTable().sizesByIdentity.flush(), restored.tables[0].sizesByIdentity.flush(), "seed %d", seed)
 
 		f.adopt(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 2})
 		require.Zero(t, f.state.capacity.size)

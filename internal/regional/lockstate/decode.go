@@ -32,11 +32,14 @@ func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
 // lockRecordTag is the first byte of a Record that has a Lock.
 const lockRecordTag = 4<<3 | byte(protowire.BytesType)
 
+// recordWindowLength is about the number of cache misses that a core can overlap.
+const recordWindowLength = 16
+
 // recordWindow holds consecutive decoded records. locks[i] is the storage of
 // records[i].Lock, which the decoder would otherwise allocate.
 type recordWindow struct {
-	records [prefetchWindow]statepb.Record
-	locks   [prefetchWindow]statepb.Lock
+	records [recordWindowLength]statepb.Record
+	locks   [recordWindowLength]statepb.Lock
 	count   int
 }
 
@@ -58,18 +61,11 @@ func (w *recordWindow) decodeRecords(data []byte) (rest []byte, err error) {
 	return data, nil
 }
 
-// prefetchIndex is prefetchRecords for the locks that will be added to table.
-//
-//go:noinline
-func (w *recordWindow) prefetchIndex(table *Table) (sum uint32) {
-	var hashes [prefetchWindow]uint32
+// prefetchIndex loads the index entries of the decoded locks.
+func (w *recordWindow) prefetchIndex(table *Table) {
 	for i := range w.count {
-		hashes[i] = hashNameBytes(w.locks[i].Name)
+		table.lockIndex.prefetch(hashNameBytes(w.locks[i].Name))
 	}
-	for _, hash := range hashes[:w.count] {
-		sum += table.lockIndex.getFirstProbe(hash)
-	}
-	return sum
 }
 
 // readRecords passes load records that alias data. load must not retain a record or

@@ -108,14 +108,3 @@ func (c *TableCapture) listLocksByHolder() []lockSlot {
 	}
 	return append(ordered, unheld...)
 }
-
-// prefetchLocks is prefetchRecords for the locks that are encoded next.
-//
-//go:noinline
-func (c *TableCapture) prefetchLocks(indexes []lockSlot) (sum uint32) {
-	for _, index := range indexes {
-		record := c.locks.get(index)
-		sum += uint32(record.name.overflow) + record.version
-	}
-	return sum
-}

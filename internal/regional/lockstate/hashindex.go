@@ -1,5 +1,7 @@
 package lockstate
 
+import "github.com/cinderholt/meridian/internal/platform/cpucache"
+
 // A hash selects one of 64 shards, which grow separately, so that no command
 // waits for a rehash of millions of entries.
 const (
@@ -37,12 +39,16 @@ func (h *hashIndex[T]) find(hash uint32, matches func(slot[T]) bool) slot[T] {
 	}
 }
 
-// getFirstProbe returns the number of the slot, if any, where the search for hash starts.
-func (h *hashIndex[T]) getFirstProbe(hash uint32) uint32 {
+// findHash returns the first record with hash, whatever its key.
+func (h *hashIndex[T]) findHash(hash uint32) slot[T] {
+	return h.find(hash, func(slot[T]) bool { return true })
+}
+
+// prefetch loads the entry where the search for hash starts.
+func (h *hashIndex[T]) prefetch(hash uint32) {
 	if entries := h.getShard(hash).entries; len(entries) > 0 {
-		return uint32(entries[hash&uint32(len(entries)-1)].record)
+		cpucache.Prefetch(&entries[hash&uint32(len(entries)-1)])
 	}
-	return 0
 }
 
 func (h *hashIndex[T]) insert(hash uint32, record slot[T]) {

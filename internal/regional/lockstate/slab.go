@@ -21,7 +21,8 @@ type (
 const recordsPerPage = 128
 
 // pages is a read-only view of a slab. A free record is the zero value.
-type pages[T comparable] []*[recordsPerPage]T
+// A page is a slice, because the nil check of a pointer to an array would load its first cache line.
+type pages[T comparable] [][]T
 
 // get returns a record for reading. The pointer is stale after the next edit,
 // allocate or free in the same slab.
@@ -64,7 +65,7 @@ func (s *slab[T]) getCount() int { return int(s.lastSlot) - len(s.freeSlots) }
 // edit returns a record for writing. The pointer is valid until capture.
 func (s *slab[T]) edit(index slot[T]) *T {
 	if pageIndex := index / recordsPerPage; s.isShared[pageIndex] {
-		s.pages[pageIndex], s.isShared[pageIndex] = new(*s.pages[pageIndex]), false
+		s.pages[pageIndex], s.isShared[pageIndex] = slices.Clone(s.pages[pageIndex]), false
 	}
 	return s.get(index)
 }
@@ -76,7 +77,7 @@ func (s *slab[T]) allocate() (slot[T], *T) {
 		return index, s.edit(index)
 	}
 	if s.lastSlot++; s.lastSlot >= s.getCapacity() {
-		s.pages, s.isShared = append(s.pages, new([recordsPerPage]T)), append(s.isShared, false)
+		s.pages, s.isShared = append(s.pages, make([]T, recordsPerPage)), append(s.isShared, false)
 	}
 	return s.lastSlot, s.edit(s.lastSlot)
 }

@@ -32,8 +32,7 @@ type State struct {
 
 	mayNeedReclaim bool
 	worklist       *worklist
-	window         [prefetchWindow]decodedRequest
-	prefetchSum    uint32
+	pipeline       requestPipeline
 	call           call
 	counters       Counters
 	electionSets   electionset.Registry
@@ -171,11 +170,14 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 	c.isRemote = batch.IsRemote
 
 	var table *Table
-	count := 0
+	executeDecoded := func(decoded *decodedRequest) {
+		c.request, c.route.Connection, c.identity = &decoded.request, decoded.connection, decoded.identity
+		s.executeRequest(decoded.table, decoded.nameHash, execute)
+	}
 	for segment, segments, err := protocol.CutSegment(batch.Segments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
-			decoded := &s.window[count]
-			*decoded = decodedRequest{}
+			prefetchItems(items)
+			decoded := s.pipeline.getNext()
 			if !decodeRequest(&decoded.request, item, s.version) {
 				break
 			}
@@ -186,29 +188,17 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 				table.requestCount++
 			}
 			decoded.connection, decoded.identity, decoded.table = segment.Connection, segment.Identity, table
-			if count, requestCount = count+1, requestCount+1; count == prefetchWindow {
-				s.executeWindow(count, execute)
-				count = 0
-			}
+			s.pipeline.push(executeDecoded)
 		}
 	}
-	s.executeWindow(count, execute)
+	requestCount = uint64(s.pipeline.drain(executeDecoded))
 	if context.Output != nil && c.deferredSegments == nil {
 		context.Output.CompleteBatch(c.route.Gateway, batch.Id)
 	}
 	return requestCount
 }
 
-func (s *State) executeWindow(count int, execute func(*Table, *call)) {
-	s.prefetchSum = prefetchRecords(s.window[:count])
-	for i := range count {
-		decoded := &s.window[i]
-		s.call.request, s.call.route.Connection, s.call.identity = &decoded.request, decoded.connection, decoded.identity
-		s.executeRequest(decoded.table, execute)
-	}
-}
-
-func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
+func (s *State) executeRequest(table *Table, nameHash uint32, execute func(*Table, *call)) {
 	c := &s.call
 	if table == nil || table.IsFrozen() {
 		c.response = meridianv1.Response{Id: c.request.Id, Status: meridianv1.Status_STATUS_RETRY, Message: "the namespace is changing owner"}
@@ -218,7 +208,9 @@ func (s *State) executeRequest(table *Table, execute func(*Table, *call)) {
 	c.response = meridianv1.Response{Id: c.request.Id}
 	c.leaseMilliseconds = c.getLeaseMilliseconds(table)
 	c.isDeferred = false
-	if execute(table, c); c.isDeferred {
+	table.requestName = hashedName{c.request.Name, nameHash}
+	execute(table, c)
+	if table.requestName = (hashedName{}); c.isDeferred {
 		return
 	}
 	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()

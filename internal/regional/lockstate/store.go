@@ -1,16 +1,11 @@
 package lockstate
 
 import (
-	"hash/maphash"
 	"iter"
 
 	"github.com/cinderholt/meridian/internal/platform/invariant"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
-
-// hashSeed is random, so clients cannot choose colliding names. No result
-// depends on it.
-var hashSeed = maphash.MakeSeed()
 
 // session is the attachment of a client's session to one namespace.
 type session struct {
@@ -53,7 +48,8 @@ type lock struct {
 	waiterCount   uint32
 	// version changes with the value and the waiters, so that two captures of
 	// an equal record describe the same state.
-	version uint32
+	version  uint32
+	nameHash uint32
 	// isUrgent is set once the current grant has had a value or a waiter.
 	isUrgent bool
 	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
@@ -88,10 +84,12 @@ type store struct {
 	sessionIndex hashIndex[session]
 	lockIndex    hashIndex[lock]
 	waiterIndex  hashIndex[waiter]
+	// requestName is the lock name of the request in progress.
+	requestName hashedName
 
 	// size is the sum of sizesByIdentity, and is included in capacity.size.
 	size            int
-	sizesByIdentity map[protocol.IdentityID]int
+	sizesByIdentity identitySizes
 	capacity        *groupCapacity
 
 	holderList                   listEditor[lock]
@@ -103,16 +101,14 @@ type store struct {
 }
 
 func (t *store) initialize(onLockChange func(lockSlot)) {
-	t.sizesByIdentity, t.capacity, t.onLockChange = map[protocol.IdentityID]int{}, &groupCapacity{}, onLockChange
+	t.capacity, t.onLockChange = &groupCapacity{}, onLockChange
 	t.holderList = func(index lockSlot) *links[lock] { return &t.locks.edit(index).holderLinks }
 	t.queueList = func(index waiterSlot) *links[waiter] { return &t.waiters.edit(index).queueLinks }
 	t.sessionWaiterList = func(index waiterSlot) *links[waiter] { return &t.waiters.edit(index).sessionLinks }
 }
 
-func hashKey[T comparable](key T) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
-
 func (t *store) findSession(id uint64) sessionSlot {
-	return t.sessionIndex.find(hashKey(id), func(index sessionSlot) bool { return t.sessions.get(index).id == id })
+	return t.sessionIndex.find(hashSessionID(id), func(index sessionSlot) bool { return t.sessions.get(index).id == id })
 }
 
 // findLiveSession returns 0 if that incarnation has ended.
@@ -128,7 +124,7 @@ func (t *store) createSession(id uint64, identity protocol.IdentityID, label str
 	index, record := t.sessions.allocate()
 	record.id, record.identity, record.label = id, identity, storeBytes(&t.cells, label)
 	t.addSize(index, t.getSessionSize(record))
-	t.sessionIndex.insert(hashKey(id), index)
+	t.sessionIndex.insert(hashSessionID(id), index)
 	return index
 }
 
@@ -139,26 +135,21 @@ func (t *store) deleteSession(index sessionSlot) {
 	if record.lockCount+record.waiterCount != 0 {
 		invariant.Failf("session %016x is deleted with %d locks and %d waiters", record.id, record.lockCount, record.waiterCount)
 	}
-	t.sessionIndex.remove(hashKey(record.id), index)
-	if t.addSize(index, -t.getSessionSize(record)); t.sizesByIdentity[record.identity] == 0 {
-		delete(t.sizesByIdentity, record.identity)
-	}
+	t.sessionIndex.remove(hashSessionID(record.id), index)
+	t.addSize(index, -t.getSessionSize(record))
 	freeBytes(&t.cells, record.label)
 	t.sessions.free(index)
 }
 
-func hashName(name string) uint32 { return uint32(maphash.String(hashSeed, name)) }
-
-func hashNameBytes(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
-
 func (t *store) findLock(name string) lockSlot {
-	return t.lockIndex.find(hashName(name), func(index lockSlot) bool { return t.locks.get(index).name.equals(t.cells.pages, name) })
+	return t.lockIndex.find(t.requestName.getHash(name), func(index lockSlot) bool { return t.locks.get(index).name.equals(t.cells.pages, name) })
 }
 
 func (t *store) createLock(name string) lockSlot {
 	index, record := t.locks.allocate()
 	record.name.store(&t.cells, name)
-	t.lockIndex.insert(hashName(name), index)
+	record.nameHash = t.requestName.getHash(name)
+	t.lockIndex.insert(record.nameHash, index)
 	return index
 }
 
@@ -167,7 +158,7 @@ func (t *store) deleteLock(index lockSlot) {
 	if record := t.locks.get(index); record.holder != 0 || record.waiters != 0 {
 		invariant.Failf("lock %q is deleted with token %d and %d waiters", t.getLockName(index), record.token, record.waiterCount)
 	}
-	t.lockIndex.remove(hashNameBytes(t.getLockName(index)), index)
+	t.lockIndex.remove(t.locks.get(index).nameHash, index)
 	freeBytes(&t.cells, t.locks.get(index).name.overflow)
 	t.locks.free(index)
 }
@@ -235,13 +226,13 @@ func (t *store) findWaiter(key waiterKey) waiterSlot {
 	if key.lock == 0 || t.locks.get(key.lock).waiters == 0 {
 		return 0
 	}
-	return t.waiterIndex.find(hashKey(key), func(index waiterSlot) bool { return t.waiters.get(index).waiterKey == key })
+	return t.waiterIndex.find(hashWaiterKey(key), func(index waiterSlot) bool { return t.waiters.get(index).waiterKey == key })
 }
 
 func (t *store) createWaiter(key waiterKey, revision protocol.Token, value []byte, allNames string) {
 	index, record := t.waiters.allocate()
 	*record = waiter{waiterKey: key, revision: revision, value: storeBytes(&t.cells, value), allNames: storeBytes(&t.cells, allNames)}
-	t.waiterIndex.insert(hashKey(key), index)
+	t.waiterIndex.insert(hashWaiterKey(key), index)
 	awaited, owner := t.editLock(key.lock), t.sessions.edit(key.session)
 	t.queueList.pushBack(&awaited.waiters, index)
 	t.sessionWaiterList.pushBack(&owner.waiters, index)
@@ -252,7 +243,7 @@ func (t *store) createWaiter(key waiterKey, revision protocol.Token, value []byt
 
 func (t *store) deleteWaiter(index waiterSlot) {
 	record := *t.waiters.get(index)
-	t.waiterIndex.remove(hashKey(record.waiterKey), index)
+	t.waiterIndex.remove(hashWaiterKey(record.waiterKey), index)
 	awaited, owner := t.editLock(record.lock), t.sessions.edit(record.session)
 	t.queueList.remove(&awaited.waiters, index)
 	t.sessionWaiterList.remove(&owner.waiters, index)

@@ -3,6 +3,7 @@ package lockstate
 import (
 	"io"
 
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -97,8 +98,8 @@ func (e *TableEncoder) writeSession(writer *recordWriter, index int) {
 // writeLock writes the lock at index of lockOrder, and its waiters.
 func (e *TableEncoder) writeLock(writer *recordWriter, index int) {
 	c := e.capture
-	if index%prefetchWindow == 0 {
-		c.prefetchLocks(e.lockOrder[index:min(index+prefetchWindow, len(e.lockOrder))])
+	if ahead := index + pipelineLength; ahead < len(e.lockOrder) {
+		cpucache.Prefetch(c.locks.get(e.lockOrder[ahead]))
 	}
 	record := c.locks.get(e.lockOrder[index])
 	if *record == e.base.locks.getOrZero(e.lockOrder[index]) {

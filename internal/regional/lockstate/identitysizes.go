@@ -1,0 +1,37 @@
+package lockstate
+
+import "github.com/cinderholt/meridian/internal/protocol"
+
+// identitySizes has the bytes of each identity's records. Consecutive requests mostly have one
+// identity, so its changes reach the map together. The zero value is empty.
+type identitySizes struct {
+	// sizes has no zeros, and lacks pendingSize for pendingIdentity.
+	sizes           map[protocol.IdentityID]int
+	pendingIdentity protocol.IdentityID
+	pendingSize     int
+}
+
+func (s *identitySizes) addSize(identity protocol.IdentityID, size int) {
+	if identity != s.pendingIdentity {
+		s.flush()
+		s.pendingIdentity = identity
+	}
+	s.pendingSize += size
+}
+
+// flush returns the complete map, which the caller must not modify.
+func (s *identitySizes) flush() map[protocol.IdentityID]int {
+	if s.pendingSize == 0 {
+		return s.sizes
+	}
+	if s.sizes == nil {
+		s.sizes = map[protocol.IdentityID]int{}
+	}
+	if size := s.sizes[s.pendingIdentity] + s.pendingSize; size != 0 {
+		s.sizes[s.pendingIdentity] = size
+	} else {
+		delete(s.sizes, s.pendingIdentity)
+	}
+	s.pendingSize = 0
+	return s.sizes
+}
