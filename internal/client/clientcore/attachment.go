@@ -1,8 +1,6 @@
 package clientcore
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -17,6 +15,7 @@ const expiryMargin = 10 * time.Millisecond
 // attachment is a session's state in one namespace.
 type attachment struct {
 	session   *Session
+	shard     *attachmentShard
 	namespace string
 	id        uint64
 	// attach is sent until a response confirms the attachment with an incarnation.
@@ -74,7 +73,7 @@ func (c *Core) newAttachment(session *Session, namespace string) *attachment {
 	for a.id == 0 || c.attachmentsByID[a.id] != nil {
 		a.id = c.random.Uint64()
 	}
-	c.attachments = append(c.attachments, a)
+	c.addToShard(a)
 	c.attachmentsByID[a.id] = a
 	return a
 }
@@ -144,32 +143,5 @@ func (c *Core) endAttachment(a *attachment, cause error) {
 		for list.head != nil {
 			list.head.operation.(sessionCommand).handleAttachmentEnd(cause)
 		}
-	}
-}
-
-func (c *Core) scheduleMaintenance(a *attachment) {
-	c.maintenanceAt = min(c.maintenanceAt, a.renewAt)
-	if a.deadline != clock.Never {
-		c.maintenanceAt = min(c.maintenanceAt, a.deadline.Add(-expiryMargin))
-	}
-}
-
-// maintainAttachments ends the attachments that are expired or unused, and renews
-// those that are due.
-func (c *Core) maintainAttachments() {
-	cause := errDeadlinePassed
-	if c.disconnectCause != nil {
-		cause = fmt.Errorf("%w: no gateway is reachable: %s", cause, c.disconnectCause.Error())
-	}
-	for _, a := range c.attachments {
-		if !a.isEnded && (c.isTooOldToReuse(a) || a.deadline <= c.now.Add(2*expiryMargin)) {
-			c.endAttachment(a, cause)
-		}
-	}
-	c.attachments = slices.DeleteFunc(c.attachments, func(a *attachment) bool { return a.isEnded })
-	c.sendDueRenewals()
-	c.maintenanceAt = clock.Never
-	for _, a := range c.attachments {
-		c.scheduleMaintenance(a)
 	}
 }

@@ -166,13 +166,28 @@ func TestQuietClientAlignsRenewalsOnTheWallClock(t *testing.T) {
 	}
 }
 
-func TestRenewalIsSplitAtSessionLimit(t *testing.T) {
+func TestManySessionsAreRenewedInPartsAndExpireOnTime(t *testing.T) {
 	h := newHarness(t)
+	var ends []*result
+	var deadline clock.Instant
 	for range protocol.MaxSessionsPerRenewal + 1 {
 		h.session = h.newSession()
-		h.acquireGrant()
+		grant := h.acquireGrant()
+		ends, deadline = append(ends, grant.observeEnd()), grant.Deadline()
 	}
-	h.Len(h.awaitRenewals(), 2)
+	h.advanceTime(testTTL/protocol.RenewalsPerTTL + renewalWindow)
+	isRenewed := map[uint64]bool{}
+	for _, renewal := range h.renewals {
+		h.LessOrEqual(len(renewal.SessionIds), protocol.MaxSessionsPerRenewal)
+		for _, id := range renewal.SessionIds {
+			isRenewed[id] = true
+		}
+	}
+	h.Len(isRenewed, len(ends))
+	h.advanceTime(deadline.Sub(h.core.Now()))
+	for _, end := range ends {
+		h.ErrorIs(end.err, ErrLockLost)
+	}
 }
 
 func TestOverlappedRenewalCountsFromItsOwnSendTimeUpToTTL(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 func (c *Core) SetProcess(process *meridianv1.ProcessName) { c.process = process }
 
 func (c *Core) rebindAttachments() {
-	for _, a := range c.attachments {
+	for _, a := range c.listAttachments() {
 		if !a.isEnded {
 			c.sendBinding(a)
 		}

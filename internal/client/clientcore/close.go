@@ -25,7 +25,7 @@ func (c *Core) Close(done Handler) {
 			call.finish(ErrClosed)
 		}
 	}
-	group, attachments := newCloseGroup(done), slices.Clone(c.attachments)
+	group, attachments := newCloseGroup(done), c.listAttachments()
 	for _, e := range c.electors {
 		group.remainingCount++
 		e.closeGroups = append(e.closeGroups, group)
@@ -40,7 +40,7 @@ func (c *Core) IsClosed() bool { return c.isClosed }
 
 // Abort follows Close, and completes the calls that are still unanswered.
 func (c *Core) Abort() {
-	for _, a := range c.attachments {
+	for _, a := range c.listAttachments() {
 		if !a.isEnded {
 			c.endAttachment(a, errDeadlinePassed)
 		}

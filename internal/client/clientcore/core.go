@@ -63,12 +63,10 @@ type Core struct {
 	waiters map[uint64]*Acquisition
 	watches watchMonitor
 
-	// attachments is in creation order. Ended ones stay until the next maintenance.
-	attachments     []*attachment
+	shards          []*attachmentShard
 	attachmentsByID map[uint64]*attachment
 	// maintenanceAt is no later than any attachment's next renewal or expiry.
 	maintenanceAt clock.Instant
-	renewalPhase  time.Duration
 	// wallOffset is the wall clock less now.
 	wallOffset time.Duration
 	// lastCommandAt is when any attachment last sent a command.
@@ -81,7 +79,7 @@ type Core struct {
 
 // New returns a core that has no connection yet. Session IDs come from random.
 func New(now clock.Instant, random *rand.Rand) *Core {
-	return &Core{
+	c := &Core{
 		random:          random,
 		now:             now,
 		disconnectCause: errNotConnected,
@@ -91,9 +89,10 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		watches:         watchMonitor{calls: callList{linkIndex: attachmentLink}},
 		attachmentsByID: map[uint64]*attachment{},
 		maintenanceAt:   clock.Never,
-		renewalPhase:    time.Duration(random.Int64N(int64(time.Hour))),
 		renewals:        map[uint64]renewal{},
 	}
+	c.addShard(0)
+	return c
 }
 
 // Now returns the latest time that was passed to the core.
@@ -136,7 +135,7 @@ func (c *Core) SetConnected(now clock.Instant) {
 	for _, call := range append(c.parked.collect(), c.awaiting.collect()...) {
 		c.transmit(call)
 	}
-	for _, attachment := range c.attachments {
+	for _, attachment := range c.listAttachments() {
 		c.scheduleRenewal(attachment, c.now)
 	}
 	c.Advance(now)

@@ -14,7 +14,7 @@ func (c *Core) handleEvent(event *meridianv1.Response) {
 			c.handleWaiterEvent(event)
 			return
 		}
-		for _, a := range c.attachments {
+		for _, a := range c.listAttachments() {
 			if a.commands.length > 0 {
 				c.scheduleRenewal(a, c.now)
 			}

@@ -69,7 +69,7 @@ func (c *Core) scheduleRenewal(a *attachment, renewAt clock.Instant) {
 func (c *Core) getNextRenewalTime(a *attachment) clock.Instant {
 	interval := a.getRenewalInterval()
 	start := c.now.Add(renewalWindow)
-	periodic := start.Add(interval - (time.Duration(start)+c.renewalPhase)%interval)
+	periodic := start.Add(interval - (time.Duration(start)+a.shard.renewalPhase)%interval)
 	if c.now.Sub(c.lastCommandAt) >= interval {
 		step := interval / alignedTimesPerInterval
 		periodic = periodic.Add((step - (time.Duration(periodic)+c.wallOffset)%step) % step)
@@ -78,10 +78,10 @@ func (c *Core) getNextRenewalTime(a *attachment) clock.Instant {
 }
 
 // sendDueRenewals sends one RENEW for each namespace that has attachments due.
-func (c *Core) sendDueRenewals() {
+func (c *Core) sendDueRenewals(shard *attachmentShard) {
 	maps.DeleteFunc(c.renewals, func(_ uint64, r renewal) bool { return r.expiresAt <= c.now })
 	var due []*attachment
-	for _, a := range c.attachments {
+	for _, a := range shard.attachments {
 		if a.renewAt <= c.now.Add(renewalWindow) {
 			a.renewAt = c.getNextRenewalTime(a)
 			if !a.isIdle() && !a.session.isAbandoned {
@@ -92,7 +92,7 @@ func (c *Core) sendDueRenewals() {
 	slices.SortStableFunc(due, func(a, b *attachment) int { return strings.Compare(a.namespace, b.namespace) })
 	for len(due) > 0 && c.disconnectCause == nil {
 		count := 1
-		for count < min(len(due), protocol.MaxSessionsPerRenewal) && due[count].namespace == due[0].namespace {
+		for count < len(due) && due[count].namespace == due[0].namespace {
 			count++
 		}
 		c.sendRenewal(due[:count])
