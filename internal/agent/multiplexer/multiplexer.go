@@ -165,8 +165,8 @@ func (m *Multiplexer) TakeOutput(spare []byte) (items []byte) {
 	return items
 }
 
-// IsAwaitingResponse covers only closes. A client that awaits a response sends its own PING.
-func (m *Multiplexer) IsAwaitingResponse() bool { return len(m.closer.unanswered) > 0 }
+// CountAwaitedResponses covers only closes. A client that awaits a response sends its own PING.
+func (m *Multiplexer) CountAwaitedResponses() int { return len(m.closer.unanswered) }
 
 // SendPing sends a PING, whose response is ignored.
 func (m *Multiplexer) SendPing() {

@@ -132,7 +132,7 @@ func TestClosesAreLimitedPerExitAndTimeOut(t *testing.T) {
 		require.Len(t, takeCloses(t, m), min(sessionCount, maxUnansweredPerExit))
 	}
 	m.Advance(m.Now().Add(closeTimeout))
-	require.False(t, m.IsAwaitingResponse())
+	require.Zero(t, m.CountAwaitedResponses())
 	require.Equal(t, clock.Never, m.NextDeadline())
 }
 

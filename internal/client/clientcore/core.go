@@ -204,8 +204,8 @@ func (c *Core) TakeOutput(spare []byte) []byte {
 	return output
 }
 
-// IsAwaitingResponse reports whether a call's request is unanswered.
-func (c *Core) IsAwaitingResponse() bool { return c.awaiting.head != nil }
+// CountAwaitedResponses returns the number of calls whose request is unanswered.
+func (c *Core) CountAwaitedResponses() int { return c.awaiting.length }
 
 // SendPing sends a PING, whose response the core ignores.
 func (c *Core) SendPing() {

@@ -17,6 +17,10 @@ const (
 	// After delayedAcknowledgementTimeout without a write, Linux may have gone back
 	// to acknowledging each response in a packet of its own.
 	delayedAcknowledgementTimeout = 40 * time.Millisecond
+	// With deepPipelineLength requests unanswered, writes are at least deepPipelineInterval apart.
+	// A write costs both ends as much as ten requests in it (journal/growth-under-load.md).
+	deepPipelineLength   = 256
+	deepPipelineInterval = 500 * time.Microsecond
 	// overlapDuration is how long a replaced connection stays open. Its waiters must have
 	// queued on the new one before its gateway reports them as disconnected.
 	overlapDuration = time.Second
@@ -104,7 +108,7 @@ func (l *Link) readResponses(connection *connection) {
 			l.endUpdate()
 			return
 		}
-		connection.liveness.recordReceive(l.core.Now(), l.core.IsAwaitingResponse())
+		connection.liveness.recordReceive(l.core.Now(), l.core.CountAwaitedResponses() > 0)
 		if isRedirected {
 			l.startRedirect(address)
 		}
@@ -144,10 +148,14 @@ func (l *Link) writeRequests(connection *connection) {
 		items, now := l.core.TakeOutput(connection.itemBuffer), l.core.Now()
 		connection.liveness.recordSend(now)
 		connection.isWriting = true
+		hasDeepPipeline := l.core.CountAwaitedResponses() >= deepPipelineLength
 		l.mutex.Unlock()
 
 		connection.delayAcknowledgements(now)
 		_, err := connection.stream.Write(connection.encodeFrames(items))
+		if hasDeepPipeline {
+			time.Sleep(deepPipelineInterval)
+		}
 
 		l.mutex.Lock()
 		connection.isWriting = false

@@ -19,7 +19,7 @@ type Core interface {
 	Receive(now clock.Instant, items []byte) error
 	HasOutput() bool
 	TakeOutput(spare []byte) []byte
-	IsAwaitingResponse() bool
+	CountAwaitedResponses() int
 	SendPing()
 	TakeRedirect() (address string, isRedirected bool)
 }
