@@ -96,7 +96,8 @@ func Start(options Options) (*Server, error) {
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(usesTLS)
 	s.server.Protocols.SetUnencryptedHTTP2(!usesTLS)
-	go s.serveConnections(netio.LimitListener(listener, options.Logger))
+	go s.serveConnections(batchingListener{netio.LimitListener(listener, options.Logger)})
+	s.startPrototype()
 	return s, nil
 }
 
