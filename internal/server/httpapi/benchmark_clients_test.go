@@ -78,11 +78,7 @@ func newHTTPClient(c *cluster, api lockAPI) benchmarkClient {
 type grpcCaller struct{ *grpc.ClientConn }
 
 func (c *cluster) connectGRPC() grpcCaller {
-	return c.dialGRPC(c.config.Nodes[0].HTTPAddress)
-}
-
-func (c *cluster) dialGRPC(address string) grpcCaller {
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(),
+	conn, err := grpc.NewClient("passthrough:///"+c.config.Nodes[0].HTTPAddress, grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(c.loadCredentials("worker").DialConfig(""))))
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.Close() })

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/server/httpapi"
 )
 
 // benchmarkProtocols spreads the callers over clientCount clients. Each has one
@@ -25,25 +24,10 @@ var benchmarkProtocols = []struct {
 	newClient   func(*cluster) benchmarkClient
 }{
 	{"native", 1, newNativeClient},
-	{"grpc", 1, func(c *cluster) benchmarkClient {
-		httpapi.XBatch, httpapi.XNoFlush = false, false
-		return newHTTPClient(c, c.connectGRPC())
-	}},
-	{"batch", 1, func(c *cluster) benchmarkClient {
-		httpapi.XBatch, httpapi.XNoFlush = true, false
-		return newHTTPClient(c, c.connectGRPC())
-	}},
-	{"noflush", 1, func(c *cluster) benchmarkClient {
-		httpapi.XBatch, httpapi.XNoFlush = false, true
-		return newHTTPClient(c, c.connectGRPC())
-	}},
-	{"both", 1, func(c *cluster) benchmarkClient {
-		httpapi.XBatch, httpapi.XNoFlush = true, true
-		return newHTTPClient(c, c.connectGRPC())
-	}},
-	{"grpc-go", 1, func(c *cluster) benchmarkClient {
-		return newHTTPClient(c, c.dialGRPC(httpapi.XAddresses[c.config.Nodes[0].HTTPAddress]))
-	}},
+	{"json", 1, func(c *cluster) benchmarkClient { return newHTTPClient(c, c.connect("worker", 0).useJSON()) }},
+	{"grpc", 1, func(c *cluster) benchmarkClient { return newHTTPClient(c, c.connectGRPC()) }},
+	{"grpc-8-connections", 8, func(c *cluster) benchmarkClient { return newHTTPClient(c, c.connectGRPC()) }},
+	{"grpc-net-http", 1, func(c *cluster) benchmarkClient { return newHTTPClient(c, c.connect("worker", 0)) }},
 }
 
 // checkedLock checks the answers about one lock.

@@ -17,8 +17,6 @@ import (
 // peer is the state of one network connection.
 type peer struct {
 	conn net.Conn
-	// socket is conn without TLS.
-	socket *batchingConn
 
 	mutex sync.Mutex
 	// caller is nil until a request needs the gateway.
@@ -38,9 +36,8 @@ func (s *Server) addPeer(ctx context.Context, conn net.Conn) context.Context {
 	if stream, ok := conn.(*tls.Conn); ok {
 		conn = stream.NetConn()
 	}
-	added.socket = conn.(*batchingConn)
 	// After a failure, the listener's slower default probes apply.
-	_ = added.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: probeCount})
+	_ = conn.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: probeCount})
 	return context.WithValue(ctx, peerKey{}, added)
 }
 
@@ -115,9 +112,6 @@ func (p *peer) ensureCaller(service *rpcadapter.Service) (*rpcadapter.Caller, er
 // bindCaller lets next call the service with the identity of the connection.
 func (s *Server) bindCaller(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ProtoMajor == 2 && XBatch {
-			getPeer(request).socket.isBatching.Store(true)
-		}
 		caller, err := getPeer(request).ensureCaller(s.service)
 		if err != nil {
 			writer.Header().Set("Connection", "close")

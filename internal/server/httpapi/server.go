@@ -96,8 +96,7 @@ func Start(options Options) (*Server, error) {
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(usesTLS)
 	s.server.Protocols.SetUnencryptedHTTP2(!usesTLS)
-	go s.serveConnections(batchingListener{netio.LimitListener(listener, options.Logger)})
-	s.startPrototype()
+	go s.serveConnections(netio.LimitListener(listener, options.Logger))
 	return s, nil
 }
 

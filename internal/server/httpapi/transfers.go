@@ -118,9 +118,6 @@ func (w *deadlineWriter) Write(data []byte) (int, error) {
 }
 
 func (w *deadlineWriter) Flush() {
-	if XNoFlush {
-		return
-	}
 	if w.controller.Flush() == nil {
 		w.deadline.clear()
 	}
