@@ -65,7 +65,7 @@ var lastRequestFields = [knownFieldsVersion]protowire.Number{1: 20, 2: 21}
 // forward a later field with any wire type, and its replicas ignore that field.
 func decodeRequest(request *meridianv1.Request, item []byte, version uint32) (isValid bool) {
 	if version >= knownFieldsVersion {
-		return protocol.UnmarshalRequest(request, item) == nil
+		return request.UnmarshalVTUnsafe(item) == nil
 	}
 	for len(item) > 0 {
 		size, err := protohelpers.Skip(item)
