@@ -10,9 +10,8 @@ const (
 	// A sample moves a Pacer's latency by 1/smoothingDivisor of their difference.
 	smoothingDivisor = 4
 	// A leader can always take one batch per regionBatchInterval from its region.
-	regionBatchInterval  = 200 * time.Microsecond
-	maxEntryInterval     = time.Millisecond
-	maxBulkEntryInterval = 8 * time.Millisecond
+	regionBatchInterval = 200 * time.Microsecond
+	maxEntryInterval    = time.Millisecond
 
 	// A region's gateways divide these equally. Below regionUnpacedRequests, pacing
 	// would cost blocking callers more throughput than it saves CPU.
@@ -48,13 +47,6 @@ func GetGatewayPacing(gatewayCount int) Pacing {
 // GetLeaderPacing returns the pacing of a leader's commands into log entries.
 func GetLeaderPacing() Pacing {
 	return Pacing{UnpacedItems: leaderUnpacedCommands, Depth: maxPipelineDepth, MaxInterval: maxEntryInterval}
-}
-
-// GetBulkLeaderPacing replaces GetLeaderPacing while the leader has much pipelined traffic.
-func GetBulkLeaderPacing() Pacing {
-	pacing := GetLeaderPacing()
-	pacing.MaxInterval = maxBulkEntryInterval
-	return pacing
 }
 
 // Pacer decides when a sender stops adding items to a batch and sends it.

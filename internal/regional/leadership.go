@@ -15,42 +15,19 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
-// entryLimits says when a leader proposes its pending commands.
-type entryLimits struct {
-	// fullSize is the size at which an entry takes no more commands.
-	fullSize int
-	// maxUnappliedCount bounds the pipeline of full entries. Smaller ones follow pacing.
-	maxUnappliedCount int
-	pacing            flowcontrol.Pacing
-}
-
-var (
-	defaultEntryLimits = entryLimits{128 << 10, 16, flowcontrol.GetLeaderPacing()}
-	// Larger entries save pipelined traffic a fifth of its CPU (journal/pipelined-throughput.md).
-	bulkEntryLimits = entryLimits{512 << 10, 8, flowcontrol.GetBulkLeaderPacing()}
+const (
+	// fullEntrySize is the size at which an entry takes no more commands.
+	fullEntrySize = 128 << 10
+	// maxSyncWait bounds the time between entries while the leader's disk is slow.
+	maxSyncWait = 2 * time.Millisecond
+	// maxUnappliedEntries bounds the pipeline of full entries. Smaller ones are paced.
+	maxUnappliedEntries = 16
 )
-
-// minBulkSize is the size of the unapplied and pending commands from which bulkEntryLimits apply.
-// While other identities send sparse requests, flow control keeps bulk traffic far below it.
-const minBulkSize = 256 << 10
-
-func (l *leadership) getEntryLimits() entryLimits {
-	size := l.pendingSize
-	for _, proposed := range l.proposals {
-		size += proposed.size
-	}
-	if size >= minBulkSize && slices.ContainsFunc(l.pendingCommands, func(command *statepb.Command) bool { return command.GetBatch().GetHasBulk() }) {
-		return bulkEntryLimits
-	}
-	return defaultEntryLimits
-}
-
-const maxSyncWait = 2 * time.Millisecond
 
 // proposal describes an entry that the leader has not applied yet.
 type proposal struct {
-	commandCount, size int
-	proposedAt         clock.Instant
+	commandCount int
+	proposedAt   clock.Instant
 }
 
 // leadership is what a replica keeps only for one term as leader.
@@ -164,8 +141,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		r.leadership.reclaims = reclaimPacer{}
 	}
 	for leader := r.leadership; r.isEntryDue(); hasProposed = true {
-		count, size, fullSize := 0, 0, leader.getEntryLimits().fullSize
-		for ; count < len(leader.pendingCommands) && size < fullSize; count++ {
+		count, size := 0, 0
+		for ; count < len(leader.pendingCommands) && size < fullEntrySize; count++ {
 			size += leader.pendingCommands[count].SizeVT()
 		}
 		commands := leader.pendingCommands[:count:count]
@@ -179,24 +156,32 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		clear(leader.pendingCommands[:count])
 		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
-		leader.recordProposal(count, size, r.environment.Now())
+		leader.recordProposal(count, r.environment.Now())
 	}
 	return hasProposed
 }
 
 func (r *Replica) isEntryDue() bool {
-	switch leader, limits := r.leadership, r.leadership.getEntryLimits(); {
-	case leader.pendingSize >= limits.fullSize:
-		return len(leader.proposals) < limits.maxUnappliedCount
+	switch leader := r.leadership; {
+	case leader.pendingSize >= fullEntrySize:
+		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		return !leader.isAwaitingSuccessor && !r.isAwaitingSync() && leader.pacer.IsDue(limits.pacing, r.environment.Now())
+		return !leader.isAwaitingSuccessor && !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
 	default:
 		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
 	}
 }
 
-func (l *leadership) recordProposal(commandCount, size int, now clock.Instant) {
-	l.proposals = append(l.proposals, proposal{commandCount, size, now})
+// isAwaitingSync reports whether an entry would only queue behind the log write in progress. All commands
+// that arrive during that write then share one entry, and one message to each follower. A slow disk
+// delays no entry once the followers have committed the earlier ones.
+func (r *Replica) isAwaitingSync() bool {
+	leader := r.leadership
+	return len(leader.proposals) > 0 && r.member.IsWriting() && r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
+}
+
+func (l *leadership) recordProposal(commandCount int, now clock.Instant) {
+	l.proposals = append(l.proposals, proposal{commandCount, now})
 	l.pacer.AddBatch(commandCount, now)
 }
 
