@@ -97,10 +97,17 @@ func (d *decodedRequest) prefetchRecords() {
 	if d.lock = t.lockIndex.findHash(d.nameHash); d.lock != 0 {
 		cpucache.Prefetch(t.locks.get(d.lock))
 	}
-	if d.session = t.sessionIndex.findHash(d.sessionHash); d.session != 0 {
-		cpucache.Prefetch(t.sessions.get(d.session))
-		cpucache.Prefetch(&t.liveness[d.session])
+	d.session = t.prefetchSession(d.sessionHash)
+}
+
+// prefetchSession returns the first session with hash, or 0.
+func (t *Table) prefetchSession(hash uint32) sessionSlot {
+	index := t.sessionIndex.findHash(hash)
+	if index != 0 {
+		cpucache.Prefetch(t.sessions.get(index))
+		cpucache.Prefetch(&t.liveness[index])
 	}
+	return index
 }
 
 func (d *decodedRequest) prefetchNeighbors() {

@@ -41,8 +41,36 @@ func (s *State) StartLeading(now clock.Instant) {
 	}
 }
 
-// RecordRenewals records the RENEW requests in the segments of a batch.
+// sharedRenewal is one session of a RENEW.
+type sharedRenewal struct {
+	table           *Table
+	id, incarnation uint64
+	identity        protocol.IdentityID
+}
+
+// RecordRenewals records the RENEW requests in the segments of a batch. Like prefetch.go, it
+// loads the index entries and the records of later sessions in advance.
 func (s *State) RecordRenewals(batchSegments []byte, now clock.Instant) {
+	renewals := s.appendRenewals(s.renewalBuffer[:0], batchSegments)
+	for position := -2 * stageDistance; position < len(renewals); position++ {
+		if ahead := position + 2*stageDistance; ahead < len(renewals) {
+			renewals[ahead].table.sessionIndex.prefetch(hashSessionID(renewals[ahead].id))
+		}
+		if ahead := position + stageDistance; ahead >= 0 && ahead < len(renewals) {
+			renewals[ahead].table.prefetchSession(hashSessionID(renewals[ahead].id))
+		}
+		if position >= 0 {
+			renewal := renewals[position]
+			if index := renewal.table.findRenewableSession(renewal.id, renewal.incarnation, renewal.identity); index != 0 {
+				renewal.table.liveness[index].recordedAt = now
+			}
+		}
+	}
+	clear(renewals)
+	s.renewalBuffer = renewals
+}
+
+func (s *State) appendRenewals(renewals []sharedRenewal, batchSegments []byte) []sharedRenewal {
 	var request meridianv1.Request
 	for segment, segments, err := protocol.CutSegment(batchSegments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
@@ -50,19 +78,13 @@ func (s *State) RecordRenewals(batchSegments []byte, now clock.Instant) {
 			if !decodeRequest(&request, item, s.version) {
 				break
 			}
-			if table := s.tablesByName[request.Namespace]; table != nil {
-				table.recordRenewals(&request, segment.Identity, now)
+			table := s.tablesByName[request.Namespace]
+			for i := 0; table != nil && i < min(len(request.SessionIds), len(request.Incarnations)); i++ {
+				renewals = append(renewals, sharedRenewal{table, request.SessionIds[i], request.Incarnations[i], segment.Identity})
 			}
 		}
 	}
-}
-
-func (t *Table) recordRenewals(request *meridianv1.Request, identity protocol.IdentityID, now clock.Instant) {
-	for i := range min(len(request.SessionIds), len(request.Incarnations)) {
-		if index := t.findRenewableSession(request, i, identity); index != 0 {
-			t.liveness[index].recordedAt = now
-		}
-	}
+	return renewals
 }
 
 // recordRevocation precedes a FORCE_RELEASE. This replica then records no renewal of the holder, but a
@@ -94,9 +116,9 @@ func (s *State) RecordAllSessionsAsLeader() {
 	}
 }
 
-// findRenewableSession returns the session at position of a RENEW, or 0 if identity cannot renew it.
-func (t *Table) findRenewableSession(request *meridianv1.Request, position int, identity protocol.IdentityID) sessionSlot {
-	index := t.findLiveSession(request.SessionIds[position], request.Incarnations[position])
+// findRenewableSession returns 0 if identity cannot renew the session.
+func (t *Table) findRenewableSession(id, incarnation uint64, identity protocol.IdentityID) sessionSlot {
+	index := t.findLiveSession(id, incarnation)
 	if index == 0 || t.sessions.get(index).identity != identity || t.sessions.get(index).isRevoked {
 		return 0
 	}
@@ -109,7 +131,7 @@ func (t *Table) renewSessions(c *call) {
 	c.response.Redundant = true
 	c.response.Renewals = make([]uint64, min(len(request.SessionIds), len(request.Incarnations)))
 	for i := range c.response.Renewals {
-		index := t.findRenewableSession(request, i, c.identity)
+		index := t.findRenewableSession(request.SessionIds[i], request.Incarnations[i], c.identity)
 		if index == 0 {
 			continue
 		}

@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -195,4 +196,21 @@ func TestValidationPromisesOnlyWhatEveryReplicaWaitsFor(t *testing.T) {
 	require.Zero(t, getValidity())
 	f.read(buildRenewal(1, grant.Incarnation))
 	require.EqualValues(t, 10_000, getValidity())
+}
+
+// BenchmarkRecordRenewals uses more sessions than the caches hold, because a session is renewed only every 2 s.
+func BenchmarkRecordRenewals(b *testing.B) {
+	const sessionCount, sessionsPerBatch = 300_000, 500
+	f, batches := newFixture(b), make([][]byte, sessionCount/sessionsPerBatch)
+	for id := range uint64(sessionCount) {
+		incarnation := f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, SessionId: id + 1}).Incarnation
+		batch := &batches[rand.IntN(len(batches))]
+		*batch = append(*batch, f.buildBatch(buildRenewal(id+1, incarnation)).Segments...)
+	}
+	for b.Loop() {
+		for _, segments := range batches {
+			f.state.RecordRenewals(segments, f.context.Now)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*sessionCount), "ns/session")
 }

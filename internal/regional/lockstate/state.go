@@ -33,6 +33,7 @@ type State struct {
 	mayNeedReclaim bool
 	worklist       *worklist
 	pipeline       requestPipeline
+	renewalBuffer  []sharedRenewal
 	call           call
 	counters       Counters
 	electionSets   electionset.Registry
