@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"github.com/cinderholt/meridian/internal/xp"
 	"maps"
 	"slices"
 	"sync"
@@ -71,12 +70,7 @@ func (r *reader) submitRequests() { r.gateway.submitRequestBuffer(&r.requestBuff
 
 func (r *reader) readRequests() {
 	defer r.closeConnections()
-	sl, _ := netio.NewSleeper()
 	for {
-		if g := xp.Grid.Load() * 1000; g > 0 {
-			r.poller.Disarm()
-			sl.Sleep(time.Duration(g - time.Now().UnixNano()%g))
-		}
 		descriptors, err := r.poller.Wait()
 		if err != nil {
 			if r.gateway.lifetime.Err() == nil {

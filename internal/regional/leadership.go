@@ -1,8 +1,6 @@
 package regional
 
 import (
-	"github.com/cinderholt/meridian/internal/platform/netio"
-	"github.com/cinderholt/meridian/internal/xp"
 	"slices"
 	"time"
 
@@ -35,10 +33,6 @@ type proposal struct {
 // leadership is what a replica keeps only for one term as leader.
 type leadership struct {
 	startedAt clock.Instant
-	sl        *netio.Sleeper
-	openAt    clock.Instant
-	sleeping  bool
-	wake      chan time.Duration
 
 	// version is the format version of the state after the last proposed entry.
 	version        uint32
@@ -138,7 +132,7 @@ func (r *Replica) flushLeadership() bool {
 	if r.isRegistered() {
 		r.advanceMoves()
 	}
-	hasReads := len(r.leadership.reads.waiting) > 0 && !r.held() && r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
+	hasReads := r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
 	return r.proposeCommands() || hasReads
 }
 
@@ -172,13 +166,7 @@ func (r *Replica) isEntryDue() bool {
 	case leader.pendingSize >= fullEntrySize:
 		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		if n := xp.Nagle.Load(); n > 0 && len(leader.proposals) >= int(n) {
-			return false
-		}
-		if r.held() {
-			return false
-		}
-		return !leader.isAwaitingSuccessor && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+		return !leader.isAwaitingSuccessor && !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
 	default:
 		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
 	}
@@ -202,32 +190,4 @@ func (l *leadership) finishOldestProposal(now clock.Instant) {
 		l.pacer.RemoveBatch(l.proposals[0].commandCount, now.Sub(l.proposals[0].proposedAt))
 		l.proposals = slices.Delete(l.proposals, 0, 1)
 	}
-}
-
-func (r *Replica) held() bool {
-	l := r.leadership
-	h := time.Duration(xp.Hold.Load() * 1000)
-	if h == 0 {
-		return false
-	}
-	now := r.environment.Now()
-	d := now.Sub(l.openAt)
-	if d >= h {
-		l.openAt = now
-		return false
-	}
-	if d < 150*time.Microsecond {
-		return false
-	}
-	if !l.sleeping {
-		l.sleeping = true
-		if l.sl == nil {
-			l.sl, _ = netio.NewSleeper()
-			post := r.environment.(logScopedEnvironment).Environment.(interface{ Post(func()) })
-			go l.sl.Each(func() { post.Post(func() { l.sleeping = false }) })
-			time.Sleep(time.Millisecond)
-		}
-		l.sl.Arm(h - d)
-	}
-	return true
 }

@@ -3,8 +3,6 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/result"
@@ -15,32 +13,30 @@ const manyNamespacesFlag = "--namespaces=200"
 
 // runMixed sends a tenth of the peak, with the variety of an application's traffic.
 func runMixed(ctx context.Context, t *trial) error {
-	vs := strings.Fields(os.Getenv("VS"))
-	const start, ph = 4 * time.Second, 3 * time.Second
-	var us []serverUsage
-	measured, err := t.runLoad(ctx, start+ph*time.Duration(len(vs)), []string{
+	// The measured phase starts once the first unused attachments have expired.
+	const start, end = 10 * time.Second, 20 * time.Second
+	var usage serverUsage
+	measured, err := t.runLoad(ctx, end, []string{
 		fmt.Sprint("--scale=", t.Scale/10), manyNamespacesFlag, "--other-namespaces=35", "--keys=1000",
 		"--max-name-padding=200", "--read-share=0.2", "--wait-share=0.1", "--watches=40000",
 	}, func() (err error) {
-		for i, v := range vs {
-			at := start + ph*time.Duration(i)
-			t.sleepUntil(ctx, at)
-			os.WriteFile(os.Getenv("VARIANT_FILE"), []byte(v), 0o644)
-			t.sleepUntil(ctx, at+time.Second)
-			u, _ := t.measureServers(ctx, at+ph, nil)
-			us = append(us, u)
-		}
-		return os.Remove(os.Getenv("VARIANT_FILE"))
+		t.sleepUntil(ctx, start)
+		usage, err = t.measureServers(ctx, end, nil)
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	for i, v := range vs {
-		at := start + ph*time.Duration(i)
-		s := measured.SummarizePhase(at+time.Second, at+ph)
-		l := s.GetLatency(result.LocalAcquire)
-		u := us[i]
-		fmt.Printf("X %-32s %4.0f us  p50 %.2f p99 %.1f  entries/s %d syncs/s %d hot %.2f\n", v, 1e6*u.allServerCores/s.OperationsPerSecond, l.P50, l.P99, u.sumCounter("log_entries")/6, u.sumCounter("log_syncs")/6, u.sumCores(hotRegion))
-	}
+	o, summary := t.outcome, measured.SummarizePhase(start, end)
+	rate := max(summary.OperationsPerSecond, 1)
+	operationCount := rate * (end - start).Seconds()
+	o.ExpectAtMost("CPU of all servers per lock operation, µs", 1e6*usage.allServerCores/rate, 200)
+	o.RecordValue("local acquire p50, ms", summary.GetLatency(result.LocalAcquire).P50)
+	o.ExpectAtMost("local acquire p99, ms", summary.GetLatency(result.LocalAcquire).P99, 10)
+	o.RecordValue("local read p99, ms", summary.GetLatency(result.LocalRead).P99)
+	o.RecordValue("generator scheduling lag p99, ms", o.Load.SchedulingLag.P99)
+	o.RecordValue("lock operations per log entry", operationCount*float64(t.ReplicaCount)/float64(max(usage.sumCounter("log_entries"), 1)))
+	o.RecordValue("reads and renewals per lock operation", float64(usage.sumCounter("reads"))/operationCount)
+	t.recordHealthyUsage(usage)
 	return nil
 }

@@ -150,9 +150,6 @@ func (m *Member) ReadIndex(done func(confirmed bool)) { m.node.ReadIndex(done) }
 
 // Tick checks the member's timeouts.
 func (m *Member) Tick() {
-	for _, p := range m.peers {
-		m.flushHeld(p)
-	}
 	now := m.environment.Now()
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
 	if m.recovery.IsActive() {

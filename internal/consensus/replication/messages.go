@@ -5,13 +5,10 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
-	"github.com/cinderholt/meridian/internal/xp"
 )
 
 // peer is what this process knows about a member ID.
 type peer struct {
-	held              *peerpb.RaftMessage
-	heldAt            clock.Instant
 	node              string
 	lastHeardAt       clock.Instant
 	lastEmptyAppendAt clock.Instant
@@ -85,21 +82,6 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 	switch raftadapter.MessageType(message.Type) {
 	case raftadapter.MessageAppend:
 		lane = peerpb.Lane_LANE_DATA
-		if xp.Thrifty.Load() > 0 && m.options.Tuning.DefersCommitNotices && message.To == m.getID()%3+1 {
-			h, now := destination.held, m.environment.Now()
-			if h != nil && h.Term == message.Term && h.Index+uint64(len(h.Entries)) == message.Index {
-				h.Entries, h.Commit = append(h.Entries, message.Entries...), message.Commit
-				if int64(now.Sub(destination.heldAt)) > xp.Thrifty.Load()*1000 {
-					m.flushHeld(destination)
-				}
-				return
-			}
-			m.flushHeld(destination)
-			if len(message.Entries) > 0 {
-				destination.held, destination.heldAt = message, now
-				return
-			}
-		}
 		if len(message.GetEntries()) == 0 && m.options.Tuning.DefersCommitNotices {
 			// Some must pass, since they also detect a lost append.
 			now := m.environment.Now()
@@ -124,11 +106,4 @@ func (m *Member) sendMessage(node string, lane peerpb.Lane, message *peerpb.Repl
 	m.environment.Send(&peerpb.Envelope{
 		To: node, ToRole: m.options.Role, Lane: lane, Body: &peerpb.Envelope_Replication{Replication: message},
 	})
-}
-
-func (m *Member) flushHeld(d *peer) {
-	if h := d.held; h != nil {
-		d.held = nil
-		m.sendMessage(d.node, peerpb.Lane_LANE_DATA, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: h}})
-	}
 }
