@@ -89,6 +89,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The tail at high rates](tail-latency.md)
 - [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
+- [The cost of an idle cluster and of light traffic](light-load.md)
 - [The paths other than acquire and release](other-paths.md)
 - [The figures before they became one table](figures-before-one-table.md)
 - [Several groups per server, and placement by load](several-groups-per-server.md)

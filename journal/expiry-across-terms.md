@@ -84,3 +84,9 @@ Four things were missing from the first sketch.
 
 The price is one more case that gives dead sessions a full TTL: a majority that is down or restarting at once. A replica's marks used to suffice there.
 A rolling upgrade also gives a full TTL at each election, because a leader of the new release writes no marks.
+
+Recording was a tenth of the servers' CPU in `scenario renewals`, because each session costs three cache misses on each replica. With prefetching, `BenchmarkRecordRenewals` takes 219, 193 and
+163 ns per session instead of 734, 584 and 639, alternately on a busy machine.
+
+That scenario still saw log entries in two of five small runs. They were directory changes, which a new cluster makes at times under any load. It now
+expects no logged request, and no entry beyond one for each such change.
