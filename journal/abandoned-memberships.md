@@ -9,12 +9,13 @@ Nine seeds of `random-rollbacks` left a group without a leader or a member witho
 | 4081813 | After a detected rollback, the recovery waited for every replica | [The fencing quorum](fencing-quorum.md) deleted that rule |
 | 2110317, not replayed | An added group was founded twice, and the conflict stopped the whole server | A replica moves its store aside. A voter still stops, because its store may be the only copy of the directory |
 
-Seeds 1110023 and 2200060 no longer failed, and are not diagnosed. New batches gave four more failures:
+Seeds 1110023 and 2200060 no longer failed, and are not diagnosed. New batches gave more failures:
 
 | Cause | Fix |
 |---|---|
 | Two disjoint majorities each had a leader, so nobody sent a query. One of them could never register | Its members query the recorded voters, and leave their timeline |
 | Six disks from six instants, with no majority in any voter's log. In another seed, three disks from three initializations | None: a majority is lost. The scenario now counts such disks as lost. It no longer excuses a membership that only a removed node has |
+| During a global recovery, nodes founded an unlisted group from files that a reload had made unequal. The conflict stopped the server | They discard those stores, which have no entry, and found it again |
 | The checker expected a leader in a group that no directory listed and no store had | The checker |
 
 Earlier fixes had each taught members to distrust one more kind of report. The new rule does not ask why a report is useless. An earlier entry rejected

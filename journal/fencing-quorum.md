@@ -36,6 +36,9 @@ node must have been stopped for 5 s before it is deleted.
 
 It also showed that two voters are not enough. One voter of two proves the history to the other, so a node without a marker can return to it.
 
+The large case of `restore.pml` failed too, through a fault of that model. It let a group keep its measurement of one round across a restore of its disks, and carry it
+into the next round. The code keeps that measurement in memory, and carries only the age of an unregistered history.
+
 ## A copy of a disk
 
 I had rejected binding a store to its machine, because an image contains the machine ID. The peer address does not help either: a copy recovers only at the configured one.

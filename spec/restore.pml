@@ -151,8 +151,8 @@ end:
        !running[g] && view[g] == head && GUARD(FROZEN_SILENT, !IS_FROZEN) -> running[g] = true
      }
   :: atomic { !registered[g] && view[g] == head && !IS_FROZEN && HEAD.owner != g -> registered[g] = true; fenced[g] = fenced[g] * IS_FENCED(g) }
-  :: atomic { /* Restore the group's disks. Its own recovery detects that. */
-       registered[g] -> select_directory(d); view[g] = d; registered[g] = false; d = 0
+  :: atomic { /* Restore the group's disks. Its own recovery detects that, and its measurement was in memory. */
+       registered[g] -> select_directory(d); view[g] = d; registered[g] = false; fenced[g] = 0; d = 0
      }
   :: atomic { !destroyed[g] -> destroyed[g] = true }
   od

@@ -74,6 +74,11 @@ func (r *Replica) checkFounding() {
 	}
 }
 
+// isGroupListed is false while the founders come from each node's configuration file, which a reload can change.
+func (r *Replica) isGroupListed() bool {
+	return directory.FindGroup(r.directory.Current(), r.group) != nil
+}
+
 func createStore(fs vfs.FS, cfg *config.Config, node *config.Node, group string, founders []string) error {
 	var state bytes.Buffer
 	if err := lockstate.New().CaptureSnapshot()(&state); err != nil {

@@ -78,15 +78,10 @@ func (r *Replica) hasRecordedMajority() bool {
 // a report to a round of global recovery asserts.
 func (r *Replica) mayReportRecovery() bool { return r.hasRecordedVoters || r.hasRecordedMajority() }
 
-// yieldToRecordedVoters dissolves a history that can never register beside one that they run.
+// yieldToRecordedVoters dissolves a history with other voters than the record, if one of those leads another.
 func (r *Replica) yieldToRecordedVoters() {
-	recorded := r.state.Group().GetMembers().GetNodes()
-	if r.isRegistered() || len(recorded) == 0 {
-		return
-	}
-	missing := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool { return slices.Contains(r.member.ListVoters(), node) })
-	if 2*len(missing) >= len(recorded) {
-		r.member.YieldTo(missing)
+	if !r.isRegistered() && r.countUnrecordedChanges() > 0 {
+		r.member.YieldTo(r.state.Group().Members.Nodes)
 	}
 }
 

@@ -17,6 +17,12 @@ func (r *Replica) isRegistered() bool {
 		r.state.Group().GetHistoryId() == r.state.HistoryID() && (r.leadership == nil || r.member.IsHistoryProven())
 }
 
+// mayBeRegisteredLog consults the newest directory, because the view of a restored disk names its own log.
+func (r *Replica) mayBeRegisteredLog() bool {
+	newest, logID := r.directory.Current(), r.state.LogID()
+	return newest == nil || logID != 0 && directory.FindGroup(newest, r.group).GetLogId() == logID
+}
+
 func (r *Replica) registerLog(now clock.Instant) {
 	group := r.state.Group()
 	if group == nil || r.isRegistered() || now.Sub(r.leadership.registrationSentAt) < reportInterval {

@@ -180,7 +180,7 @@ func (s *simulation) attestDestroyed(attestation *meridianv1.AttestDestroyed) {
 	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: attestation}})
 }
 
-// deleteBlockingReplicas deletes the destroyed replicas from the voters' configuration, if a
+// deleteBlockingReplicas deletes the destroyed replicas from the configuration, if a
 // global recovery awaits a running group that has several.
 func (s *simulation) deleteBlockingReplicas() {
 	var names []string
@@ -197,7 +197,9 @@ func (s *simulation) deleteBlockingReplicas() {
 	}
 	if isBlocked {
 		s.countEvent("deletions of destroyed replicas")
-		reloadConfig(s.global.nodes, s.buildConfigWithout(names...))
+		edited := s.buildConfigWithout(names...)
+		reloadConfig(s.global.nodes, edited)
+		s.scheduleAfter(time.Second, func() { reloadConfig(s.nodes, edited) })
 	}
 }
 

@@ -88,6 +88,7 @@ func (s *simulation) removeMembers(g *group, nodes []*node) {
 // shrinkToFounder leaves g with its first node, as if that node had founded it alone.
 func (s *simulation) shrinkToFounder(g *group) {
 	s.removeMembers(g, g.nodes[2:])
+	s.runFor(s.timing.DelegationDuration) // The last removal waits for up to two changes of terms, which can exceed one timeout.
 	var removedNames []string
 	for _, n := range g.nodes[2:] {
 		removedNames = append(removedNames, n.Name)

@@ -31,9 +31,9 @@ func (m *Machine) recoverFromAbandonedReport(local Local, now clock.Instant) {
 	}
 }
 
-// ObserveOtherLineageLeader handles the reply of a leader from another initialization of the group. If that
-// leader has outlasted its quorum check while this member had none, the member's store is abandoned.
-func (m *Machine) ObserveOtherLineageLeader(local Local, now clock.Instant) []Action {
+// ObserveOtherInitialization handles a reply from an initialization of the group that takes precedence over this
+// member's. It discards the store once such replies have outlasted a deposed leader, while this member had none.
+func (m *Machine) ObserveOtherInitialization(local Local, now clock.Instant) []Action {
 	if m.lineageConflict.measure(!m.knowsLeader(local, now), now, m.getMaxReplyAge()) >= m.getMissingMemberTimeout() {
 		m.addAction(DiscardStore{})
 	}

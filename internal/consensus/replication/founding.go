@@ -24,13 +24,17 @@ func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
 }
 
 // checkFoundingHash reports whether the node called from, which has membership,
-// can be in this member's group. If not, a member that has no entry yet stops.
+// can be in this member's group. If not, a member that has no entry yet stops, or founds the group again.
 func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) bool {
 	own, other := m.Membership().FoundingHash, membership.GetFoundingHash()
 	if own == other || own == 0 || other == 0 {
 		return true
 	}
-	if m.node.LastPosition().Index == foundingIndex {
+	switch {
+	case m.node.LastPosition().Index != foundingIndex:
+	case m.options.IsFoundingFinal != nil && !m.options.IsFoundingFinal():
+		m.observeOtherInitialization()
+	default:
 		m.fail(fmt.Errorf("this node and %s were initialized from different configuration or backup files; "+
 			"to join a running group, remove %s and start without init; to found one, initialize every member again from the same files",
 			from, m.options.Directory))
@@ -52,12 +56,18 @@ func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
 	switch {
 	case !isOther || !reply.IsLeader:
 	case m.options.Role == meridianv1.Role_ROLE_REPLICA:
-		m.performActions(m.recovery.ObserveOtherLineageLeader(m.describeLocal(), m.environment.Now()))
+		m.observeOtherInitialization()
 	default:
 		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
 			from, m.options.Directory))
 	}
 	return !isOther
+}
+
+func (m *Member) observeOtherInitialization() {
+	if m.options.IsStoreNeeded == nil || !m.options.IsStoreNeeded() {
+		m.performActions(m.recovery.ObserveOtherInitialization(m.describeLocal(), m.environment.Now()))
+	}
 }
 
 // proposeLineage lets a leader name a log that has no name yet.

@@ -226,10 +226,25 @@ func TestDiskOfAnEarlierInitializationStopsAVoter(t *testing.T) {
 func TestReplicaReplacesADiskOfAnEarlierInitialization(t *testing.T) {
 	restored := restoreEarlierInitialization(t)
 	leader := restored.waitForLeader()
+	restored.member.options.IsStoreNeeded = func() bool { return true }
+	restored.runFor(2 * recovery.MissingMemberTimeout)
 	require.NotEqual(t, leader.member.Membership().Lineage, restored.member.Membership().Lineage)
+	restored.member.options.IsStoreNeeded = nil
 	restored.runFor(2 * recovery.MissingMemberTimeout)
 	require.True(t, leader.member.IsLeader() && leader.member.IsHistoryProven())
 	require.Equal(t, "new", restored.state)
+}
+
+func TestFounderOfAnUnlistedGroupReplacesAConflictingStore(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	leader.commit("x")
+	founder := followers[0]
+	founder.fs = vfs.NewMemory()
+	require.NoError(t, Initialize(founder.fs, "/store", storage.Identity{Group: testGroupName, Node: founder.name}, []string{founder.name, leader.name}, nil))
+	founder.startMember()
+	founder.member.options.IsFoundingFinal = func() bool { return false }
+	g.runFor(2 * recovery.MissingMemberTimeout)
+	require.Equal(t, "x", founder.state)
 }
 
 // The first process receives nothing while the second runs, and then resumes.

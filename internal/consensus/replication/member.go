@@ -96,6 +96,10 @@ type Options struct {
 	Tuning        Tuning
 	// MayChangeVoters, if set, delays a leader's promotion or removal of the voter on node while it is false.
 	MayChangeVoters func(node string) bool
+	// IsStoreNeeded, if set, keeps a replica from joining another initialization of its group while it is true.
+	IsStoreNeeded func() bool
+	// IsFoundingFinal, if set, is false while the replica may found its group again with other members.
+	IsFoundingFinal func() bool
 	// Attachments may be nil.
 	Attachments Attachments
 }
