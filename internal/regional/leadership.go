@@ -113,7 +113,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
 	r.state.PushThrottledChanges(&r.context)
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
-	for _, command := range timeouts {
+	for _, command := range appendFirstReclaim(timeouts) {
 		r.queueCommand(command)
 	}
 

@@ -1,9 +1,11 @@
 package regional
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 const (
@@ -27,4 +29,13 @@ func (p *reclaimPacer) takeBudget(now clock.Instant, isUrgent bool) uint32 {
 		return minReclaimBudget
 	}
 	return uint32(min(max(now.Sub(previous)/urgentReclaimInterval, minReclaimBudget), maxReclaimBudget))
+}
+
+// appendFirstReclaim lets the entry that expires sessions also grant their locks. Otherwise that
+// takes another commit, and a third for more than minReclaimBudget records.
+func appendFirstReclaim(timeouts []*statepb.Command) []*statepb.Command {
+	if !slices.ContainsFunc(timeouts, func(command *statepb.Command) bool { return command.GetExpire() != nil }) {
+		return timeouts
+	}
+	return append(timeouts, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: maxReclaimBudget}})
 }
