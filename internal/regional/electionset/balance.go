@@ -105,7 +105,7 @@ func (p *pass) mayDonate(d, recipient *member) bool {
 	if recipient == nil || recipient.rank < d.rank || !d.isAvailable || d.load == 0 {
 		return false
 	}
-	isFull := p.isShareReserved && float64(recipient.load) >= p.evenShare*float64(recipient.weight)
+	isFull := p.isShareReserved && p.hasEvenShare(recipient)
 	return recipient.rank > d.rank || !isFull && exceedsTolerance(d, recipient)
 }
 

@@ -36,6 +36,8 @@ func (p *pass) updateEvenShare() {
 	p.evenShare = float64(len(p.elections)) / float64(max(totalWeight, 1))
 }
 
+func (p *pass) hasEvenShare(m *member) bool { return float64(m.load) >= p.evenShare*float64(m.weight) }
+
 // chooseTarget sends an election that has moved recently to a member that has joined since.
 // A redeploy has already replaced that member, so the election does not move at its later steps.
 func (p *pass) chooseTarget(e *election) *member {
@@ -44,7 +46,8 @@ func (p *pass) chooseTarget(e *election) *member {
 		return best
 	}
 	newer := p.searchRecipient(e, func(m *member) bool {
-		return m.hasJoinedDuringTerm(e) && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && (m.hasAllowance() || e.moveCount >= frequentMoveCount)
+		hasCapacity := m.hasAllowance() && !p.hasEvenShare(m) || e.moveCount >= frequentMoveCount
+		return m.hasJoinedDuringTerm(e) && m.rank == best.rank && !m.isFailing() && e.getAvoidance(m) == 0 && hasCapacity
 	})
 	return cmp.Or(newer, best)
 }
