@@ -43,7 +43,8 @@ func (s *set) getInterval(now clock.Instant, isInHandover bool) time.Duration {
 }
 
 func (s *set) isPassDue(now clock.Instant) bool {
-	return now.Sub(s.startedAt) >= startDelay && (s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= s.getInterval(now, s.hasHandovers))
+	return now.Sub(s.startedAt) >= startDelay && now >= s.failoverUntil &&
+		(s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= s.getInterval(now, s.hasHandovers))
 }
 
 func (p *pass) publishAssignments() {
@@ -59,15 +60,20 @@ func (p *pass) publishAssignments() {
 	}
 	p.addRevocations()
 	for _, m := range p.members {
-		next := m.nextAssignment
-		if next.CampaignIndexes, next.Version, m.nextAssignment = m.campaignIndexes, m.assignment.GetVersion(), nil; next.EqualVT(m.assignment) {
-			continue
-		}
-		next.CampaignIndexes, next.Version = slices.Clone(m.campaignIndexes), 0
-		next.Version = hashBytes(protocol.Marshal(next))
-		m.assignment, m.resendAt, p.changedAt = next, p.now, p.now
-		p.requestPoll(m)
+		p.publishAssignment(m, m.nextAssignment)
+		m.nextAssignment = nil
 	}
+}
+
+// publishAssignment adds the campaigns and the version to next.
+func (p *pass) publishAssignment(m *member, next *meridianv1.ElectionAssignment) {
+	if next.CampaignIndexes, next.Version = m.campaignIndexes, m.assignment.GetVersion(); next.EqualVT(m.assignment) {
+		return
+	}
+	next.CampaignIndexes, next.Version = slices.Clone(m.campaignIndexes), 0
+	next.Version = hashBytes(protocol.Marshal(next))
+	m.assignment, m.resendAt, p.changedAt = next, p.now, p.now
+	p.requestPoll(m)
 }
 
 // requestPoll starts the responseTimeout of m, unless its poll is already due or is being answered.

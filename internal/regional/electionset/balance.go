@@ -25,7 +25,7 @@ type donor struct {
 // balanceLoads is step 3. Each move raises the leader's rank, or leaves the recipient below
 // the donor's former load, so the moves end.
 func (p *pass) balanceLoads() {
-	if !p.needsBalancing || !p.hasBudget() || p.isInFailover {
+	if !p.needsBalancing || !p.hasBudget() {
 		return
 	}
 	p.needsBalancing = false // A move sets it again.

@@ -40,8 +40,7 @@ type election struct {
 	listings       []listing
 	// decliners has the candidates that do not campaign for it now.
 	decliners []*member
-	// isMarked is set from markElection until a pass has read the lock.
-	isPending, isMarked bool
+	isPending bool
 
 	// holder is nil if the lock is free, or held by a session of no known candidate.
 	isHeld bool

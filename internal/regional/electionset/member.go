@@ -118,9 +118,7 @@ func (m *member) recordEnd(now clock.Instant) {
 	if !m.isLeaving {
 		m.set.failureTotal++
 		m.recordFailure(now)
-		if now >= m.set.failoverUntil.Add(responseTimeout) { // Half of the time remains for the postponed steps.
-			m.set.failoverUntil = now.Add(responseTimeout)
-		}
+		m.set.requestFailover(now)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *set) markElection(e *election) {
-	if e.isMarked = true; !e.isPending {
+	if !e.isPending {
 		e.isPending, s.pending = true, append(s.pending, e)
 	}
 }

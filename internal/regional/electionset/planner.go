@@ -22,8 +22,11 @@ const maxComparisonsPerPass = 1 << 18
 
 type pass struct {
 	*set
-	now             clock.Instant
-	table           Table
+	now              clock.Instant
+	table            Table
+	membersBySession map[uint64]*member
+	// lock is scratch space.
+	lock            Lock
 	comparisonCount int
 	// scannedCount counts the elections that the pass has visited.
 	scannedCount int
@@ -31,15 +34,21 @@ type pass struct {
 	evenShare float64
 	// isShareReserved limits the recipients of balancing to an even share.
 	isShareReserved bool
-	// readsOnlyMarked keeps the passes short that a wave of crashes causes. The next regular one reads all pending locks.
-	readsOnlyMarked bool
-	// isInFailover postpones balancing and the choice of standbys.
-	isInFailover bool
+}
+
+func (s *set) newPass(now clock.Instant, table Table) *pass {
+	p := &pass{set: s, now: now, table: table, membersBySession: make(map[uint64]*member, len(s.members))}
+	for _, m := range s.members {
+		if m.sessionID != 0 {
+			p.membersBySession[m.sessionID] = m
+		}
+	}
+	return p
 }
 
 // runPass returns the delay that the pass adds to later ones of the same identity.
 func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := pass{set: s, now: now, table: table, readsOnlyMarked: s.isUrgent && s.hasPlan}
+	p := s.newPass(now, table)
 	if len(s.members) > 0 { // Otherwise the elections are kept for operators.
 		p.markRelistedElections()
 		p.scannedCount += s.removeUnusedCatalogs()
@@ -64,11 +73,9 @@ func (p *pass) repairPlan() {
 	p.advanceProbations()
 	p.updateEvenShare()
 	p.assignTargets()
-	// Other campaigns would delay those for the elections that have lost their leaders.
-	p.isInFailover = p.hasPlan && p.now < p.failoverUntil && slices.ContainsFunc(p.pending, func(e *election) bool { return !e.isHeld })
 	p.balanceLoads()
 	p.assignStandbys()
-	p.needsPass = !p.hasBudget() || p.needsBalancing || p.isInFailover || p.readsOnlyMarked
+	p.needsPass = !p.hasBudget() || p.needsBalancing
 	// Part of a first plan would withdraw the standbys that an earlier planner has queued.
 	if p.hasPlan = p.hasPlan || p.hasBudget(); p.hasPlan {
 		p.publishAssignments()
@@ -99,22 +106,11 @@ func (p *pass) updateAvailability() {
 
 // observeLocks is step 1.
 func (p *pass) observeLocks() (hasUnknownHolder bool) {
-	membersBySession := make(map[uint64]*member, len(p.members))
 	for _, m := range p.members {
-		if m.unreadyCount = 0; m.sessionID != 0 {
-			membersBySession[m.sessionID] = m
-		}
+		m.unreadyCount = 0
 	}
-	var lock Lock
 	for _, e := range p.pending {
-		previous := e.holder
-		if e.isMarked || !p.readsOnlyMarked || e.isHeld && e.holder != e.target {
-			e.isMarked = false
-			p.table.ReadLock(e.lockName, &lock)
-			p.recordLock(e, &lock, membersBySession)
-			p.scannedCount++
-		}
-		p.reviseTarget(e, previous)
+		p.observeLock(e)
 		if e.target != nil && e.target != e.holder && !e.isQueued(e.target) {
 			e.target.unreadyCount++
 		}
@@ -124,17 +120,25 @@ func (p *pass) observeLocks() (hasUnknownHolder bool) {
 	return hasUnknownHolder
 }
 
-func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*member) {
+func (p *pass) observeLock(e *election) {
+	previous := e.holder
+	p.scannedCount++
+	p.table.ReadLock(e.lockName, &p.lock)
+	p.recordLock(e, &p.lock)
+	p.reviseTarget(e, previous)
+}
+
+func (p *pass) recordLock(e *election, lock *Lock) {
 	previous, wasHeld := e.holder, e.isHeld
 	e.addToMemberCounts(-1)
 	e.holder, e.isHeld, e.waiters = nil, lock.SessionID != 0, e.waiters[:0]
-	if m := membersBySession[lock.SessionID]; m != nil {
+	if m := p.membersBySession[lock.SessionID]; m != nil {
 		if _, isListed := e.findIndex(m); isListed {
 			e.holder = m
 		}
 	}
 	for _, sessionID := range lock.WaiterSessionIDs {
-		if m := membersBySession[sessionID]; m != nil {
+		if m := p.membersBySession[sessionID]; m != nil {
 			e.waiters = append(e.waiters, m)
 		}
 	}

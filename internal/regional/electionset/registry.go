@@ -196,9 +196,19 @@ func (r *Registry) RecordSessionEnd(now clock.Instant, namespace string, session
 }
 
 func (r *Registry) runPassIfDue(s *set, now clock.Instant, table Table, identity protocol.IdentityID) {
-	if nextPassAt := max(r.accounts[identity].nextPassAt, now); nextPassAt.Sub(now) <= maxCooldownDebt && s.isPassDue(now) {
-		cooldown := s.runPass(now, table)
-		r.accounts[identity] = account{r.accounts[identity].size, nextPassAt.Add(cooldown)}
+	nextPassAt := max(r.accounts[identity].nextPassAt, now)
+	switch {
+	case nextPassAt.Sub(now) > maxCooldownDebt:
+		return
+	case s.needsFailover:
+		nextPassAt = nextPassAt.Add(s.runFailoverPass(now, table))
+	case s.isPassDue(now):
+		nextPassAt = nextPassAt.Add(s.runPass(now, table))
+	default:
+		return
+	}
+	if usage, exists := r.accounts[identity]; exists { // The pass may have removed the identity's last catalog.
+		r.accounts[identity] = account{usage.size, nextPassAt}
 	}
 }
 

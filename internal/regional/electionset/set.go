@@ -47,8 +47,9 @@ type set struct {
 
 	// startedAt is when the set last got a member while it had none.
 	startedAt, plannedAt, retainedUntil clock.Instant
-	// failoverUntil ends the period after a crash in which elections without a leader come first.
+	// failoverUntil is the earliest time of the next regular pass.
 	failoverUntil clock.Instant
+	needsFailover bool
 	// changedAt is when a target or an assignment last changed.
 	changedAt clock.Instant
 	// nextTimeoutAt is when the plan may change without any input.

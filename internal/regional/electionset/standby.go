@@ -39,7 +39,7 @@ func (m *member) renewStandbyVersion() {
 // assignStandbys is step 4. It compares only the members that have changed.
 func (p *pass) assignStandbys() {
 	for _, m := range p.members {
-		if tier := m.getStandbyTier(); tier != m.standbyTier {
+		if tier := m.getStandbyTier(); tier != m.standbyTier && !m.hasEnded {
 			m.standbyTier = tier
 			m.renewStandbyVersion()
 			m.markCampaigns()
@@ -56,7 +56,7 @@ func (p *pass) assignStandbys() {
 		} else if previous != nil && previous.standbyVersion > e.standbyVersion {
 			e.standbyVersion = 0
 		}
-		if e.standbyVersion != p.standbyVersion && p.hasBudget() && !p.isInFailover {
+		if e.standbyVersion != p.standbyVersion && p.hasBudget() {
 			p.compareStandbys(e)
 		}
 		if e.standby != previous {
