@@ -143,10 +143,8 @@ func (f *electionFleet) groupInstances(ctx context.Context, first, end int) (kil
 func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) error {
 	running, lines := map[int64]*fleetTerm{}, bufio.NewScanner(output)
 	for lines.Scan() {
-		var event, election string
-		var token int64
-		var now time.Duration
-		if _, err := fmt.Sscan(lines.Text(), &event, &election, &token, &now); err != nil {
+		event, election, token, now, err := parseTermEvent(lines.Text())
+		if err != nil {
 			return fmt.Errorf("parse the event %q: %w", lines.Text(), err)
 		}
 		f.mutex.Lock()

@@ -2,8 +2,11 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/client"
@@ -18,6 +21,17 @@ const (
 	// termFailed replaces termStopped if the term served nothing.
 	termFailed = "failed"
 )
+
+// parseTermEvent avoids fmt.Sscan, which would take CPU time from the instances during a failover.
+func parseTermEvent(line string) (event, election string, token int64, now time.Duration, err error) {
+	fields := strings.Fields(line)
+	if len(fields) != 4 {
+		return "", "", 0, 0, fmt.Errorf("expected 4 fields, got %d", len(fields))
+	}
+	token, tokenErr := strconv.ParseInt(fields[2], 10, 64)
+	nanoseconds, timeErr := strconv.ParseInt(fields[3], 10, 64)
+	return fields[0], fields[1], token, time.Duration(nanoseconds), errors.Join(tokenErr, timeErr)
+}
 
 // ElectorInstance describes one process of an election set's service. It can lead every election.
 type ElectorInstance struct {
