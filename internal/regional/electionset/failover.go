@@ -1,10 +1,11 @@
 package electionset
 
-// After a crash, a failover pass reads only the elections whose target has ended, and assigns those
-// that no standby has taken over. Regular passes wait meanwhile, because their work and the
-// campaigns of new standbys would delay further reports of exits, and the new leaders' acquires.
+// After a crash, a failover pass gives a new target to each election whose target has ended. It reads
+// no lock, because the plan shows who can have taken over. Regular passes wait meanwhile: their work
+// and the campaigns of new standbys would delay further reports of exits, and the new leaders' acquires.
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -22,20 +23,12 @@ func (s *set) requestFailover(now clock.Instant) {
 }
 
 func (s *set) runFailoverPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := s.newPass(now, table)
+	p := pass{set: s, now: now, table: table}
 	p.updateAvailability()
 	p.updateEvenShare()
 	for _, m := range s.members {
 		for m.hasEnded && len(m.targets) > 0 && p.hasBudget() {
-			e := m.targets[len(m.targets)-1]
-			p.observeLock(e) // This removes e from m.targets.
-			if e.target == nil && !e.isHeld && p.checkRetryDue(e) {
-				p.setTarget(e, p.chooseTarget(e), now)
-				e.setCampaigners(campaigners{e.target})
-				if e.target == nil || e.target.assignment == nil { // Only a regular pass gives a member its first assignment.
-					s.failoverUntil = now
-				}
-			}
+			p.replaceTarget(m.targets[len(m.targets)-1])
 		}
 	}
 	for _, m := range s.members {
@@ -45,4 +38,19 @@ func (s *set) runFailoverPass(now clock.Instant, table Table) (cooldown time.Dur
 	}
 	s.needsFailover = !p.hasBudget()
 	return p.getCooldown()
+}
+
+func (p *pass) replaceTarget(e *election) {
+	switch standbyIndex := slices.IndexFunc(e.campaigners[:], e.acceptsLeader); {
+	case e.holder != nil && !e.holder.hasEnded:
+		p.setTarget(e, e.holder, p.now) // The next regular pass checks whether it may stay.
+	case standbyIndex >= 0:
+		p.setTarget(e, e.campaigners[standbyIndex], p.now)
+	default:
+		p.setTarget(e, p.findRecipient(e, forcedMove), p.now)
+		e.setCampaigners(campaigners{e.target})
+		if e.target == nil || e.target.assignment == nil { // Only a regular pass gives a member its first assignment.
+			p.failoverUntil = p.now
+		}
+	}
 }

@@ -22,11 +22,8 @@ const maxComparisonsPerPass = 1 << 18
 
 type pass struct {
 	*set
-	now              clock.Instant
-	table            Table
-	membersBySession map[uint64]*member
-	// lock is scratch space.
-	lock            Lock
+	now             clock.Instant
+	table           Table
 	comparisonCount int
 	// scannedCount counts the elections that the pass has visited.
 	scannedCount int
@@ -36,19 +33,9 @@ type pass struct {
 	isShareReserved bool
 }
 
-func (s *set) newPass(now clock.Instant, table Table) *pass {
-	p := &pass{set: s, now: now, table: table, membersBySession: make(map[uint64]*member, len(s.members))}
-	for _, m := range s.members {
-		if m.sessionID != 0 {
-			p.membersBySession[m.sessionID] = m
-		}
-	}
-	return p
-}
-
 // runPass returns the delay that the pass adds to later ones of the same identity.
 func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := s.newPass(now, table)
+	p := pass{set: s, now: now, table: table}
 	if len(s.members) > 0 { // Otherwise the elections are kept for operators.
 		p.markRelistedElections()
 		p.scannedCount += s.removeUnusedCatalogs()
@@ -106,11 +93,19 @@ func (p *pass) updateAvailability() {
 
 // observeLocks is step 1.
 func (p *pass) observeLocks() (hasUnknownHolder bool) {
+	membersBySession := make(map[uint64]*member, len(p.members))
 	for _, m := range p.members {
-		m.unreadyCount = 0
+		if m.unreadyCount = 0; m.sessionID != 0 {
+			membersBySession[m.sessionID] = m
+		}
 	}
+	p.scannedCount += len(p.pending)
+	var lock Lock
 	for _, e := range p.pending {
-		p.observeLock(e)
+		previous := e.holder
+		p.table.ReadLock(e.lockName, &lock)
+		p.recordLock(e, &lock, membersBySession)
+		p.reviseTarget(e, previous)
 		if e.target != nil && e.target != e.holder && !e.isQueued(e.target) {
 			e.target.unreadyCount++
 		}
@@ -120,25 +115,17 @@ func (p *pass) observeLocks() (hasUnknownHolder bool) {
 	return hasUnknownHolder
 }
 
-func (p *pass) observeLock(e *election) {
-	previous := e.holder
-	p.scannedCount++
-	p.table.ReadLock(e.lockName, &p.lock)
-	p.recordLock(e, &p.lock)
-	p.reviseTarget(e, previous)
-}
-
-func (p *pass) recordLock(e *election, lock *Lock) {
+func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*member) {
 	previous, wasHeld := e.holder, e.isHeld
 	e.addToMemberCounts(-1)
 	e.holder, e.isHeld, e.waiters = nil, lock.SessionID != 0, e.waiters[:0]
-	if m := p.membersBySession[lock.SessionID]; m != nil {
+	if m := membersBySession[lock.SessionID]; m != nil {
 		if _, isListed := e.findIndex(m); isListed {
 			e.holder = m
 		}
 	}
 	for _, sessionID := range lock.WaiterSessionIDs {
-		if m := p.membersBySession[sessionID]; m != nil {
+		if m := membersBySession[sessionID]; m != nil {
 			e.waiters = append(e.waiters, m)
 		}
 	}
