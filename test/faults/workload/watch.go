@@ -20,6 +20,10 @@ const (
 
 type stateSequence = iter.Seq2[*client.LockState, error]
 
+type watchingCaller interface {
+	watchLock(ctx context.Context, path string) stateSequence
+}
+
 // SetHasOldServers says whether a server may run a release that marks no watch as stale.
 func (w *Workload) SetHasOldServers(hasOldServers bool) { w.hasOldServers.Store(hasOldServers) }
 
@@ -83,7 +87,7 @@ func (r *reader) watchThroughPrefix(ctx context.Context, path string) stateSeque
 }
 
 // runWatchedLocks contends for the watched lock of each namespace, and watches it
-// from each region and client library, until ctx ends.
+// from each region and interface, until ctx ends.
 func (w *Workload) runWatchedLocks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	startWatch := func(r *reader, path string, states stateSequence) {
@@ -102,9 +106,11 @@ func (w *Workload) runWatchedLocks(ctx context.Context) {
 			tasks.Go(func() { r.newSession(min(w.config.MaxTTL, maxScenarioTTL)).cycleLock(ctx, path) })
 		}
 	}
-	for _, driver := range w.listDrivers() {
-		path := driver.worker.formatPath(watchedLockName)
-		startWatch(driver.worker.reader, path, driver.watchLock(ctx, path))
+	for _, worker := range w.callerWorkers {
+		if watcher, canWatch := worker.caller.(watchingCaller); canWatch {
+			path := worker.formatPath(watchedLockName)
+			startWatch(worker.reader, path, watcher.watchLock(ctx, path))
+		}
 	}
 	tasks.Wait()
 }
