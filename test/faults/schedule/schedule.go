@@ -88,6 +88,9 @@ func Run(ctx context.Context, config Config) error {
 		if err := config.injectFault(ctx, (*injection).killEveryNode, random); err != nil {
 			return err
 		}
+		// Faults would restart the recovery's wait, and leave few grants to check.
+		config.Workload.RequireGrantsBefore(ctx, time.Now().Add(upgradeTimeout))
+		deadline = time.Now().Add(config.Duration)
 	}
 	var err error
 	if runSequences := func() error { return config.runSequences(ctx, random, deadline) }; config.HasRollingRestart {
