@@ -21,7 +21,7 @@ The spread probably comes from datagram copies, which a short stall activates fo
 would notice a frozen leader up to 80 ms later. It is also about the most that actors without periodic ticks could gain.
 
 The `timerfd` [had been rejected](renewal-cost.md) because its ticks could wait behind busy sockets. Now each pass of an actor checks whether a tick is due, so only an
-actor without input depends on the timer.
+actor without input depends on the timer. A review found that one long pass would still stop the ticks of the idle actors, so three timers take turns.
 
 What remains is 1,100 ticks and 1,900 messages per second, besides link pings: 570 heartbeats and their responses, 570 delay probes, 470 leader and directory
 polls, and 260 for leases. A wake-up with its cold caches costs about 60 µs on this virtual machine, so those alone are 0.2 core. Each interval sets how fast some failure is detected, and none was lengthened.
@@ -55,7 +55,7 @@ entry would have waited for the next sync anyway, so this needs no timer, and ch
 | Before | 125, 124, 127 | 1.29, 1.38, 1.71 | 3.6, 3.1, 3.8 |
 | After | 125, 118, 116 | 1.57, 1.37, 1.34 | 3.2, 3.3, 3.8 |
 
-**Wrong guess: the cost is per commit.** A quarter of the entries saved only 15%. The profile is flat: 21% socket calls, 20% Go's scheduler, 5% waking other threads, 11% the log write, and 7% applying.
+**Wrong guess: the cost is per commit.** A quarter of the entries and half of the syncs saved only 15%. The profile is flat: 21% socket calls, 20% Go's scheduler, 5% waking other threads, 11% the log write, and 7% applying.
 An operation causes 5.7 thread wake-ups. When the same load saturated 12 cores, so that threads rarely slept and every batch was large, it still cost 204 to 228 µs in every variant. That is about the floor of this
 design, and it came with medians above 8 ms.
 

@@ -68,15 +68,22 @@ func TestLoopWithInputTicksWithoutItsTicker(t *testing.T) {
 	})
 }
 
-func TestTickerTicksEveryIdleLoop(t *testing.T) {
+func TestBlockedTickDoesNotStopTheTicksOfAnotherLoop(t *testing.T) {
+	const loopCount = 2
 	ticker, err := StartTicker(t.Context())
 	require.NoError(t, err)
-	var running sync.WaitGroup
-	for range 2 {
+	var running, unticked sync.WaitGroup
+	unticked.Add(loopCount)
+	for range loopCount {
 		ctx, cancel := context.WithCancel(t.Context())
 		loop := newTestLoop()
 		loop.options.Ticker = ticker
-		running.Go(func() { loop.Run(ctx, &tickingActor{onTick: cancel}) })
+		waitForOtherTick := sync.OnceFunc(func() {
+			unticked.Done()
+			unticked.Wait()
+			cancel()
+		})
+		running.Go(func() { loop.Run(ctx, &tickingActor{onTick: waitForOtherTick}) })
 	}
 	running.Wait()
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
+// timerCount goroutines take turns, so that a long pass of one actor does not stop the ticks of the others.
+const timerCount = 3
+
 // Ticker ticks the idle loops of a node, all in one thread wake-up. A Go timer for each loop would
 // take about five (journal/light-load.md). Unlike such a timer, it can wait behind busy sockets,
 // so a loop that has input ticks by itself.
@@ -23,21 +26,26 @@ type Ticker struct {
 
 // StartTicker returns a Ticker that runs until ctx ends.
 func StartTicker(ctx context.Context) (*Ticker, error) {
-	sleeper, err := netio.NewSleeper()
-	if err != nil {
-		return nil, fmt.Errorf("create the tick timer: %w", err)
-	}
 	t := &Ticker{startedAt: time.Now()}
-	go func() {
-		defer sleeper.Close()
-		for ctx.Err() == nil {
-			sleeper.Sleep(TickInterval - time.Since(t.startedAt)%TickInterval)
-			for _, loop := range t.listLoops() {
-				loop.requestPass()
-			}
+	for turn := range timerCount {
+		sleeper, err := netio.NewSleeper()
+		if err != nil {
+			return nil, fmt.Errorf("create a tick timer: %w", err)
 		}
-	}()
+		go t.runTimer(ctx, sleeper, time.Duration(turn)*TickInterval)
+	}
 	return t, nil
+}
+
+func (t *Ticker) runTimer(ctx context.Context, sleeper *netio.Sleeper, phase time.Duration) {
+	const period = timerCount * TickInterval
+	defer sleeper.Close()
+	for ctx.Err() == nil {
+		sleeper.Sleep(period - (time.Since(t.startedAt)+phase)%period)
+		for _, loop := range t.listLoops() {
+			loop.requestPass()
+		}
+	}
 }
 
 // countTicks returns the number of ticks that have been due so far.
