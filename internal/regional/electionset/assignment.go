@@ -44,7 +44,7 @@ func (s *set) getInterval(now clock.Instant, isInHandover bool) time.Duration {
 
 func (s *set) isPassDue(now clock.Instant) bool {
 	return now.Sub(s.startedAt) >= startDelay && now >= s.failoverUntil &&
-		(s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= s.getInterval(now, s.hasHandovers))
+		(s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= min(s.getInterval(now, s.hasHandovers), s.getSweepInterval()))
 }
 
 func (p *pass) publishAssignments() {

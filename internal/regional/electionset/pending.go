@@ -9,6 +9,8 @@ import (
 	"time"
 )
 
+const electionsPerSweep = 1024
+
 func (s *set) markElection(e *election) {
 	if !e.isPending {
 		e.isPending, s.pending = true, append(s.pending, e)
@@ -29,6 +31,11 @@ func (p *pass) markChangedMembers() {
 			m.markCampaigns()
 		}
 	}
+}
+
+// getSweepInterval divides the sweep of a large set, so that no idle pass delays a grant for long.
+func (s *set) getSweepInterval() time.Duration {
+	return idleInterval * electionsPerSweep / time.Duration(max(len(s.elections), electionsPerSweep))
 }
 
 // advanceSweep takes the time since the previous pass.
