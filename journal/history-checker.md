@@ -238,3 +238,9 @@ The three violations were the only three CLI holders of those runs whose command
 releases the lock. The recorder omitted that release, so a regrant within the validity of an earlier token validation looked like an early expiry. Each
 successor started 0.1 to 1.2 s after the command was last seen running. The recorder now writes a release with an unknown outcome from that instant, and with
 those three records the two recorded histories pass. The nine other runs have 223,370 grants.
+
+## Coverage on two CPUs
+
+On two CPUs, a 35 s run failed only its coverage rule, with 5 of the required 10 proclamations. It had 625 of the required 500 grants, and three scenarios had succeeded
+exactly once, so raising the share of proclamations would have left the other counts as close. The faults and the load now continue until the counts are reached, for up to
+3 minutes more. No limit changed.

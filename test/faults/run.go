@@ -105,6 +105,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
 			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, HasClusterRollback: r.hasClusterRollback,
+			HasCoverage: func() bool { return hasCoverage(writer) },
 		})
 	})
 	if err == nil {
@@ -115,6 +116,16 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	}
 	cluster.Stop()
 	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, history.Options{MinCounts: minCounts}, historyPath))
+}
+
+func hasCoverage(writer *history.Writer) bool {
+	counts, callerKinds := writer.CountRecords()
+	for name, minCount := range workload.GetMinLoadCounts(defaultMinGrantCount, callerKinds) {
+		if counts[name] < minCount {
+			return false
+		}
+	}
+	return counts[history.FormatCountName(workload.RevokedElectionScenario, history.OK)] > 0
 }
 
 // selectSchedule returns the run's faults, and the counts that show that they happened.

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 )
 
@@ -20,9 +22,11 @@ const (
 
 // Writer writes a history file. It is safe for concurrent use.
 type Writer struct {
-	mutex  sync.Mutex
-	file   *os.File
-	buffer *bufio.Writer
+	mutex   sync.Mutex
+	file    *os.File
+	buffer  *bufio.Writer
+	counts  map[string]int
+	callers map[string]bool
 }
 
 // CreateFile starts a history file at path, in place of an existing one.
@@ -31,13 +35,28 @@ func CreateFile(path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, buffer: bufio.NewWriter(file)}
+	w := &Writer{file: file, buffer: bufio.NewWriter(file), counts: map[string]int{}, callers: map[string]bool{}}
 	w.writeText(fileHeader)
 	return w, nil
 }
 
 // WriteRecord appends record. Close reports a failed write.
-func (w *Writer) WriteRecord(record *Record) { w.writeText(record.String() + "\n") }
+func (w *Writer) WriteRecord(record *Record) {
+	w.writeText(record.String() + "\n")
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.counts[getCountName(record)]++
+	if record.Caller != "" {
+		w.callers[record.Caller] = true
+	}
+}
+
+// CountRecords returns the counts of the records so far, named as in Report.Counts, and their callers.
+func (w *Writer) CountRecords() (counts map[string]int, callers []string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return maps.Clone(w.counts), slices.Collect(maps.Keys(w.callers))
+}
 
 // Close completes the file.
 func (w *Writer) Close() error {

@@ -68,12 +68,14 @@ func FormatCallerCountName[Subject ~string](caller string, subject Subject, outc
 	return caller + ": " + FormatCountName(subject, outcome)
 }
 
-func (r *Report) countRecord(record *Record) {
+func (r *Report) countRecord(record *Record) { r.Counts[getCountName(record)]++ }
+
+func getCountName(record *Record) string {
 	subject := string(record.Kind)
 	if record.Kind == Scenario {
 		subject = record.Name
 	}
-	r.Counts[FormatCallerCountName(record.Caller, subject, record.Outcome)]++
+	return FormatCallerCountName(record.Caller, subject, record.Outcome)
 }
 
 // String lists the counts, and the first violations of each rule with their records.

@@ -46,7 +46,10 @@ type Config struct {
 	Workload     *workload.Workload
 	Seed         uint64
 	// Duration is how long new faults start.
-	Duration    time.Duration
+	Duration time.Duration
+	// HasCoverage reports whether the load has done enough. Until then, faults also start
+	// after Duration, for up to maxExtension.
+	HasCoverage func() bool
 	Clock       history.Clock
 	WriteRecord func(*history.Record)
 	// HasRollingRestart makes a rolling restart precede the process faults. It
@@ -124,12 +127,22 @@ func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline ti
 	return sequences.Wait()
 }
 
+// maxExtension lets a slow machine complete the operations that a meaningful history needs.
+const maxExtension = 3 * time.Minute
+
+func (c Config) getRemainingTime(deadline time.Time) time.Duration {
+	if c.HasCoverage() {
+		return time.Until(deadline)
+	}
+	return time.Until(deadline.Add(maxExtension))
+}
+
 // runSequence injects every one of faults once before it repeats any.
 func (c Config) runSequence(ctx context.Context, faults []fault, random *rand.Rand, deadline time.Time) error {
 	for {
 		for _, index := range random.Perm(len(faults)) {
-			retry.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), time.Until(deadline)))
-			if ctx.Err() != nil || !time.Now().Before(deadline) {
+			retry.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), c.getRemainingTime(deadline)))
+			if ctx.Err() != nil || c.getRemainingTime(deadline) <= 0 {
 				return ctx.Err()
 			}
 			if err := c.injectFault(ctx, faults[index], random); err != nil && !errors.Is(err, errSkipped) {

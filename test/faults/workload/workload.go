@@ -172,11 +172,19 @@ func (w *Workload) newRandom(name string) *rand.Rand {
 // minGrantCount grants, some successes of every operation, and every scenario.
 // Each of callerKinds must have been granted and rejected locks, and have read them.
 func GetMinCounts(minGrantCount int, callerKinds []string) map[string]int {
+	counts := GetMinLoadCounts(minGrantCount, callerKinds)
+	counts[history.CountCheckedRejections] = 1
+	for _, callerKind := range append([]string{""}, callerKinds...) {
+		counts[history.FormatCallerCountName(callerKind, livenessScenario, history.OK)] = 1
+	}
+	return counts
+}
+
+// GetMinLoadCounts returns the part of GetMinCounts that is recorded while the load runs.
+func GetMinLoadCounts(minGrantCount int, callerKinds []string) map[string]int {
 	counts := map[string]int{
 		history.FormatCountName(history.Acquire, history.OK):           minGrantCount,
 		history.FormatCountName(history.LedgerWrite, history.Rejected): 1,
-		history.FormatCountName(livenessScenario, history.OK):          1,
-		history.CountCheckedRejections:                                 1,
 	}
 	for _, kind := range []history.Kind{history.Release, history.Proclaim, history.Get, history.Validate, history.List, history.Watch, history.LedgerWrite} {
 		counts[history.FormatCountName(kind, history.OK)] = max(minGrantCount/50, 1)
@@ -189,7 +197,6 @@ func GetMinCounts(minGrantCount int, callerKinds []string) map[string]int {
 			counts[history.FormatCallerCountName(callerKind, kind, history.OK)] = max(minGrantCount/100, 1)
 		}
 		counts[history.FormatCallerCountName(callerKind, history.Acquire, history.Locked)] = 1
-		counts[history.FormatCallerCountName(callerKind, livenessScenario, history.OK)] = 1
 	}
 	return counts
 }
