@@ -30,9 +30,17 @@ type client struct {
 	localAddress netip.AddrPort
 	route        *routing.Connection
 	output       outputQueue
+	// ownRequester is that of the connection itself.
+	ownRequester requester
 
 	// requestBuffer is that of the current call of addFrame.
 	requestBuffer *requestBuffer
+}
+
+// outputOwner is the transport of a client.
+type outputOwner interface {
+	// requestWriter runs on the router's thread when the output queue needs a writer.
+	requestWriter()
 }
 
 // requester has the limits of one client connection, or of one stream of a host agent's connection.
@@ -42,38 +50,36 @@ type requester struct {
 	deficit           access.PriorityDeficit
 }
 
-// addRequester makes the connection or stream of options use limits of its own.
-func (c *client) addRequester(options *routing.ConnectionOptions) {
+// addStream makes the stream of options use limits of its own.
+func (c *client) addStream(options *routing.ConnectionOptions) error {
 	r, deliver := &requester{client: c}, options.Deliver
 	options.Admit = r.admitRequest
 	options.Deliver = func(items []byte) {
 		r.deficit.ApplyRefunds(c.identity, items)
 		deliver(items)
 	}
-}
-
-func (c *client) addStream(options *routing.ConnectionOptions) error {
-	c.addRequester(options)
 	return c.identity.AddConnection()
 }
 
-// open registers the client until close. On the router's thread, it calls
-// notifyWriter when the output queue needs a writer.
-func (c *client) open(identity string, notifyWriter func()) error {
+// open registers the client until close.
+func (c *client) open(identity string, owner outputOwner) error {
 	c.identity = c.gateway.access.GetIdentity(identity)
 	if err := c.identity.AddConnection(); err != nil {
 		return err
 	}
 	c.gateway.counters.openedCount.Add(1)
+	c.ownRequester.client = c
 	deliver := func(items []byte) {
+		c.ownRequester.deficit.ApplyRefunds(c.identity, items)
 		if c.output.add(items) {
-			notifyWriter()
+			owner.requestWriter()
 		}
 	}
 	options := routing.ConnectionOptions{
 		Identity:      c.identity.ID,
 		LocalAddress:  c.localAddress,
 		Deliver:       deliver,
+		Admit:         c.ownRequester.admitRequest,
 		AddStream:     c.addStream,
 		RemoveStream:  c.identity.RemoveConnection,
 		IsCongested:   c.output.isCongested,
@@ -81,7 +87,6 @@ func (c *client) open(identity string, notifyWriter func()) error {
 		CanRead:       func(namespace string) bool { return c.identity.Rights().CanRead(namespace) },
 		FinishAdmin:   c.finishAdmin,
 	}
-	c.addRequester(&options)
 	c.route = c.gateway.router.NewConnection(options)
 	return nil
 }

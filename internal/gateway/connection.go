@@ -40,6 +40,7 @@ type connection struct {
 	nextInTask *connection
 	// stopWatchingPeer is nil without TLS.
 	stopWatchingPeer func() bool
+	footprints       netio.Footprints
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
@@ -56,7 +57,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 		_ = conn.Close()
 		return
 	}
-	if err := c.open(identity, func() { g.writers.addReady(c) }); err != nil {
+	if err := c.open(identity, c); err != nil {
 		c.closeSocket(newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err))
 		return
 	}
@@ -64,6 +65,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
 		c.stopWatchingPeer = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort)
 	}
+	c.recordFootprints()
 
 	// TLS may have read frames along with the preface, and no poller reports those.
 	c.readRemainingFrames(nil, g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))])
@@ -194,6 +196,8 @@ func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
 	c.output.close()
 	c.socket.detached.Close()
 }
+
+func (c *connection) requestWriter() { c.gateway.writers.addReady(c) }
 
 // writeOutput writes the queued frames without blocking. The caller must be the
 // output queue's writer. If the socket is full, a new goroutine becomes the writer.

@@ -34,7 +34,7 @@ func (g *Gateway) OpenLocalConnection(identity, address string) (*LocalConnectio
 		return nil, ErrClosed
 	}
 	c := &LocalConnection{client: client{gateway: g, address: address}, hasOutput: make(chan struct{}, 1)}
-	if err := c.client.open(identity, c.notifyReceiver); err != nil {
+	if err := c.client.open(identity, c); err != nil {
 		return nil, err
 	}
 	c.lifetime, c.cancel = context.WithCancel(g.lifetime)
@@ -61,7 +61,7 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	needsWriter, err := c.client.addFrame(&requests, protocol.AppendItem(nil, request), time.Now())
 	c.client.gateway.submitRequestBuffer(&requests)
 	if needsWriter {
-		c.notifyReceiver()
+		c.requestWriter()
 	}
 	return err
 }
@@ -79,7 +79,7 @@ func (c *LocalConnection) Receive(ctx context.Context) ([]*meridianv1.Response, 
 	}
 	defer frames.release()
 	if c.client.output.finish() {
-		c.notifyReceiver()
+		c.requestWriter()
 	}
 	return decodeResponses(frames.data)
 }
@@ -94,8 +94,8 @@ func (c *LocalConnection) Close() {
 	})
 }
 
-// notifyReceiver never blocks, because the output queue has at most one writer.
-func (c *LocalConnection) notifyReceiver() { c.hasOutput <- struct{}{} }
+// requestWriter never blocks, because the output queue has at most one writer.
+func (c *LocalConnection) requestWriter() { c.hasOutput <- struct{}{} }
 
 func (c *LocalConnection) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	select {

@@ -84,10 +84,13 @@ func (r *reader) readRequests() {
 		now := time.Now()
 		r.mutex.Lock()
 		for _, descriptor := range descriptors {
-			r.readable = append(r.readable, r.connections[descriptor])
+			c := r.connections[descriptor]
+			c.prefetchReadStart()
+			r.readable = append(r.readable, c)
 		}
 		r.mutex.Unlock()
 		for _, c := range r.readable {
+			c.footprints.Read.Prefetch() // It overlaps the system call.
 			r.readConnection(c, now)
 		}
 		clear(r.readable)

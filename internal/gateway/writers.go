@@ -75,10 +75,14 @@ func (p *writerPool) dispatchTask(task *connection) {
 }
 
 func runWriteTask(connection *connection) {
+	connection.prefetchWrite()
 	for connection != nil {
 		// After writeOutput the connection may be in another task.
 		next := connection.nextInTask
 		connection.nextInTask = nil
+		if next != nil {
+			next.prefetchWrite()
+		}
 		connection.writeOutput()
 		connection = next
 	}

@@ -10,6 +10,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/gateway/steering"
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -77,6 +78,17 @@ type Connection struct {
 	meter flowcontrol.Meter
 	// steeringClient is unused in a stream.
 	steeringClient steering.Client
+
+	// DeliveryFootprint is the memory that options.Deliver uses. It may be set before the first request.
+	DeliveryFootprint cpucache.Footprint
+}
+
+func (c *Connection) prefetchForSubmission() {
+	cpucache.Prefetch(&c.options.Identity)
+	cpucache.Prefetch(&c.carrier)
+	cpucache.Prefetch(&c.id)
+	cpucache.Prefetch(&c.meter)
+	cpucache.Prefetch(&c.steeringClient)
 }
 
 type attachment struct {

@@ -20,6 +20,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
+// submissionLookahead is the distance, in runs, at which Submit prefetches connections.
+const submissionLookahead = 4
+
 // Router is a gateway's actor.Actor. Except for NewConnection, its methods must
 // run on the actor's thread, and take effect at the next Flush, or for renewals Tick.
 type Router struct {
@@ -84,6 +87,9 @@ func (r *Router) Submit(submission *Submission) {
 	data, sessionUpdates := submission.data, submission.sessionUpdates
 	for i := range submission.runs {
 		run := &submission.runs[i]
+		if later := i + submissionLookahead; later < len(submission.runs) {
+			submission.runs[later].connection.prefetchForSubmission()
+		}
 		end := run.namespaceSize + run.itemsSize
 		if !run.connection.isClosed {
 			r.submitRun(run, data[:run.namespaceSize], data[run.namespaceSize:end], sessionUpdates[:run.sessionUpdateCount])
@@ -227,23 +233,8 @@ func (r *Router) handleBatchReply(from string, reply *peerpb.BatchReply) {
 	for _, change := range reply.GetChanges() {
 		r.watches.handleChange(change)
 	}
-	for segments := reply.GetSegments(); len(segments) > 0; {
-		segment, rest, err := protocol.CutSegment(segments)
-		if err != nil {
-			r.environment.Logger().Error("discarding the rest of a batch reply", "from", from, "error", err)
-			return
-		}
-		r.deliver(segment.Connection, segment.Items)
-		segments = rest
-	}
-}
-
-// deliver passes response items to a connection, if it is still open.
-func (r *Router) deliver(id protocol.ConnectionID, items []byte) {
-	if id == 0 {
-		r.watches.handleResponses(items)
-	} else if connection := r.connections[id]; connection != nil && len(items) > 0 {
-		connection.options.Deliver(items)
+	if err := r.deliverSegments(reply.GetSegments()); err != nil {
+		r.environment.Logger().Error("discarding the rest of a batch reply", "from", from, "error", err)
 	}
 }
 

@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func prefetchLines(address unsafe.Pointer, size uintptr)
+
+//go:noescape
+func prefetchSpans(spans []span)

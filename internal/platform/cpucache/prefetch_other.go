@@ -5,3 +5,5 @@ package cpucache
 import "unsafe"
 
 func prefetchLines(unsafe.Pointer, uintptr) {}
+
+func prefetchSpans([]span) {}

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"syscall"
+
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
 )
 
 // ErrWouldBlock reports that a socket has no input. It is a timeout, the one kind
@@ -27,10 +29,15 @@ type transfer struct {
 	count int
 	err   error
 	run   func(descriptor uintptr) (isDone bool)
+	// footprint, unless it is nil, is prefetched after a wait.
+	footprint *cpucache.Footprint
 }
 
 func (t *transfer) bind(call func(descriptor uintptr, data []byte) (int, error)) {
 	t.run = func(descriptor uintptr) bool {
+		if t.err != nil && t.footprint != nil {
+			t.footprint.Prefetch()
+		}
 		if t.count, t.err = call(descriptor, t.data); t.err == nil {
 			return true
 		}
