@@ -26,6 +26,9 @@ const (
 // of a write reads the clock: an earlier send time can only shorten a deadline.
 func (c *Client) beginUpdate() {
 	c.mutex.Lock()
+	if !c.isDispatching { // Otherwise the state is cached.
+		c.link.PrefetchState()
+	}
 	if !c.core.HasOutput() {
 		c.core.Advance(clock.Now())
 	}

@@ -38,6 +38,8 @@ type connection struct {
 	direct *netio.Conn
 	stream net.Conn
 	frames *protocol.FrameReader
+	// footprints is constant once the goroutines run.
+	footprints netio.Footprints
 
 	// Link.mutex guards the fields below.
 	liveness    liveness
@@ -64,6 +66,7 @@ func (l *Link) adoptConnection(next *connection) {
 	l.core.SetConnected(clock.Now())
 	next.outputReady.L, next.liveness.lastSentAt = l.mutex, l.core.Now()
 	next.firstFrame = l.dialer.encodeHostDescription(next)
+	l.recordFootprints(next)
 	go l.readResponses(next)
 	go l.writeRequests(next)
 }
@@ -124,6 +127,7 @@ func (l *Link) readResponses(connection *connection) {
 func (l *Link) startWrite(connection *connection) {
 	now := l.core.Now()
 	if connection.direct != nil && connection.liveness.state == livenessIdle && !connection.isWriting {
+		connection.footprints.Write.Prefetch()
 		connection.delayAcknowledgements(now)
 		frames := connection.encodeFrames(l.core.TakeOutput(connection.itemBuffer))
 		if !connection.direct.TryWriteThrough(connection.stream, frames) {
@@ -145,6 +149,7 @@ func (l *Link) writeRequests(connection *connection) {
 			connection.outputReady.Wait()
 			continue
 		}
+		connection.footprints.Write.Prefetch()
 		items, now := l.core.TakeOutput(connection.itemBuffer), l.core.Now()
 		connection.liveness.recordSend(now)
 		connection.isWriting = true

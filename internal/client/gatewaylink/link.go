@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
 )
 
 // Core is the state machine whose requests a Link carries. clientcore.Core documents the methods.
@@ -54,6 +55,7 @@ type Link struct {
 	nextDialAt time.Time
 	// cancelRedirect is nil unless the dial in progress follows a redirect.
 	cancelRedirect context.CancelFunc
+	stateFootprint cpucache.Footprint
 }
 
 // New returns a link without a connection. It fails only if config is invalid.
