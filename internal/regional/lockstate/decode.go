@@ -32,14 +32,11 @@ func (s *State) startTable(start *statepb.TableStart) (*Table, error) {
 // lockRecordTag is the first byte of a Record that has a Lock.
 const lockRecordTag = 4<<3 | byte(protowire.BytesType)
 
-// recordWindowLength is about the number of cache misses that a core can overlap.
-const recordWindowLength = 16
-
 // recordWindow holds consecutive decoded records. locks[i] is the storage of
 // records[i].Lock, which the decoder would otherwise allocate.
 type recordWindow struct {
-	records [recordWindowLength]statepb.Record
-	locks   [recordWindowLength]statepb.Lock
+	records [prefetchWindow]statepb.Record
+	locks   [prefetchWindow]statepb.Lock
 	count   int
 }
 

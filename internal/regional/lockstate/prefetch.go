@@ -1,9 +1,9 @@
 package lockstate
 
 // Executing a request is a chain of dependent cache misses: an index entry, a record, and that
-// record's neighbors in a list. So the requests of a batch pass through a software pipeline. Each
-// stage reads what the previous one prefetched, and prefetches the next link of the chain, while
-// earlier requests execute. The stages change no state, and execution uses none of their slots.
+// record's neighbors in a list. So requests are decoded a window at a time, and each link of the
+// chain is prefetched for the whole window in one short loop. That overlaps the misses, and also
+// their page walks, for which a prefetch instruction waits. Execution uses none of the results but the hash.
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -11,12 +11,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// stageDistance is the number of requests between two stages.
-	stageDistance = 7
-	// pipelineLength is a power of two above the distance from the first stage to execution.
-	pipelineLength = 32
-)
+// prefetchWindow is about the number of cache misses that a core can overlap.
+const prefetchWindow = 32
 
 // decodedRequest is a request of a batch that has not been executed yet.
 type decodedRequest struct {
@@ -31,83 +27,52 @@ type decodedRequest struct {
 	session sessionSlot
 }
 
-// requestPipeline is a ring of requests. It is empty between batches.
-type requestPipeline struct {
-	requests [pipelineLength]decodedRequest
-	// count requests of the batch have entered the ring.
-	count uint
-}
-
-// getNext returns the zeroed element for the next call of push.
-func (p *requestPipeline) getNext() *decodedRequest {
-	next := &p.requests[p.count%pipelineLength]
-	*next = decodedRequest{}
-	return next
-}
-
-// push adds the element of getNext, and executes the oldest request if it has passed every stage.
-func (p *requestPipeline) push(execute func(*decodedRequest)) {
-	if added := &p.requests[p.count%pipelineLength]; added.table != nil {
-		added.prefetchIndexEntries()
+func prefetchRequests(window []decodedRequest) {
+	for i := range window {
+		window[i].hashKeys()
 	}
-	p.count++
-	p.advance(p.count-1, execute)
-}
-
-// drain executes the remaining requests, and returns the number of all that were pushed.
-func (p *requestPipeline) drain(execute func(*decodedRequest)) (count uint) {
-	for position := p.count; position < p.count+4*stageDistance; position++ {
-		p.advance(position, execute)
+	for i := range window {
+		if d := &window[i]; d.table != nil {
+			d.table.lockIndex.prefetch(d.nameHash)
+			d.table.sessionIndex.prefetch(d.sessionHash)
+		}
 	}
-	count, p.count = p.count, 0
-	return count
-}
-
-// advance runs the later stages for the requests behind position. A negative difference wraps around.
-func (p *requestPipeline) advance(position uint, execute func(*decodedRequest)) {
-	if position -= stageDistance; position < p.count {
-		p.requests[position%pipelineLength].prefetchRecords()
+	for i := range window {
+		if d := &window[i]; d.table != nil {
+			d.lock, d.session = d.table.lockIndex.findHash(d.nameHash), d.table.sessionIndex.findHash(d.sessionHash)
+		}
 	}
-	if position -= stageDistance; position < p.count {
-		p.requests[position%pipelineLength].prefetchNeighbors()
+	for i := range window {
+		window[i].prefetchRecords()
 	}
-	if position -= stageDistance; position < p.count {
-		p.requests[position%pipelineLength].prefetchInsertion()
+	for i := range window {
+		window[i].prefetchNeighbors()
 	}
-	if position -= stageDistance; position < p.count {
-		execute(&p.requests[position%pipelineLength])
+	for i := range window {
+		window[i].prefetchInsertion()
 	}
 }
 
-func (d *decodedRequest) prefetchIndexEntries() {
+func (d *decodedRequest) hashKeys() {
 	sessionID := d.request.SessionId
 	if len(d.request.SessionIds) > 0 { // A RENEW has few sessions if they are spread over many namespaces.
 		sessionID = d.request.SessionIds[0]
 	}
 	d.nameHash, d.sessionHash = hashName(d.request.Name), hashSessionID(sessionID)
-	d.table.lockIndex.prefetch(d.nameHash)
-	d.table.sessionIndex.prefetch(d.sessionHash)
 }
 
 func (d *decodedRequest) prefetchRecords() {
-	t := d.table
-	if t == nil {
-		return
+	if d.lock != 0 {
+		cpucache.Prefetch(d.table.locks.get(d.lock))
 	}
-	if d.lock = t.lockIndex.findHash(d.nameHash); d.lock != 0 {
-		cpucache.Prefetch(t.locks.get(d.lock))
+	if d.session != 0 {
+		d.table.prefetchSession(d.session)
 	}
-	d.session = t.prefetchSession(d.sessionHash)
 }
 
-// prefetchSession returns the first session with hash, or 0.
-func (t *Table) prefetchSession(hash uint32) sessionSlot {
-	index := t.sessionIndex.findHash(hash)
-	if index != 0 {
-		cpucache.Prefetch(t.sessions.get(index))
-		cpucache.Prefetch(&t.liveness[index])
-	}
-	return index
+func (t *Table) prefetchSession(index sessionSlot) {
+	cpucache.Prefetch(t.sessions.get(index))
+	cpucache.Prefetch(&t.liveness[index])
 }
 
 func (d *decodedRequest) prefetchNeighbors() {

@@ -15,6 +15,8 @@ package lockstate
 // A new leader counts every session as renewed at its election, until a majority has told it better (ages.go).
 
 import (
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -52,15 +54,16 @@ type sharedRenewal struct {
 // loads the index entries and the records of later sessions in advance.
 func (s *State) RecordRenewals(batchSegments []byte, now clock.Instant) {
 	renewals := s.appendRenewals(s.renewalBuffer[:0], batchSegments)
-	for position := -2 * stageDistance; position < len(renewals); position++ {
-		if ahead := position + 2*stageDistance; ahead < len(renewals) {
-			renewals[ahead].table.sessionIndex.prefetch(hashSessionID(renewals[ahead].id))
+	for window := range slices.Chunk(renewals, prefetchWindow) {
+		for _, renewal := range window {
+			renewal.table.sessionIndex.prefetch(hashSessionID(renewal.id))
 		}
-		if ahead := position + stageDistance; ahead >= 0 && ahead < len(renewals) {
-			renewals[ahead].table.prefetchSession(hashSessionID(renewals[ahead].id))
+		for _, renewal := range window {
+			if index := renewal.table.sessionIndex.findHash(hashSessionID(renewal.id)); index != 0 {
+				renewal.table.prefetchSession(index)
+			}
 		}
-		if position >= 0 {
-			renewal := renewals[position]
+		for _, renewal := range window {
 			if index := renewal.table.findRenewableSession(renewal.id, renewal.incarnation, renewal.identity); index != 0 {
 				renewal.table.liveness[index].recordedAt = now
 			}

@@ -32,7 +32,7 @@ type State struct {
 
 	mayNeedReclaim bool
 	worklist       *worklist
-	pipeline       requestPipeline
+	window         [prefetchWindow]decodedRequest
 	renewalBuffer  []sharedRenewal
 	call           call
 	counters       Counters
@@ -171,14 +171,12 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 	c.isRemote = batch.IsRemote
 
 	var table *Table
-	executeDecoded := func(decoded *decodedRequest) {
-		c.request, c.route.Connection, c.identity = &decoded.request, decoded.connection, decoded.identity
-		s.executeRequest(decoded.table, decoded.nameHash, execute)
-	}
+	count := 0
 	for segment, segments, err := protocol.CutSegment(batch.Segments); err == nil; segment, segments, err = protocol.CutSegment(segments) {
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
 			prefetchItems(items)
-			decoded := s.pipeline.getNext()
+			decoded := &s.window[count]
+			*decoded = decodedRequest{}
 			if !decodeRequest(&decoded.request, item, s.version) {
 				break
 			}
@@ -189,14 +187,26 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 				table.requestCount++
 			}
 			decoded.connection, decoded.identity, decoded.table = segment.Connection, segment.Identity, table
-			s.pipeline.push(executeDecoded)
+			if count, requestCount = count+1, requestCount+1; count == prefetchWindow {
+				s.executeWindow(count, execute)
+				count = 0
+			}
 		}
 	}
-	requestCount = uint64(s.pipeline.drain(executeDecoded))
+	s.executeWindow(count, execute)
 	if context.Output != nil && c.deferredSegments == nil {
 		context.Output.CompleteBatch(c.route.Gateway, batch.Id)
 	}
 	return requestCount
+}
+
+func (s *State) executeWindow(count int, execute func(*Table, *call)) {
+	prefetchRequests(s.window[:count])
+	for i := range count {
+		decoded := &s.window[i]
+		s.call.request, s.call.route.Connection, s.call.identity = &decoded.request, decoded.connection, decoded.identity
+		s.executeRequest(decoded.table, decoded.nameHash, execute)
+	}
 }
 
 func (s *State) executeRequest(table *Table, nameHash uint32, execute func(*Table, *call)) {

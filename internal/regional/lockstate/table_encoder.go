@@ -98,7 +98,7 @@ func (e *TableEncoder) writeSession(writer *recordWriter, index int) {
 // writeLock writes the lock at index of lockOrder, and its waiters.
 func (e *TableEncoder) writeLock(writer *recordWriter, index int) {
 	c := e.capture
-	if ahead := index + pipelineLength; ahead < len(e.lockOrder) {
+	if ahead := index + prefetchWindow; ahead < len(e.lockOrder) {
 		cpucache.Prefetch(c.locks.get(e.lockOrder[ahead]))
 	}
 	record := c.locks.get(e.lockOrder[index])
