@@ -62,7 +62,7 @@ func (v *Voter) recordChange(command *delegation.Command) {
 		v.counters[counterTakeovers]++
 		v.logLeaseChange("took over the namespaces of an expired lease", action.Expire.Lease)
 	case *delegation.Command_StartMove:
-		v.logChange("started a failback or drain move", "namespace", action.StartMove.Namespace, "destination_group", action.StartMove.DestinationGroup)
+		v.logChange("started a failback, drain or balancing move", "namespace", action.StartMove.Namespace, "destination_group", action.StartMove.DestinationGroup)
 	case *delegation.Command_AbortMove:
 		v.counters[counterAbortedMoves]++
 		v.logChange("aborted a move", "namespace", action.AbortMove.Namespace, "move_id", action.AbortMove.MoveId, "cause", action.AbortMove.Cause)

@@ -111,6 +111,25 @@ func TestLastingImbalanceMovesANamespaceWithinItsRegion(t *testing.T) {
 	require.Equal(t, []string{"a", "a2", "a2"}, []string{f.findNamespace("a").Group, f.findNamespace("busy").Group, f.findNamespace("busy").HomeGroup})
 }
 
+func TestAddedGroupTakesNamespacesThatHaveJustMoved(t *testing.T) {
+	f := newSharedNodeFixture(t)
+	f.config.Timing.FailbackHoldDown = time.Hour
+	runUntilMove := func(rates map[string]uint32) {
+		f.runUnderLoad(minImbalanceDuration+3*time.Second, rates)
+		require.NotNil(t, f.findNamespace("busy").Move)
+		f.surrenderNamespace("busy")
+	}
+	runUntilMove(unevenRates)
+	f.requireAdminSuccess(`create_namespace {name: "later" group: "a2"}`)
+	rates := map[string]uint32{"a": 300_000, "busy": 200_000, "later": 300_000}
+
+	f.config.FindNode("a").AdditionalGroups = []string{"a2", "a3"}
+	f.requireAdminSuccess(`add_group {name: "a3" region: "a"}`)
+	f.runFor(2 * promiseDuration)
+	runUntilMove(rates)
+	require.Equal(t, "a3", f.findNamespace("busy").Group)
+}
+
 func TestBalancingNeverLeavesTheRegion(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`create_namespace {name: "busy" group: "a"}`)

@@ -32,6 +32,8 @@ type balanceState struct {
 	nextCheckAt   clock.Instant
 	// regionHolds and namespaceHolds have the ends of the hold-downs in force.
 	regionHolds, namespaceHolds map[string]clock.Instant
+	// groupCount is that of the directory at the last check.
+	groupCount int
 }
 
 type receivedLoad struct {
@@ -65,7 +67,10 @@ func (p *planner) planBalancingMoves(threshold int) {
 		return
 	}
 	balance.nextCheckAt = p.now.Add(balanceInterval)
-	hasEnded := func(_ string, end clock.Instant) bool { return p.now >= end }
+	// Otherwise a group that the previous round filled could give nothing to a new one.
+	hasNewGroup := len(p.state.Directory.Groups) > balance.groupCount
+	balance.groupCount = len(p.state.Directory.Groups)
+	hasEnded := func(_ string, end clock.Instant) bool { return p.now >= end || hasNewGroup }
 	maps.DeleteFunc(balance.regionHolds, hasEnded)
 	maps.DeleteFunc(balance.namespaceHolds, hasEnded)
 
