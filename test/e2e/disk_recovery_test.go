@@ -168,21 +168,25 @@ func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 
 // The file still lists two removed replicas, which could be running as the group.
 func TestAttestDiskCurrentUnblocksRecovery(t *testing.T) {
-	const path, survivor = "us-east/attested", "us-east-1"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
-	cli := c.newCLI(survivor)
-	cli.runCommand("member", "remove", "us-east-2", "--group", usEast)
-	cli.runCommand("member", "remove", "us-east-3", "--group", usEast)
+	const path, gateway = "us-east/attested", "us-east-1"
+	survivors, removed := []string{gateway, "us-east-2"}, []string{"us-east-3", "us-east-4", "us-east-5"}
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, ReplicaCount: 5, Timing: shortTiming})
+	cli := c.newCLI(gateway)
+	for _, node := range removed {
+		cli.runCommand("member", "remove", node, "--group", usEast)
+	}
 	c.waitForDirectory(func(t *assert.CollectT, current *meridianv1.Directory) {
-		require.Equal(t, []string{survivor}, current.Groups[0].Members.Nodes)
+		require.Equal(t, survivors, current.Groups[0].Members.Nodes)
 		for _, lease := range current.Groups[0].Leases {
 			require.Nil(t, lease.PreviousTerms)
 		}
 	})
-	require.NoError(t, c.Kill("us-east-2", "us-east-3"))
-	previous := c.acquireLock(survivor, path)
-	c.rebootNodes(survivor)
+	require.NoError(t, c.Kill(removed...))
+	previous := c.acquireLock(gateway, path)
+	c.rebootNodes(survivors...)
 	cli.waitForWarning("recovery_blocked")
-	cli.runCommand("attest", "disk-current", survivor, "--role", "replica", "--confirm", survivor)
-	c.requireSuccessor(survivor, path, previous)
+	for _, node := range survivors {
+		cli.runCommand("attest", "disk-current", node, "--role", "replica", "--confirm", node)
+	}
+	c.requireSuccessor(gateway, path, previous)
 }
