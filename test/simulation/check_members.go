@@ -60,6 +60,10 @@ func newGroupHistory() groupHistory {
 	}
 }
 
+func (g *group) observeLeaderHistory(r *role) {
+	g.mayLoseEntries = g.mayLoseEntries || !r.member.IsHistoryProven() && slices.ContainsFunc(g.nodes, func(n *node) bool { return n.unrepairedCounts[g.slot] > 0 })
+}
+
 // checkMember runs after each step of a replica or voter.
 func (s *simulation) checkMember(r *role) {
 	if s.hasDiscardedHistory {
@@ -82,14 +86,18 @@ func (s *simulation) checkMember(r *role) {
 		}
 		s.countEvent("elections")
 		g.leadersByTerm[term], r.checkedTerm = r, term
-		g.mayLoseEntries = g.mayLoseEntries || !r.member.IsHistoryProven() && slices.ContainsFunc(g.nodes, func(n *node) bool { return n.unrepairedCounts[g.slot] > 0 })
+		g.observeLeaderHistory(r)
 	}
 	// A member that has discarded its store keeps its old state until a snapshot arrives.
 	if applied.Index == r.checkedIndex || applied.Index == 0 {
 		return
 	}
 	knownTerm, isKnown := g.termsByIndex[g.getEntryKey(applied)]
-	if isKnown && knownTerm.Timeline() != applied.Term.Timeline() && g.mayLoseEntries {
+	isOtherTimeline := isKnown && knownTerm.Timeline() != applied.Term.Timeline()
+	if isOtherTimeline && g.leadersByTerm[uint64(applied.Term)] == nil {
+		g.observeLeaderHistory(r) // It has applied its own removal in its first step as leader.
+	}
+	if isOtherTimeline && g.mayLoseEntries {
 		s.acceptLostEntries(g)
 	} else if isKnown && knownTerm != applied.Term {
 		s.failCheck(checkAgreement, "%s applied term %d at index %d, expected term %d", r, applied.Term, applied.Index, knownTerm)

@@ -15,6 +15,7 @@ var directedReconfigurations = []Scenario{
 	{"restart-during-fence", runRestartDuringFence},
 	{"removal-of-second-voter", runRemovalOfSecondVoter},
 	{"voter-reboot-with-replicas-down", runVoterRebootWithReplicasDown},
+	{"reboot-after-unrecorded-removal", runRebootAfterUnrecordedRemoval},
 	{"reply-from-serving-member", runReplyFromServingMember},
 	{"restored-founders-after-healing", runRestoredFoundersAfterHealing},
 	{"backup-with-stopped-replica", runBackupWithStoppedReplica},
@@ -235,4 +236,18 @@ func runDisjointMajorities(s *simulation) {
 		s.failCheck(checkLiveness, "%s leads an obsolete membership", leader)
 	}
 	s.requireHeld(held)
+}
+
+// runRebootAfterUnrecordedRemoval leaves one of two recorded voters. The removed one runs, without a marker.
+func runRebootAfterUnrecordedRemoval(s *simulation) {
+	s.configureScript(2, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	g := s.groups[0]
+	reports := s.dropMessages(newNodeSet(g.nodes...), allNodes, kindVoterReport)
+	s.removeMembers(g, g.nodes[1:])
+	s.holdLock("a", scriptDuration)
+	s.rebootNodes(g.nodes...)
+	s.removeRules(reports)
+	s.holdLock("b", scriptDuration)
 }
