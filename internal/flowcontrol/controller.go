@@ -107,15 +107,12 @@ func (c *Controller) isPaced(kind peerpb.BatchKind, class Class) bool {
 func (c *Controller) Tick(now clock.Instant) {
 	c.tickedAt = now
 	c.tick()
-	// If only a flood reads, the latency of reads has no normal value that could show its harm.
-	writes := &c.kinds[peerpb.BatchKind_BATCH_KIND_WRITE].throttle
-	delaysWrites := writes.isDelayed(writes.peakLatency)
 	for kind := range KindCount {
 		state := &c.kinds[kind]
 		state.deliveredCost -= state.deliveredCost / int(deliveryPeriod/actor.TickInterval)
 		clear(state.identityCosts)
 		if kind != peerpb.BatchKind_BATCH_KIND_RENEW { // Renewals wait for ticks, which hide any queue.
-			state.throttle.adjustRate(c.demand.BulkGatewayCount > 0, c.isThrottled(kind) && !state.backlogs[Bulk].isEmpty(), delaysWrites)
+			state.throttle.adjustRate(c.demand.BulkGatewayCount > 0, c.isThrottled(kind) && !state.backlogs[Bulk].isEmpty())
 		}
 	}
 }

@@ -54,14 +54,8 @@ func (t *throttle) getWindow(delay time.Duration) int {
 	return int((throttledQueueCost + t.rate*delay.Seconds()) / max(t.costRatio, 1.0/maxWindowDiscount))
 }
 
-// isDelayed reports whether latency exceeds what bulk requests may add to the normal one.
-func (t *throttle) isDelayed(latency time.Duration) bool {
-	return t.normalLatency != 0 && latency > t.normalLatency+min(max(t.normalLatency/2, minAddedDelay), maxAddedDelay)
-}
-
 // adjustRate ends a tick. hasBulk says that some gateway sends bulk runs, and isLimiting that this throttle delays some.
-// delaysWrites says that this tick's writes were slow.
-func (t *throttle) adjustRate(hasBulk, isLimiting, delaysWrites bool) {
+func (t *throttle) adjustRate(hasBulk, isLimiting bool) {
 	peak := t.peakLatency
 	if t.peakLatency = 0; !hasBulk {
 		t.rate = minThrottledRate
@@ -74,7 +68,7 @@ func (t *throttle) adjustRate(hasBulk, isLimiting, delaysWrites bool) {
 	case !hasBulk || peak < t.normalLatency/2:
 		t.normalLatency += (peak - t.normalLatency) / averagingDivisor
 	}
-	if delaysWrites || t.isDelayed(peak) {
+	if peak > t.normalLatency+min(max(t.normalLatency/2, minAddedDelay), maxAddedDelay) {
 		t.rate = max(t.rate*rateDecrease, minThrottledRate)
 	} else if isLimiting {
 		t.rate = min(t.rate*rateIncrease, fullRate)
