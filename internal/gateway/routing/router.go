@@ -119,7 +119,10 @@ func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []s
 		connection.id = protocol.ConnectionID(r.allocateID())
 		r.connections[connection.id] = connection
 	}
-	r.balancer.AddRun(connection.getSteeringClient())
+	// Each listing is a run of its own, for its cost at the leader. Counting a flood of them would move other clients.
+	if isListing := run.kind == peerpb.BatchKind_BATCH_KIND_READ && run.requestCount == 1 && run.cost >= flowcontrol.Quantum; !isListing {
+		r.balancer.AddRun(connection.getSteeringClient())
+	}
 	r.sharing.AddIdentity(connection.options.Identity, r.now)
 	if run.kind == kindLocal {
 		r.submitLocalRun(connection, items)

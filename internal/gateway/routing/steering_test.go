@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,18 @@ func TestLeaderCountsAsReachableOnlyAfterItsAnswer(t *testing.T) {
 	f.publishOwners(map[string]string{"east": "east", "west": "west"})
 	f.advanceClock(actor.TickInterval)
 	require.Equal(t, steering.Routes{Local: steering.Reachability{LeaderCount: 1}, LeaderShare: 1}, f.router.describeRoutes())
+}
+
+func TestListingsAreNoLoadForSteering(t *testing.T) {
+	f := newFixture(t)
+	client := f.connect()
+	listing := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, Namespace: "east", List: &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS}}
+	client.send(append(slices.Repeat([]*meridianv1.Request{listing}, 100), newAcquire("east"))...)
+	f.advanceClock(actor.TickInterval)
+	require.Empty(t, client.takeResponses())
+	client.send(slices.Repeat([]*meridianv1.Request{listing}, 100)...)
+	f.advanceClock(time.Second)
+	require.Less(t, f.router.balancer.GetStatus().Load, uint32(10))
 }
 
 func TestGatewayThatStartsIsolatedIsDegraded(t *testing.T) {
