@@ -55,3 +55,32 @@ handler that called the client between the setting of the flag and the wakeup wo
 Two of the first vectors were too strict, and Go showed it. It ends an attachment on a lower incarnation in the answer to a command that
 named its incarnation, which no server sends. It also releases a revoked grant at the first poll after the saved deadline, not on a timer.
 Both are safe, so the vectors now allow them.
+
+## Faults found by using the installed packages
+
+The wheel, the jar and the npm package were installed outside the checkout, and given the manual's examples, bad input and the largest documented sizes.
+The vectors and an earlier review had found none of these.
+
+| Client | Fault | Fix |
+|---|---|---|
+| Java, Python | A prefix update that the application read 10 s late showed a former holder, complete and not stale. Go and TypeScript poll only while the application waits | It is stale after 2 s |
+| Java, blocking Python | An assignment of 12,000 elections started all threads under the mutex, or in one iteration of the loop. A lock of the same client with a TTL of 3 s was lost | A separate thread starts them; Python starts 64 per iteration. One per iteration took 69 s instead of 24 |
+| TypeScript | A `lead` that released its grant and threw had 183 terms in 5 s, and its error went nowhere. Go's `Resign` skipped the backoff too | It counts as a failure, and `onError` gets the error |
+| Blocking Python | `close` took 20 s instead of 2 while a thread waited for an elector with a hung campaign | The close ends that wait |
+| TypeScript | A string was accepted as a list of elections, and a rounded `number` as a token | Both are rejected |
+
+Stopping 12,000 Python threads at once still lost that lock, and 2,000 did not. The manual recommends asyncio above that.
+From reading alone: Java and Python changed their member ID for an unchanged list, and TypeScript could send an acquisition under a session ID whose deadline had just passed.
+
+## Speed with 256 callers
+
+Go reached 116,000 operations/s, Java 18,000 and blocking Python 3,400. Old and new alternated, on 4 cores beside a dev cluster on 8.
+
+| Change | Before, thousand operations/s | After |
+|---|---|---|
+| Java wakes callers after it has released the mutex. Each woken thread used to block on it again | 18.7 (one pair; 18.2 in an earlier run) | 36.2 |
+| Blocking Python calls share a wakeup | 2.9, 2.9, 3.1 | 7.1, 6.4, 5.4 |
+| Their results pass through a `SimpleQueue` instead of a `Future`. The machine was busier | 3.8, 3.9, 4.0 | 4.1, 4.3, 4.2 |
+| A TypeScript grant creates its `AbortSignal` on demand. The benchmark never reads it, and a caller that does gains nothing | 30, 45, 30 | 44, 57, 42 |
+
+The shared wakeup is the design that was dropped above. A thread now relies only on another thread's pending wakeup, so its own signal handler cannot hang.
