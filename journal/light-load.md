@@ -59,6 +59,21 @@ entry would have waited for the next sync anyway, so this needs no timer, and ch
 An operation causes 5.7 thread wake-ups. When the same load saturated 12 cores, so that threads rarely slept and every batch was large, it still cost 204 to 228 µs in every variant. That is about the floor of this
 design, and it came with medians above 8 ms.
 
+Alternating runs against 578a659, with all other changes since then, in µs per operation and ms at p99. The host withheld 13 to 34% of the CPU in the first two pairs, and 4% and 1% in the last.
+
+| | First | Second | Third |
+|---|---|---|---|
+| 578a659 | 238; 262 | 313; 139 | 454; 12.8 |
+| This work | 343; 55 | 250; 147 | 431; 12.3 |
+
+Only the last pair says anything, and its 5% is within the noise. The others show again that a starved server looks cheap.
+
+## Renewals
+
+One run of `renewals` on 12 cores of a busy machine used 0.37 core per region, 0.31 when synchronized, and wrote no log in any phase. A profiled run before the prefetching of
+[shared renewals](expiry-across-terms.md) and the change to pings used about 0.6. On a host that withheld a third of the CPU, `renewals-1000` used 0.62, and both scenarios exceeded their
+100 s timeout. Client sockets alone take 0.17 core and the idle work 0.08, so the target leaves nothing for the renewals themselves. The [earlier entry](renewal-cost.md) has the other designs.
+
 ## The hot lock
 
 The same prototype and machine, with one run of 2 s each:
