@@ -47,10 +47,12 @@ func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) 
 	size := uint64(0)
 	for i, entry := range entries {
 		if size += uint64(getEntrySize(entry)); size > maxSize && i > 0 {
-			return entries[:i:i], nil
+			entries = entries[:i]
+			break
 		}
 	}
-	return slices.Clip(entries), nil
+	// A copy, because an unsent message may outlast a compaction or a truncation.
+	return slices.Clone(entries), nil
 }
 
 func (l *memoryLog) Term(index uint64) (uint64, error) {
@@ -98,8 +100,7 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 		for _, entry := range l.entries[keptCount:] {
 			l.size -= getEntrySize(entry)
 		}
-		// Clipped, because unsent messages may share the replaced elements.
-		l.entries = slices.Clip(l.entries[:keptCount])
+		l.entries = l.entries[:keptCount]
 	}
 	for _, entry := range entries {
 		l.size += getEntrySize(entry)
@@ -107,8 +108,7 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	l.entries = append(l.entries, entries...)
 }
 
-// compact drops entries up to maxIndex while the log exceeds retainedSize. No
-// unsent message may exist.
+// compact drops entries up to maxIndex while the log exceeds retainedSize.
 func (l *memoryLog) compact(maxIndex raftlog.Index, retainedSize int) {
 	for l.size > retainedSize && l.compacted.Index < maxIndex {
 		first := l.entries[0]

@@ -32,7 +32,7 @@ func (n *Node) ReportSnapshotLost(memberID uint64) {
 func (n *Node) LogSize() int { return n.log.size }
 
 // CompactLog drops entries up to maxIndex, which must be applied, while the log
-// exceeds retainedSize bytes. HasReady must be false.
+// exceeds retainedSize bytes.
 func (n *Node) CompactLog(maxIndex raftlog.Index, retainedSize int) {
 	n.log.compact(maxIndex, retainedSize)
 }

@@ -120,6 +120,8 @@ type Member struct {
 	hasFailed            bool
 	pendingDiskWorkCount int
 	activationCount      uint64
+	// receivedSize counts the bytes of entries that have arrived since the last Flush.
+	receivedSize int
 
 	marker    markerFile
 	writer    writerState
@@ -183,16 +185,22 @@ func (m *Member) Tick() {
 // applies a bounded size, so that a backlog delays neither heartbeats nor the
 // proposals that keep the disks and the followers busy.
 func (m *Member) Flush() {
+	// A follower applies more than it receives. So a slow one delays its acknowledgements,
+	// and the leader's window bounds its backlog.
+	maxAppliedSize := raftadapter.MaxApplySize + m.receivedSize
+	m.receivedSize = 0
 	for appliedSize := 0; !m.hasFailed; {
 		if !m.node.HasReady() {
 			m.startWrite()
 			if m.node.HasReady() {
 				continue
 			}
+			m.releaseIncomingSnapshot()
 			m.maintainSnapshots()
 			return
 		}
-		if appliedSize >= raftadapter.MaxApplySize {
+		if appliedSize >= maxAppliedSize {
+			m.maintainSnapshots() // A saturated member always has more to apply.
 			// The completion of empty work schedules the next Flush.
 			m.environment.RunInBackground(func() error { return nil }, func(error) {})
 			return

@@ -63,6 +63,9 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 	if m.options.Attachments != nil {
 		m.options.Attachments.ReceiveAttachments(message.Attachments)
 	}
+	for _, entry := range message.Entries {
+		m.receivedSize += len(entry.Data)
+	}
 	m.node.Step(message, nil)
 	// A disk of an abandoned timeline can have a higher commit index than the leader, which an idle leader would never notice.
 	commit := raftlog.NewPosition(message.Term, message.Commit)

@@ -101,7 +101,6 @@ func (m *Member) restoreSnapshot(staged *stagedSnapshot) error {
 }
 
 func (m *Member) maintainSnapshots() {
-	m.releaseIncomingSnapshot()
 	m.prepareOutgoingSnapshot()
 	m.saveSnapshot()
 	m.compactMemoryLog()

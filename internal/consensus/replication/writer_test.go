@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 )
 
 func TestSlowLeaderDiskDoesNotDelayCommit(t *testing.T) {
@@ -49,4 +52,26 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	require.True(t, leader.member.Propose([]byte("x")))
 	g.runFor(diskStallTimeout + 2*exchangeTime)
 	require.True(t, followers[0].member.IsLeader() || followers[1].member.IsLeader())
+}
+
+// A member has one pass per tick. With more passes at the leader, the followers are the slow members.
+func TestSustainedApplyBacklogDoesNotAccumulateInMemory(t *testing.T) {
+	const maxUnappliedCount = 32
+	entry := make([]byte, raftadapter.MaxApplySize)
+	for _, extraLeaderPassCount := range []int{0, 8} {
+		g, leader, _ := startGroup(t)
+		for range 150 {
+			for range maxUnappliedCount - int(leader.member.node.LastPosition().Index-leader.member.Applied().Index) {
+				require.True(t, leader.member.Propose(entry))
+			}
+			for range extraLeaderPassCount {
+				leader.member.Flush()
+			}
+			g.runFor(actor.TickInterval)
+			for _, node := range g.nodes {
+				node.state = ""
+				require.Less(t, node.member.node.LogSize(), 3*maxUnappliedCount*len(entry), "%d extra passes; leader: %t", extraLeaderPassCount, node == leader)
+			}
+		}
+	}
 }
