@@ -93,6 +93,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The paths other than acquire and release](other-paths.md)
 - [The figures before they became one table](figures-before-one-table.md)
 - [Several groups per server, and placement by load](several-groups-per-server.md)
+- [Growing to ten times the peak under load](growth-under-load.md)
 - [Loopback figures against 578a659](loopback-comparison.md)
 
 ## Testing

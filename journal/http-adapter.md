@@ -104,6 +104,25 @@ So the cause is mostly the server's HTTP/2 library, and only grpc-go removes it,
 not adopted. It takes over a whole connection, and one HTTP/2 connection may carry gRPC, JSON and `/readyz`, so it needs
 an address of its own, and a second implementation of the limits, errors, health and reflection.
 
+### Again on 12 otherwise idle cores
+
+Thousand cycles/s of 64 callers on one connection, in three alternating rounds. The commit "Try three ways to serve gRPC faster on one connection" has the variants.
+
+| Server | 16 B | 4 KiB | CPU per cycle with 16 B, client included, µs |
+|---|---|---|---|
+| Native protocol | 27.2, 27.1, 25.3 | 17.1, 17.0, 12.4 | 125 to 137 |
+| gRPC, unchanged | 6.2, 5.9, 6.2 | 6.4, 6.8, 5.7 | 969 to 1,025 |
+| Socket writes batched | 6.3, 5.9, 5.9 | 6.6, 6.6, 5.4 | 958 to 987 |
+| No flush before the trailers | 6.6, 6.3, 5.8 | 6.8, 6.8, 6.1 | 916 to 999 |
+| Both | 6.6, 6.0, 6.1 | 6.5, 7.0, 6.0 | 961 to 1,000 |
+| grpc-go on its own port, with no limits or error mapping | 15.3, 16.9, 11.8 | 13.8, 15.8, 11.5 | 384 to 497 |
+
+**Wrong guess: the busy machine had hidden the gain of batching.** The rate does not depend on the size or on the number of system calls. The connection's one goroutine
+takes about 80 µs per call, which bounds a connection at 6,000 to 8,000 cycles/s. grpc-go shows the protocol's own limit: 0.6 to 0.9 of the native rate.
+
+It was again not adopted. Selecting the library by a connection's first request would break a proxy that sends JSON and gRPC on one connection, and grpc-go
+has no equivalent of the transfer deadlines. Eight connections reach the same rate today (15.1 and 12.3), and all four client libraries use the native protocol.
+
 ## A Cancel that overtakes its Acquire
 
 A `Cancel` for an ID that the owner had not seen answered OK, and the `Acquire` then took the lock. So did a delayed copy of

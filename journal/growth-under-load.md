@@ -1,0 +1,73 @@
+# Growing to ten times the peak under load
+
+## Problem
+
+The target is 3 million operations/s with 2 million sessions and 20 million locks, in an open loop, with a p99 of 50 ms, on a cluster that grows while
+it serves and places its namespaces itself. Only a closed loop on eight hand-placed groups had been run.
+
+**The rate, the population and the placement are met. The p99 is 205 ms, so the target is missed.**
+
+## Rehearsals on one machine
+
+One load process had 100,000 sessions and a million locks on two connections, and was offered 150,000 operations/s. One run of 6 to 8 s for each row.
+
+| Build | Completed, thousand/s | p50, ms | p99, ms | Generator's lag p99, ms |
+|---|---|---|---|---|
+| Unchanged | 140 | 201 | 400 | 402 |
+| Generator: pacers are not locked to threads. Offered only 100,000/s, for 28 s | 100 | 2 to 5 | 23 to 107, by second | 73 |
+| And the Go client renews its sessions in shards | 150 | 6.1 | 52 | 49 |
+| And it spaces the writes of a deep pipeline | 150 | 3.9 | 18 | 13 |
+
+**Wrong guess: the servers would limit a rehearsal.** Both limits were in the Go client.
+
+- It visited and sorted all of its sessions for each renewal, with its mutex held. With 50,000 sessions every call stopped for about 50 ms. Shards of 1,024 now have
+  their own phase. A shard collects namespaces with one hash, because shards in creation order would have about two sessions per RENEW request.
+- Its writer sent whatever was queued, which in an open loop is one or two requests per system call. With 256 calls unanswered it now pauses for 0.5 ms after a write.
+  A closed loop on one connection completed 218 against 186 thousand operations/s with 300 in flight, and 394 against 430 with 2,000; one run each.
+  In an otherwise idle process the pause lasts about 1.1 ms. Unanswered remote calls count too, so they can add that much to a local call.
+
+Planning the run showed a third fault. A namespace that has moved for balance stays for ten minutes, so the groups of one addition could give nothing to
+those of the next. Adding a group now ends the hold-downs.
+
+## Separate machines
+
+A trial with a quarter of the layout ran one client per machine at 150,000 operations/s. Three of five fell seconds behind while using 40% of their cores, and the
+others had a p99 of 32 and 81 ms. The full run therefore has three load processes per machine.
+
+It has 12 servers of 7 cores with four groups each, 20 gateways of 2 cores, and 20 load machines of 4 cores, in one site. Each of the 60 load processes has one connection,
+starts on a given gateway, and sends its due requests every 2 ms; latency includes that delay. There are 512 uneven namespaces and four identities. One run:
+
+| Seconds | Event | Servers | Thousand operations/s | p50, ms | p99, ms | Failed |
+|---|---|---|---|---|---|---|
+| 0 to 12 | Four groups are added at 3 s | 3, then 6 | 715 of 750 | 70 | 2,490 | 0 |
+| 12 to 25 | Namespaces move from 16 to 21 s | 6 | 769 | 33 | 3,932 | 1,050 |
+| 25 to 45 | The second quarter of the clients acquires its locks | 6 | 763 | 25 | 1,638 | 0 |
+| 45 to 60 | It sends. Eight groups are added at 50 s | 6, then 12 | 1,501 | 30 | 557 | 0 |
+| 60 to 72 | Namespaces move from 64 to 67 s | 12 | 1,499 | 25 | 205 | 0 |
+| 72 to 93 | The other half acquires its locks | 12 | 1,565 | 31 | 254 | 0 |
+| **93 to 145** | **2,000,000 sessions and 20.0 million locks** | 12 | **3,000** | **37** | **205** | 0 |
+
+No session was lost, and the check found no violation, with a clock tolerance of 8.7 ms between processes. After 395 moves, the groups had 181,000 to 201,000 requests/s each.
+The failed requests were rejected for overload.
+
+### A replica with a backlog grew without limit
+
+The host of one follower withheld 3.6 of its cores. Its RSS rose by 45 MB/s, nearly the rate of its logs, to 6.4 GB against its peers' 2.0. A pass applies 64 KiB, and only a
+pass that left nothing to apply compacted the log or saved a snapshot. A follower also accepted any number of entries in that pass. A unit test reproduces each cause, the first on a
+leader too. Every pass now maintains the log, and a follower applies more than it has just received. The run was not repeated with that fix.
+
+## The remaining cost
+
+| At 3 million operations/s | Used | Available |
+|---|---|---|
+| Replicas | 28 cores, or 9.4 µs per operation | 84 cores |
+| Gateways | 8 cores, or 2.8 µs | 40 cores |
+| Packets at a server that leads two groups | 79,000 to 112,000/s | About 100,000/s, through one tunnel thread |
+| CPU that the hosts withheld | 31 cores; up to half of one machine's | |
+
+An acquire takes three round trips, so its floor is about 8 ms on this network when idle. The best second's median, at a quarter of the load, was 18 ms. The servers' CPU is not
+the limit. The leaders' tunnels are saturated, and a slow machine made a leader hand over 10 times and a gateway redirect its clients 11 times. The four load machines with nearly no withheld
+CPU had a p99 of 131 ms. These causes were not separated.
+
+In the trial, applying entries was 53% of a replica's CPU, and system calls 19%. Over a third of the former is waiting for page walks. The next designs to try are
+fewer batches per gateway and group, since that product is the packet rate, and huge pages for the tables.
