@@ -21,7 +21,7 @@ The spread probably comes from datagram copies, which a short stall activates fo
 would notice a frozen leader up to 80 ms later. It is also about the most that actors without periodic ticks could gain.
 
 The `timerfd` [had been rejected](renewal-cost.md) because its ticks could wait behind busy sockets. Now each pass of an actor checks whether a tick is due, so only an
-actor without input depends on the timer. A review found that one long pass would still stop the ticks of the idle actors, so three timers take turns.
+actor without input depends on the timer. A review found that one long pass would still stop the ticks of the idle actors, so three timers take turns. That build used 0.29, 0.27, 0.34 core.
 
 What remains is 1,100 ticks and 1,900 messages per second, besides link pings: 570 heartbeats and their responses, 570 delay probes, 470 leader and directory
 polls, and 260 for leases. A wake-up with its cold caches costs about 60 µs on this virtual machine, so those alone are 0.2 core. Each interval sets how fast some failure is detected, and none was lengthened.
@@ -71,7 +71,7 @@ Only the last pair says anything, and its 5% is within the noise. The others sho
 ## Renewals
 
 One run of `renewals` on 12 cores of a busy machine used 0.37 core per region, 0.31 when synchronized, and wrote no log in any phase. A profiled run before the prefetching of
-[shared renewals](expiry-across-terms.md) and the change to pings used about 0.6. On a host that withheld a third of the CPU, `renewals-1000` used 0.62, and both scenarios exceeded their
+[shared renewals](expiry-across-terms.md) and the change to pings used 0.65, but the machine was busier, so the two are not comparable. On a host that withheld a third of the CPU, `renewals-1000` used 0.62, and both scenarios exceeded their
 100 s timeout. Client sockets alone take 0.17 core and the idle work 0.08, so the target leaves nothing for the renewals themselves. The [earlier entry](renewal-cost.md) has the other designs.
 
 ## The hot lock
