@@ -48,6 +48,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [One flow controller](flow-control.md)
 - [Flow control that uses an idle leader](work-conserving-flow-control.md)
 - [Host affinity, steering and leader placement](steering.md)
+- [The slowest acquire after a server fails](failover-time.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
 - [One connection for both directions](shared-connections.md)

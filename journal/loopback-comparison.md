@@ -83,3 +83,4 @@ At 90,000 operations/s, one server was stopped for 75 ms of every 100, for 15 s.
 
 The target, 1.5 times the earlier p99 within 5 s, was met in one run of six. In one run at a tenth of this load, a slow gateway's clients had recovered after 4 s. The cause of the delay was not
 established: the server logs were not kept, so late detection, a slow evacuation and the host wait cannot be told apart.
+[It was found later](steering.md#a-gateway-under-a-cpu-quota).

@@ -172,6 +172,13 @@ On loopback, a gateway that ran for 25 ms of every 100 [kept its clients](loopba
 - **Four samples per window** have a standard error of 12 ms, and three consecutive windows had to exceed the limit.
 - **The slow gateway missed three ticks of five,** and sent 400 redirects a second instead of 1,000.
 
+On real processes, at `--scale 0.5`, the builds alternated on an otherwise idle machine with 32 cores. The host withheld 8% of the CPU from the first run of a85943e.
+
+| p99 from 5 s after the fault, and before it, ms | a85943e | With these changes |
+|---|---|---|
+| `slow-gateway` | 180, 119, 90; before 16, 5.9, 5.9 | 9.2, 8.7, 7.9; before 7.4, 6.4, 7.9 |
+| `slow-leader` | 147, 8.2, 11; before 19, 6.9, 57 | 7.7, 10.2, 7.7; before 6.1, 10.2, 5.6 |
+
 Probing fast at all times would cost 100 messages a second on every gateway of a healthy region, and was not built.
 
 **A gateway in a farther zone** exceeded the limit for lag for as long as the region was busy, and reported itself as degraded. Its lowest round trip, which rises by at most 0.75 ms a minute, now raises that limit.

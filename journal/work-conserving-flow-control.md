@@ -52,3 +52,28 @@ the normal value before, and 7, 6 and 7 after.
 A frame of 2,000 watches or status queries occupied the router for 1.7 to 3.9 ms, and closing a connection with 18,000 watches for 13 ms. That work now runs in slices.
 In three later runs, which did not alternate with the earlier ones, the others' p99 beside floods of watches was 5.4 to 6.9 ms instead of 10 ms or more, and beside status
 queries 13 to 14 ms instead of 18 ms or more. The normal p99 is about 3.5 ms. Status queries and listings still exceed twice that, and neither was profiled.
+
+## Floods of status queries and listings
+
+A later profile showed the cause in the gateway's readers, and not at the leader. A request with a nested message is validated by reflection, and takes about 3 µs. A reader handled a whole read of
+64 KiB before it checked the identity's budget, so the other connections of that reader waited 10 ms. The budget also charged such a request like a `PING`.
+
+A reader now checks the budget after every 2 KiB, and a paused connection continues on a goroutine of its own. A nested message costs 384 more, and the burst fell from 50 to 10 ms. These three were measured only together:
+`noisy-neighbor --scale 0.3`, alternately with a85943e, on an otherwise idle machine with 32 cores. The host withheld 8% of the CPU from the first run.
+
+| Flood | Others' p99 before, ms | After | After, as a multiple of the normal p99 |
+|---|---|---|---|
+| Status queries | 21.5, 12.3, 13.3 | 5.6, 5.1, 5.1 | 1.8, 1.7, 1.5 |
+| Listings | 14.9, 10.2, 10.8 | 6.4, 6.7, 5.4 | 2.1, 2.0, 1.9 |
+
+The price is a limit of about 25,000 listings, polls and admin requests a second, for one identity at one gateway.
+
+Two more changes were tried for listings, with four floods in one run on 12 cores of a busy machine, and the logs in memory.
+
+| Change | Others' p99, ms | New connections of 2,400 clients |
+|---|---|---|
+| None | 8.7, 5.1, 7.7, 8.2 | 2,816 |
+| The rate of reads also falls while writes are slow. Rejected: commit "Lower the rate of bulk reads while writes are slow" | 7.2, 5.9, 6.1, 21.5 | 3,776 |
+| **Listings do not count as a gateway's load** | 6.1, 5.6, 5.9, 5.6 | 320 |
+
+Each listing is a run of its own, so steering had seen the flood as most of the region's load, and moved the other identities' clients to balance it.
