@@ -36,7 +36,7 @@ The first three rows overlap the last three. The two rows for a leader's electio
 The gap after a kill fell to a third, but **the slowest acquire hardly changed here**, because the leader is also a gateway with a third of the clients. In the fleet the leader has few or no clients.
 
 A closed connection alone would be evidence too weak: a replaced certificate closes the connections of all followers at once. A wrong report at a minority ends in the pre-vote.
-A shorter election timeout was not tried, since a busy leader already stalls for over 100 ms.
+A shorter election timeout was not tried: it would depose a leader that only stalls.
 
 ## The client
 
@@ -61,6 +61,9 @@ candidate for the 790 ms. Lag needs five gateways, so no run here measured it.
 
 **Wrong guess:** that a client which is short of CPU suspects its gateway because its own timer is late. Adding twice that lateness to the `PING` timeout left 7,090 suspicions in a
 reconnect of 8,000 clients on five cores, against 5,957. It was not kept.
+
+With all 8,000 clients at 18,000 operations/s, `leader-freeze` had gaps of 295, 276 and 276 ms, and slowest acquires of 623, 590 and 590 ms. A freeze costs less than a kill at that
+rate, because each client dials only once it has a request. Letting idle clients wait after a kill too was not built.
 
 ## Planned restarts
 
@@ -91,6 +94,6 @@ By the logs, the handover itself takes 1.4 to 3.7 ms: 2.5 round trips and three 
 | a85943e; the host withheld 8% of the CPU from its first run | 1.59, 1.34, 1.12 | 2.8, 1.5, 1.4 |
 | With the changes above | 1.25, 1.25, 1.28 | 1.5, 1.7, 1.6 |
 
-That misses the scenario's limit of 1.2. With the generator on five cores, about three fifths of the excess were redirects that restored the balance. The rest were dials that timed out or were canceled while the
+That misses the scenario's limit of 1.2. With the generator on five cores, about two thirds of the excess were redirects that restored the balance. The rest were dials that timed out or were canceled while the
 generator's own goroutines waited up to 0.6 s for a processor. On those cores, `follower-kill-one-core` had 1.22 new connections per displaced client besides the redirects, and
 slowest acquires of 1.8, 2.9 and 2.6 s.

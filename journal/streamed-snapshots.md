@@ -51,3 +51,9 @@ A limit of 32 MiB was too low. It is 0.45 s of log at the pipelined maximum, and
 5 s runs (1.35 million operations/s, against 1.61 and 1.45). The limit is now 96 MiB, which is used only while a follower lags.
 
 Not done: a starting replica still reads its snapshot file and the log after it into memory.
+
+## Under load
+
+`catch-up` and `move` with the hot region's population at 18,000 operations/s, on 12 cores of a busy machine. The greatest RSS of a replica rose 1.16 times in the catch-up, and 1.18 and 1.23 times in two runs of moves.
+The pauses of the move were 662 and 468 ms, of the drain 418 and 427, and of the failback 472 and 485. A policy change sends no table, and paused for 345 ms: that is the way to the global leader, its commit and the way back.
+One round trip of 90 ms to the destination adds to that, so the network alone takes nearly 90% of the target of 500 ms.

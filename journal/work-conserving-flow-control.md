@@ -77,3 +77,6 @@ Two more changes were tried for listings, with four floods in one run on 12 core
 | **Listings do not count as a gateway's load** | 6.1, 5.6, 5.9, 5.6 | 320 |
 
 Each listing is a run of its own, so steering had seen the flood as most of the region's load, and moved the other identities' clients to balance it.
+
+In one run of all ten floods on those 12 cores, with the busy disk, seven stayed within twice the normal p99. Acquires had 4.4 times, stale releases 4.2 and gets 11, most of it in their first second.
+Before these changes, three had stayed within it there. Those three floods were not profiled, and not repeated on an idle machine.
