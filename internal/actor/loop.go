@@ -1,5 +1,7 @@
 package actor
 
+import "github.com/cinderholt/meridian/internal/xp"
+
 import (
 	"context"
 	"fmt"
@@ -120,6 +122,10 @@ func (l *Loop) submitInput(next input) {
 			l.mailbox = append(l.mailbox, next)
 		}
 	})
+	if isClaimed && xnoinl.On() {
+		l.handoff <- struct{}{}
+		return
+	}
 	if isClaimed {
 		l.runPass()
 	}
@@ -223,3 +229,5 @@ func (l *Loop) Fail(err error) {
 	l.failed = true
 	l.options.Fail(err)
 }
+
+var xnoinl = xp.Flag("noinl")

@@ -1,5 +1,7 @@
 package gateway
 
+import "github.com/cinderholt/meridian/internal/xp"
+
 import (
 	"context"
 	"crypto/tls"
@@ -207,6 +209,7 @@ func (c *connection) writeOutput() {
 		c.abort()
 		return
 	}
+	xp.Frames(9, frames.data)
 	_, err := c.stream.Write(frames.data)
 	frames.release()
 	if err != nil || c.socket.trySend() {

@@ -1,8 +1,11 @@
 package gateway
 
+import "github.com/cinderholt/meridian/internal/xp"
+
 import (
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -70,6 +73,7 @@ func (r *reader) submitRequests() { r.gateway.submitRequestBuffer(&r.requestBuff
 
 func (r *reader) readRequests() {
 	defer r.closeConnections()
+	sleeper, _ := netio.NewSleeper()
 	for {
 		descriptors, err := r.poller.Wait()
 		if err != nil {
@@ -78,7 +82,11 @@ func (r *reader) readRequests() {
 			}
 			return
 		}
-		if len(descriptors) > maxShortRoundSize {
+		sem := xsem.On()
+		if sem {
+			slots <- struct{}{}
+		}
+		if len(descriptors) > maxShortRoundSize && !xnowake.On() {
 			wakeIdleThread()
 		}
 		now := time.Now()
@@ -96,6 +104,17 @@ func (r *reader) readRequests() {
 		clear(r.readable)
 		r.readable = r.readable[:0]
 		r.submitRequests()
+		if sem {
+			<-slots
+		}
+		if xgosched.On() {
+			runtime.Gosched()
+		}
+		r.poller.Spin = xspin.On()
+		if rest := 250*time.Microsecond - time.Since(now); xpaced.On() && rest > 0 {
+			r.poller.Disarm()
+			sleeper.Sleep(rest)
+		}
 	}
 }
 
@@ -154,3 +173,14 @@ func (r *reader) closeConnections() {
 		c.finish(nil)
 	}
 }
+
+var xsem = xp.Flag("sem")
+
+var xpaced = xp.Flag("paced")
+
+var xgosched = xp.Flag("gosched")
+
+var xnowake = xp.Flag("nowake")
+
+var xspin = xp.Flag("spin")
+var slots = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 2))

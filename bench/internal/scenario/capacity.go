@@ -1,5 +1,7 @@
 package scenario
 
+import "github.com/cinderholt/meridian/internal/xp"
+
 import (
 	"context"
 	"fmt"
@@ -10,7 +12,7 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
-const peakDuration = 30 * time.Second
+var peakDuration = xp.Duration()
 
 func runPeak(ctx context.Context, t *trial) error {
 	_, usage, err := t.runMeasuredLoad(ctx, peakDuration, nil, nil)

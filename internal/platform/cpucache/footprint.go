@@ -1,5 +1,7 @@
 package cpucache
 
+import "github.com/cinderholt/meridian/internal/xp"
+
 import "reflect"
 
 const (
@@ -22,7 +24,13 @@ type Footprint struct {
 }
 
 // Prefetch starts loading the objects, and does not wait for them.
-func (f *Footprint) Prefetch() { prefetchSpans(f.spans[:f.spanCount]) }
+func (f *Footprint) Prefetch() {
+	if !off.Load() {
+		prefetchSpans(f.spans[:f.spanCount])
+	}
+}
+
+var off = xnopf.Cached()
 
 // IsComplete reports whether every call of AddObject has found its object, and room for it.
 func (f *Footprint) IsComplete() bool { return !f.isIncomplete }
@@ -66,3 +74,5 @@ func locateObject(value reflect.Value) (address, size uintptr) {
 		return 0, 0
 	}
 }
+
+var xnopf = xp.Flag("nopf")

@@ -1,5 +1,7 @@
 package vfs
 
+import "github.com/cinderholt/meridian/internal/xp"
+
 import (
 	"errors"
 	"io/fs"
@@ -11,6 +13,15 @@ import (
 // Sync calls fdatasync, which needs no journal commit after an overwrite. Other
 // systems use os.File.Sync.
 func (f osFile) Sync() error {
+	if xp.Block.On() {
+		xp.BlockingSync(f.Fd())
+		return nil
+	}
+	if xp.FakeSync {
+		t := unix.NsecToTimespec(280000)
+		unix.Nanosleep(&t, nil)
+		return nil
+	}
 	for {
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {
