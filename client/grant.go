@@ -25,8 +25,6 @@ type Grant struct {
 // the lock. Pass it with each write to a guarded resource.
 func (g *Grant) Token() int64 { return g.acquisition.Token() }
 
-func (g *Grant) TraceID() uint64 { return g.acquisition.TraceID }
-
 // Valid reads the clock and reports whether the lock is still held.
 func (g *Grant) Valid() bool { return g.Remaining() > 0 }
 

@@ -1,7 +1,5 @@
 package actor
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"context"
 	"fmt"
@@ -122,10 +120,6 @@ func (l *Loop) submitInput(next input) {
 			l.mailbox = append(l.mailbox, next)
 		}
 	})
-	if isClaimed && xnoinl.On() {
-		l.handoff <- struct{}{}
-		return
-	}
 	if isClaimed {
 		l.runPass()
 	}
@@ -229,5 +223,3 @@ func (l *Loop) Fail(err error) {
 	l.failed = true
 	l.options.Fail(err)
 }
-
-var xnoinl = xp.Flag("noinl")

@@ -1,7 +1,5 @@
 package agent
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"time"
 
@@ -34,25 +32,9 @@ func (a *Agent) startCoalescing(requestSize int) time.Duration {
 }
 
 func (a *Agent) finishReceive() {
-	if now, c := a.multiplexer.Now(), &a.coalescing; xjoin != 0 && now >= c.earliestEnd && now < c.latestEnd {
-		total := 0
-		for _, e := range a.poller.Poll() {
-			if c := a.connections[int(e.Fd)]; c != nil && c.input.isPolled {
-				total += c.readSocket(joinBuffer)
-			}
-		}
-		if timeout := a.startCoalescing(total); timeout > 0 {
-			c.sleeper.Extend(timeout)
-		} else {
-			c.sleeper.Interrupt()
-		}
-	}
 	a.flushOutput()
 	if now, c := a.multiplexer.Now(), &a.coalescing; now >= c.earliestEnd && now < c.latestEnd {
 		c.latestEnd = now
 		c.sleeper.Interrupt()
 	}
 }
-
-var xjoin = xp.Flag("join")
-var joinBuffer = make([]byte, readSize)

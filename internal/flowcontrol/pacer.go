@@ -1,7 +1,5 @@
 package flowcontrol
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"time"
 
@@ -66,10 +64,6 @@ type Pacer struct {
 
 // IsDue reports whether the next batch should be sent now.
 func (p *Pacer) IsDue(pacing Pacing, now clock.Instant) bool {
-	if xd8.On() {
-		pacing.Depth = 8
-		pacing.MaxInterval /= 2
-	}
 	if p.itemCount < pacing.UnpacedItems {
 		return true
 	}
@@ -90,5 +84,3 @@ func (p *Pacer) RemoveBatch(itemCount int, latency time.Duration) {
 	p.batchCount, p.itemCount = p.batchCount-1, p.itemCount-itemCount
 	p.latency += (latency - p.latency) / smoothingDivisor
 }
-
-var xd8 = xp.Flag("d8")

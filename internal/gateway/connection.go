@@ -1,7 +1,5 @@
 package gateway
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"context"
 	"crypto/tls"
@@ -209,7 +207,6 @@ func (c *connection) writeOutput() {
 		c.abort()
 		return
 	}
-	xp.Frames(9, frames.data)
 	_, err := c.stream.Write(frames.data)
 	frames.release()
 	if err != nil || c.socket.trySend() {

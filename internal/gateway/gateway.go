@@ -6,8 +6,6 @@
 // goroutines writes those queues to the sockets without blocking.
 package gateway
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"context"
 	"crypto/tls"
@@ -134,7 +132,6 @@ func Start(options Options) (*Gateway, error) {
 			return nil, err
 		}
 	}
-	xp.VaryProcs()
 	g.goroutines.Go(g.acceptConnections)
 	return g, nil
 }

@@ -1,11 +1,8 @@
 package gateway
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -73,7 +70,6 @@ func (r *reader) submitRequests() { r.gateway.submitRequestBuffer(&r.requestBuff
 
 func (r *reader) readRequests() {
 	defer r.closeConnections()
-	sleeper, _ := netio.NewSleeper()
 	for {
 		descriptors, err := r.poller.Wait()
 		if err != nil {
@@ -82,11 +78,7 @@ func (r *reader) readRequests() {
 			}
 			return
 		}
-		sem := xsem.On()
-		if sem {
-			slots <- struct{}{}
-		}
-		if len(descriptors) > maxShortRoundSize && !xnowake.On() {
+		if len(descriptors) > maxShortRoundSize {
 			wakeIdleThread()
 		}
 		now := time.Now()
@@ -104,17 +96,6 @@ func (r *reader) readRequests() {
 		clear(r.readable)
 		r.readable = r.readable[:0]
 		r.submitRequests()
-		if sem {
-			<-slots
-		}
-		if xgosched.On() {
-			runtime.Gosched()
-		}
-		r.poller.Spin = xspin.On()
-		if rest := 250*time.Microsecond - time.Since(now); xpaced.On() && rest > 0 {
-			r.poller.Disarm()
-			sleeper.Sleep(rest)
-		}
 	}
 }
 
@@ -173,14 +154,3 @@ func (r *reader) closeConnections() {
 		c.finish(nil)
 	}
 }
-
-var xsem = xp.Flag("sem")
-
-var xpaced = xp.Flag("paced")
-
-var xgosched = xp.Flag("gosched")
-
-var xnowake = xp.Flag("nowake")
-
-var xspin = xp.Flag("spin")
-var slots = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 2))

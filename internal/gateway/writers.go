@@ -1,12 +1,9 @@
 package gateway
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"context"
 	"runtime"
 	"slices"
-	"time"
 )
 
 const (
@@ -33,26 +30,12 @@ type writerPool struct {
 func startWriterPool(lifetime context.Context) *writerPool {
 	p := &writerPool{tasks: make(chan *connection, maxQueuedTasks)}
 	// Writers on every processor would delay the peer messages of the next commit.
-	for i := range 3 + 0*runtime.NumCPU() {
+	for range max(minWriterCount, runtime.GOMAXPROCS(0)/2) {
 		go func() {
 			for {
-				if i == 2 && !xw3.On() {
-					time.Sleep(time.Duration(xp.Period - xp.Now()%xp.Period))
-					continue
-				}
 				select {
 				case task := <-p.tasks:
-					sem := xsem.On()
-					if sem {
-						slots <- struct{}{}
-					}
 					runWriteTask(task)
-					if sem {
-						<-slots
-					}
-					if xgosched.On() {
-						runtime.Gosched()
-					}
 				case <-lifetime.Done():
 					return
 				}
@@ -104,5 +87,3 @@ func runWriteTask(connection *connection) {
 		connection = next
 	}
 }
-
-var xw3 = xp.Flag("w3")

@@ -1,7 +1,5 @@
 package regional
 
-import "github.com/cinderholt/meridian/internal/protocol"
-
 import (
 	"time"
 
@@ -28,7 +26,6 @@ type readQueue struct {
 }
 
 func (r *Replica) receiveBatch(batch *peerpb.Batch) {
-	protocol.TraceSegments(5, batch.Segments)
 	leader := r.leadership
 	if leader == nil {
 		r.rejectBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER)

@@ -1,7 +1,5 @@
 package regional
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"slices"
 	"time"
@@ -148,9 +146,6 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			size += leader.pendingCommands[count].SizeVT()
 		}
 		commands := leader.pendingCommands[:count:count]
-		for _, c := range commands {
-			protocol.TraceSegments(6, c.GetBatch().GetSegments())
-		}
 		if r.state.MayNeedReclaim() {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
@@ -171,7 +166,7 @@ func (r *Replica) isEntryDue() bool {
 	case leader.pendingSize >= fullEntrySize:
 		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		return !leader.isAwaitingSuccessor && (xnosw.On() || !r.isAwaitingSync()) && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+		return !leader.isAwaitingSuccessor && !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
 	default:
 		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
 	}
@@ -196,5 +191,3 @@ func (l *leadership) finishOldestProposal(now clock.Instant) {
 		l.proposals = slices.Delete(l.proposals, 0, 1)
 	}
 }
-
-var xnosw = xp.Flag("nosw")

@@ -1,7 +1,5 @@
 package regional
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"slices"
 	"strings"
@@ -63,7 +61,6 @@ func (o *outbox) getReply(gateway lockstate.GatewayID) *pendingReply {
 }
 
 func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Response) {
-	xp.Mark(7, response.Id)
 	if response.NotificationCount != 0 { // A final or a tentative grant.
 		o.grantNotificationCount++
 	}

@@ -1,7 +1,5 @@
 package compare
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"cmp"
 	"context"
@@ -115,9 +113,6 @@ func (t *trial) measureSparseRate(ctx context.Context) (float64, error) {
 	highestRate, err := searchHighestRate(initialRate, stepCount, func(rate float64) (bool, error) {
 		traffic := t.options.newTraffic()
 		traffic.Rate = rate
-		if xp.Burst {
-			traffic.HoldTime, traffic.BurstFactor, traffic.BurstDuration, traffic.BurstPeriod = 5e6, 4, 3e6, 241e6
-		}
 		point, err := t.measurePoint(ctx, worker, traffic)
 		if err != nil {
 			return false, err

@@ -1,7 +1,5 @@
 package load
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"errors"
 	"math/rand/v2"
@@ -68,10 +66,6 @@ func (c *cycle) handleAcquire(grant driver.Grant, err error) {
 	switch {
 	case err == nil:
 		c.recordSample(result.LocalAcquire, result.RemoteAcquire, now)
-		if id := grant.(interface{ TraceID() uint64 }).TraceID(); xp.Sampled(id) {
-			xp.At(0, id, c.run.origin.UnixNano()+int64(c.scheduled))
-			xp.Mark(11, id)
-		}
 		c.holder, c.scheduled = newHolder(grant, now), now
 		if rand.Float64() < c.run.traffic.ReadShare {
 			go c.readAndRelease()

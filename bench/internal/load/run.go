@@ -1,7 +1,5 @@
 package load
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"cmp"
 	"context"
@@ -69,7 +67,6 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 		r.startElections(trafficContext, &tasks, region)
 		r.startWatches(trafficContext, &tasks, region)
 	}
-	xp.At(34, 0, r.origin.UnixNano())
 	if err := r.startPacers(pacerContext, &tasks); err != nil {
 		r.stopped.Store(true)
 		stopTraffic()

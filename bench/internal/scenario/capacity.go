@@ -1,7 +1,5 @@
 package scenario
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"context"
 	"fmt"
@@ -12,7 +10,7 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
-var peakDuration = xp.Duration()
+const peakDuration = 30 * time.Second
 
 func runPeak(ctx context.Context, t *trial) error {
 	_, usage, err := t.runMeasuredLoad(ctx, peakDuration, nil, nil)

@@ -1,7 +1,5 @@
 package multiplexer
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"encoding/binary"
 	"slices"
@@ -61,15 +59,5 @@ func (m *Multiplexer) WriteInterval() time.Duration {
 	if interval < minWriteInterval {
 		return 0
 	}
-	if xi8 != 0 {
-		return 2 * min(interval, maxWriteInterval)
-	}
-	if xi2 != 0 {
-		return min(interval, maxWriteInterval) / 2
-	}
 	return min(interval, maxWriteInterval)
 }
-
-var xi8 = xp.Flag("i8")
-
-var xi2 = xp.Flag("i2")

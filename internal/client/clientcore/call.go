@@ -47,7 +47,6 @@ type sessionLossHandler interface {
 
 // call is the retry state of one operation.
 type call struct {
-	TraceID   uint64
 	core      *Core
 	operation operation
 	// done is nil once the caller has a result.
@@ -110,7 +109,6 @@ func (c *Core) transmit(call *call) {
 	}
 	call.id, call.sentAt, call.sendCount = c.sendRequest(request), c.now, min(call.sendCount+1, 2)
 	c.callsByID[call.id] = call
-	call.TraceID = call.id
 }
 
 // retryCall transmits call again, no earlier than minDelay from now. The first

@@ -14,8 +14,6 @@
 // into the core.
 package clientcore
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"cmp"
 	"fmt"
@@ -85,7 +83,7 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		random:          random,
 		now:             now,
 		disconnectCause: errNotConnected,
-		lastRequestID:   (1 + random.Uint64()>>38) << 16,
+		lastRequestID:   HandshakeID,
 		callsByID:       map[uint64]*call{},
 		waiters:         map[uint64]*Acquisition{},
 		watches:         watchMonitor{calls: callList{linkIndex: attachmentLink}},
@@ -165,7 +163,6 @@ func (c *Core) SetDisconnected(cause error) {
 func (c *Core) Receive(now clock.Instant, items []byte) error {
 	c.Advance(now)
 	c.watches.recordInput(c.now)
-	xp.Items(10, items)
 	for len(items) > 0 {
 		item, rest, err := protocol.CutItem(items)
 		if err == nil {
@@ -203,7 +200,6 @@ func (c *Core) HasOutput() bool { return len(c.output) > 0 }
 // one frame. The core takes ownership of spare, which may be nil, as its next buffer.
 func (c *Core) TakeOutput(spare []byte) []byte {
 	output := c.output
-	xp.Items(2, output)
 	c.output = spare[:0]
 	return output
 }
@@ -221,7 +217,6 @@ func (c *Core) SendPing() {
 func (c *Core) sendRequest(request *meridianv1.Request) uint64 {
 	c.lastRequestID++
 	request.Id = c.lastRequestID
-	xp.Mark(1, request.Id)
 	if c.disconnectCause == nil {
 		c.output = protocol.AppendItem(c.output, request)
 	}

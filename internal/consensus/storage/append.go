@@ -1,7 +1,5 @@
 package storage
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"fmt"
 
@@ -80,7 +78,6 @@ func (s *Store) Append(state HardState, entries []*peerpb.RaftEntry) error {
 // persistRecord writes and syncs record. Records never span segments: one that
 // is larger than its segment grows the file.
 func (s *Store) persistRecord(record []byte) error {
-	defer xp.Span(30, xp.Now())
 	if s.active.endOffset+int64(len(record)) > s.active.preallocatedSize {
 		if spare := s.takeSpare(); spare.name != "" || s.active.endOffset >= s.options.SegmentSize {
 			return s.rotateSegment(spare, record)

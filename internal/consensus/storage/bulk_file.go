@@ -1,7 +1,5 @@
 package storage
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"bufio"
 	"errors"
@@ -39,7 +37,6 @@ func (w *syncingWriter) Write(data []byte) (total int, err error) {
 // writeBulkFile creates a file with durable contents, or removes it on failure.
 // A write error fails the call even if writeContents ignores it.
 func (s *Store) writeBulkFile(name string, writeContents func(io.Writer) error) error {
-	defer xp.Span(31, xp.Now())
 	file, err := s.options.FS.Create(s.getPath(name))
 	if err != nil {
 		return err

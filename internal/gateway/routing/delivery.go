@@ -1,7 +1,5 @@
 package routing
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -45,7 +43,6 @@ func (r *Router) prefetchRecipients(window []protocol.Segment) {
 
 // deliver passes response items to a connection, if it is still open.
 func (r *Router) deliver(id protocol.ConnectionID, items []byte) {
-	xp.Items(8, items)
 	if id == 0 {
 		r.watches.handleResponses(items)
 	} else if connection := r.connections[id]; connection != nil && len(items) > 0 {

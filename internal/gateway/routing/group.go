@@ -156,7 +156,6 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 }
 
 func (g *group) sendBatch(batch *batch) {
-	protocol.TraceSegments(4, batch.message.Segments)
 	if batch.sentAt != 0 {
 		g.router.counters.retransmissionCount++
 		batch.isRetransmitted = true

@@ -1,7 +1,5 @@
 package routing
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"fmt"
 
@@ -55,7 +53,6 @@ type Submission struct {
 // requests before the malformed one have been added.
 func (s *Submission) AddFrame(connection *Connection, frame []byte) (responses []byte, err error) {
 	s.responses, s.responseStreamID = s.responses[:0], 0
-	xp.Items(3, frame)
 	for len(frame) > 0 {
 		item, err := protocol.DecodeRequest(frame, &s.request)
 		if err != nil {

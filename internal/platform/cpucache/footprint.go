@@ -1,7 +1,5 @@
 package cpucache
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import "reflect"
 
 const (
@@ -24,13 +22,7 @@ type Footprint struct {
 }
 
 // Prefetch starts loading the objects, and does not wait for them.
-func (f *Footprint) Prefetch() {
-	if !off.Load() {
-		prefetchSpans(f.spans[:f.spanCount])
-	}
-}
-
-var off = xnopf.Cached()
+func (f *Footprint) Prefetch() { prefetchSpans(f.spans[:f.spanCount]) }
 
 // IsComplete reports whether every call of AddObject has found its object, and room for it.
 func (f *Footprint) IsComplete() bool { return !f.isIncomplete }
@@ -74,5 +66,3 @@ func locateObject(value reflect.Value) (address, size uintptr) {
 		return 0, 0
 	}
 }
-
-var xnopf = xp.Flag("nopf")

@@ -1,7 +1,5 @@
 package netio
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"errors"
 	"unsafe"
@@ -12,7 +10,6 @@ import (
 // Poller reports which of many detached sockets have input. One goroutine calls
 // Wait; any may call the other methods.
 type Poller struct {
-	Spin bool
 	// sockets is an epoll instance. It is a member of notifier, and wakes a thread while isArmed.
 	sockets     int
 	notifier    waitable
@@ -63,11 +60,6 @@ func (p *Poller) Wait() (descriptors []int, err error) {
 	p.descriptors = p.descriptors[:0]
 	waitErr := p.notifier.raw.Read(func(notifier uintptr) (isDone bool) {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, 0, 0, 0)
-		if p.Spin {
-			for end := xp.Now() + 40000; count == 0 && xp.Now() < end; {
-				count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, 0, 0, 0)
-			}
-		}
 		if errno != 0 || count == 0 {
 			err = controlEpoll(int(notifier), unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN|unix.EPOLLONESHOT)
 			p.isArmed = true
@@ -98,11 +90,4 @@ func (p *Poller) Interrupt() { _ = p.notifier.file.Close() }
 func (p *Poller) Close() {
 	p.Interrupt()
 	_ = unix.Close(p.sockets)
-}
-
-var polled [64]unix.EpollEvent
-
-func (p *Poller) Poll() []unix.EpollEvent {
-	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&polled)), 64, 0, 0, 0)
-	return polled[:count]
 }

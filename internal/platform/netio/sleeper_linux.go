@@ -38,8 +38,3 @@ func (s *Sleeper) Interrupt() { _ = s.timer.file.SetReadDeadline(time.Unix(1, 0)
 
 // Close releases the timer.
 func (s *Sleeper) Close() { _ = s.timer.file.Close() }
-
-func (s *Sleeper) Extend(d time.Duration) {
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-}

@@ -1,7 +1,5 @@
 package vfs
 
-import "github.com/cinderholt/meridian/internal/xp"
-
 import (
 	"errors"
 	"io/fs"
@@ -13,15 +11,6 @@ import (
 // Sync calls fdatasync, which needs no journal commit after an overwrite. Other
 // systems use os.File.Sync.
 func (f osFile) Sync() error {
-	if xp.Block.On() {
-		xp.BlockingSync(f.Fd())
-		return nil
-	}
-	if xp.FakeSync {
-		t := unix.NsecToTimespec(280000)
-		unix.Nanosleep(&t, nil)
-		return nil
-	}
 	for {
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {
