@@ -15,9 +15,9 @@ func init() {
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"yield-to-recorded-voters", "regional/replica.go", "r.yieldToRecordedVoters()", ""},
-		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
+		{"configured-majority", "consensus/recovery/rounds.go", "lacksProof && !m.hasConfiguredMajority()", "false"},
 		{"term-adoption", "consensus/raftadapter/node.go", "if term > n.hardState.Term || n.hardState.Vote == 0 {", "if false {"},
 		{"rejoin-term", "consensus/recovery/rejoin.go", "self.ID, commitTerm,", "self.ID, 0*commitTerm,"},
 		{"unproven-attestation", "consensus/recovery/machine.go", "m.activateWithoutMissingMembers(RuleAttestation, local, now)", "m.activate(RuleAttestation, local.MemberID, local.Term.AddTimelines(1), local.Last)"},

@@ -75,3 +75,21 @@ func TestAttestationClearsTheVoteFloorOfAnActiveMember(t *testing.T) {
 	require.True(t, m.MayCampaign(m.local))
 	require.False(t, m.IsHistoryProven())
 }
+
+// The disk predates a growth of the group, whose other nodes may still serve.
+func TestRestoredFounderWaitsForAMajorityOfTheConfiguredNodes(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.local.Membership.Members = m.local.Membership.Members[:1]
+	for range 4 {
+		m.tick()
+	}
+	require.False(t, m.IsActive())
+	require.Equal(t, []string{"b", "c"}, m.ListAwaitedNodes(m.local))
+
+	m.receiveReply("b")
+	for range 4 {
+		m.tick()
+	}
+	require.True(t, m.IsActive())
+	require.False(t, m.IsHistoryProven())
+}
