@@ -88,6 +88,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Making the write path fast](write-path-speed.md)
 - [Pacing batches, and the distance to the null pipeline](batch-pacing.md)
 - [The tail at high rates](tail-latency.md)
+- [Where a sparse acquire's time goes](sparse-path.md)
 - [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
 - [The cost of an idle cluster and of light traffic](light-load.md)

@@ -47,3 +47,22 @@ that follow from the protocol. Outcomes that vary with the seed, as in `revoked-
 
 An unmet expectation is reported only at the end of the run. Otherwise it would stop a mutated build before the safety violation that the mutation run requires.
 The fingerprints of 1,020 runs, covering every directed scenario, were equal before and after.
+
+## A mutation run that can be repeated
+
+Each mutation ran all directed scenarios and then random seeds, one mutation at a time. The list had only been run in parts, and four liveness guards survived.
+
+| Guard | Why it stays, and now has a unit test |
+|---|---|
+| `adopted-commit`, `forwarded-commit` | A member that is active and only lacks a commit index does not start a recovery by majority |
+| `learner-position` | A recovery by majority ends the stall, but discards the group's locks |
+| `attestation-clears-floor` | An operator's attestation would report success and do nothing |
+
+`detectors.json` now records the test or scenario that caught each mutation, and that runs first. It records no seed, because any change of timing
+gives a seed another history. A failure counts only if the unchanged source passes the same test or seed, which replaces 2,000 seeds of the unchanged source.
+
+The first whole run, of 288 mutations, took about 95 core-minutes, with a few dozen of them run twice. The second, of 300, took 36. About a third of that was the search for one new survivor:
+no scenario failed without `configured-majority` any more. It has a unit test too.
+
+Random faults find both removals of the admin ticket by themselves, at seeds 3 and 381. The scenario `delayed-admin-copies` finds both within five seeds.
+Three guards that needed 31 to 62 random seeds already had unit tests, which now count instead.
