@@ -16,7 +16,7 @@ Seeds 1110023 and 2200060 no longer failed, and are not diagnosed. New batches g
 | Two disjoint majorities each had a leader, so nobody sent a query. One of them could never register | Its members query the recorded voters, and leave their timeline |
 | Six disks from six instants, with no majority in any voter's log. In another seed, three disks from three initializations | None: a majority is lost. The scenario now counts such disks as lost. It no longer excuses a membership that only a removed node has |
 | During a global recovery, nodes founded an unlisted group from files that a reload had made unequal. The conflict stopped the server | They discard those stores, which have no entry, and found it again |
-| Power failed after a removal that was not yet recorded. The removed node ran, but could not join the new history, which then lacked its recorded majority | Fenced nodes count, with a margin of one because they have promised nothing. That also solves the shrink from two voters to one |
+| Power failed after a removal that was not yet recorded. The removed node ran, but could not join the new history, which then lacked its recorded majority | Fenced nodes count. That also solves the shrink from two voters to one |
 | The checker missed an unproven leader that applied its own removal in its first step, and reported its loss of an entry | The checker |
 | The checker expected a leader in a group that no directory listed and no store had | The checker |
 

@@ -34,7 +34,10 @@ My first version failed in spin. A report that two of three nodes were fenced is
 deletes two nodes, and a delayed copy of that report is accepted. Reports now repeat a challenge that changes with the set of replicas. Evidence is up to 4 s old, so a
 node must have been stopped for 5 s before it is deleted.
 
-It also showed that two voters are not enough. One voter of two proves the history to the other, so a node without a marker can return to it.
+Half of the voters used to suffice to prove a history to the others. When I added that rule to `history.pml`, to justify a margin around it, spin found two holders
+that need no fencing at all. A group grows from one voter to two, unrecorded. The founder is restored, registers a new history, and is restored again. The second voter then proves
+the old history to it. Growth from three to four is the same. A proof now needs a majority, which deletes the margin and the flag for a pending membership.
+The cost is that a group of two loses its locks when one machine reboots, and a group of four when two do.
 
 The large case of `restore.pml` failed too, through a fault of that model. It let a group keep its measurement of one round across a restore of its disks, and carry it
 into the next round. The code keeps that measurement in memory, and carries only the age of an unregistered history.

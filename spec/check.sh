@@ -29,7 +29,7 @@ fence FENCE_AGE_QUORUM  1
 fence FENCE_REPLICA_SET 1
 fence FENCE_VOTER_AGE   1
 fence FENCE_CHALLENGE   1
-fence THREE_VOTERS      1
+fence TWO_VOTERS        1
 fence COMPLETE_FILE     1
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3
@@ -47,6 +47,7 @@ history JOIN_TIMELINE         7 3 2 0
 history LATER_TIMELINE_VOTE   7 3 2 0
 history LEAVE_DURABLY         7 1 1 0
 history RECORDED_MAJORITY     1 1 1 2
+history PROOF_MAJORITY        1 2 1 1
 history RECORD_CONFIRMED      1 1 1 2
 history RECORD_REGISTERED     1 1 1 2
 history RECORD_CURRENT        1 2 2 2
@@ -133,6 +134,8 @@ fence 0 2
 history 0 7 4 2 0
 history 0 7 3 2 2
 history 0 3 2 2 3
+history 0 1 2 2 3
+history 0 1 3 2 2
 restore 0 5
 delegation 0 1 2 6 0 0 0
 delegation 0 2 2 6 0 0 0

@@ -14,7 +14,7 @@
 #define FENCE_REPLICA_SET 7
 #define FENCE_VOTER_AGE   8
 #define FENCE_CHALLENGE   9
-#define THREE_VOTERS      10
+#define TWO_VOTERS        10
 #define COMPLETE_FILE     11
 
 #ifndef OMIT
@@ -43,16 +43,16 @@ byte voter_file = LONG_FILE, voter_age, report_age;
 bool is_reported, is_finished;
 
 inline change_voter(node) {
-  d_step { 2 * COUNT(voters & proven) > COUNT(voters) && COUNT(voters ^ node) >= (OMIT == THREE_VOTERS -> 2 : 3) -> voters = voters ^ node }
+  d_step { 2 * COUNT(voters & proven) > COUNT(voters) && COUNT(voters ^ node) >= (OMIT == TWO_VOTERS -> 1 : 2) -> voters = voters ^ node }
 }
 
 inline act_on(node) {
   if
   /* A reboot, a restore, or a term of the new timeline. */
   :: d_step { proven = proven & ~node }
-  /* A return to the old history. With all replies, half of its voters can prove it. */
+  /* A return to the old history. */
   :: d_step {
-       !((stopped | proven) & node) && 2 * COUNT(voters & proven) >= COUNT(voters) -> proven = proven | node;
+       !((stopped | proven) & node) && 2 * COUNT(voters & proven) > COUNT(voters) -> proven = proven | node;
        if
        :: OMIT != FENCE_ACTIVATION -> replied = replied & ~node; replied_at_instant = replied_at_instant & ~node
        :: else

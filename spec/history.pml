@@ -18,6 +18,7 @@
 #define RECORD_CURRENT        10
 #define RECORD_REGISTERED     11
 #define RECORD_BEFORE_SERVING 12
+#define PROOF_MAJORITY        13
 #define GUARD(name) (OMIT != name)
 
 #define BIT(n) (1 << (n))
@@ -57,6 +58,8 @@ hidden int is_unproven;
 #define FOLLOWS(n) (HAS(active_nodes, n) && disks[n].term == SELF.term && disks[n].timeline == SELF.term && disks[n].index == SELF.index)
 #define FOLLOWERS (FOLLOWS(0) | FOLLOWS(1) << 1 | FOLLOWS(2) << 2)
 #define CAN_COMMIT (HAS(leaders, self) && IS_MAJORITY(FOLLOWERS, SELF.voters))
+#define IS_UNFENCED(n) (HAS(active_nodes & SELF.recorded, n) && disks[n].term != SELF.term)
+#define HAS_FENCED_RECORD (2 * (IS_UNFENCED(0) + IS_UNFENCED(1) + IS_UNFENCED(2)) < COUNT(SELF.recorded))
 #define IS_REGISTERED (SELF.registered == SELF.history)
 #define IS_BEHIND(a, b) (disks[a].timeline < disks[b].timeline || disks[a].timeline == disks[b].timeline && disks[a].index < disks[b].index)
 #define SUPPORTS(n) (!HAS(quorum, n) || HAS(active_nodes, n) && !IS_BEHIND(self, n))
@@ -157,6 +160,11 @@ end:
       HAS(SELF.voters, peer) && !HAS(active_nodes, peer) && disks[peer].term <= SELF.term && CAN_COMMIT ->
       replicate(peer); active_nodes = active_nodes | BIT(peer)
     }
+  :: d_step { /* peer recovers by all replies: one of two voters proves the history. */
+      !GUARD(PROOF_MAJORITY) && SELF.voters == (BIT(self) | BIT(peer)) && HAS(active_nodes & ~unproven_nodes, self) && SELF.term == SELF.timeline &&
+      !HAS(active_nodes, peer) && disks[peer].term <= SELF.term && !IS_BEHIND(self, peer) ->
+      replicate(peer); active_nodes = active_nodes | BIT(peer)
+    }
   :: d_step { /* peer is removed, or is promoted after it has caught up. */
       change_count < CHANGES && CAN_COMMIT && (!IS_REGISTERED || SELF.voters == SELF.recorded) &&
       (HAS(SELF.voters, peer) || disks[peer].term <= SELF.term) ->
@@ -194,7 +202,7 @@ end:
     }
   :: d_step { /* The wait for earlier grants starts now, so no other history may grant from here on. */
       CAN_COMMIT && !IS_REGISTERED && SELF.registered == registered && (SELF.recorded == recorded || !GUARD(RECORD_CONFIRMED)) &&
-      (IS_MAJORITY(FOLLOWERS, SELF.recorded) || !GUARD(RECORDED_MAJORITY)) ->
+      (IS_MAJORITY(FOLLOWERS, SELF.recorded) || HAS_FENCED_RECORD || !GUARD(RECORDED_MAJORITY)) ->
       registered = SELF.history
     }
   :: d_step { /* Grant. */

@@ -64,9 +64,8 @@ func (r *Replica) describeMembers() *meridianv1.GroupMembers {
 	return &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: r.state.Group().GetMembers().GetIndex() + 1}
 }
 
-// hasRecordedMajority reports whether a majority of the recorded voters has durably joined this log's
-// history. Fenced nodes can return to another history that half of its voters prove. So they suffice
-// only if the rest is less than half of every membership within one change of the record.
+// hasRecordedMajority reports whether a majority of the recorded voters has durably joined
+// this log's history, or is fenced.
 func (r *Replica) hasRecordedMajority() bool {
 	if r.countUnrecordedChanges() == 0 {
 		return true // They have committed its first entry.
@@ -74,7 +73,7 @@ func (r *Replica) hasRecordedMajority() bool {
 	recorded, fenced := r.state.Group().Members.Nodes, r.listFencedNodes(r.environment.Now())
 	countRest := func(matches func(string) bool) int { return len(slices.DeleteFunc(slices.Clone(recorded), matches)) }
 	return 2*countRest(r.member.HasAcknowledgedTerm) < len(recorded) ||
-		2*countRest(func(node string) bool { return slices.Contains(fenced, node) })+1 < len(recorded)
+		2*countRest(func(node string) bool { return slices.Contains(fenced, node) }) < len(recorded)
 }
 
 // mayReportRecovery reports whether no other replicas can be serving as this group, which

@@ -50,12 +50,6 @@ func (n *Node) FindCommittedLineage() uint64 {
 	return n.membership.Lineage
 }
 
-// HasPendingMembership reports whether the log has a membership change that is not applied.
-func (n *Node) HasPendingMembership() bool {
-	unapplied := n.log.entries[n.applied.Index-n.log.compacted.Index:]
-	return slices.ContainsFunc(unapplied, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
-}
-
 func (n *Node) applyMembershipChange(entry *raftpb.Entry) error {
 	change, membership, err := decodeMembershipChange(entry)
 	if err != nil {

@@ -1,6 +1,6 @@
 package recovery
 
-// If the members that cannot prove their disks current form a majority, or resume without
+// If the members that cannot prove their disks current are half of the voters, or resume without
 // the others, a committed entry may be lost, and nothing in the group can tell. The group
 // then has an unproven history, until a leader's state machine has committed an entry
 // that makes such a loss harmless.
@@ -136,19 +136,10 @@ func (m *Machine) lacksProof(local Local, floor raftlog.Position) bool {
 	if term, _ := m.summarizeReplies(local); max(term, local.Term).Timeline() > floor.Term.Timeline() {
 		return true
 	}
-	mayHaveChanged := false
 	hasProof := func(node string) bool {
 		reply, isOther := m.round.replies[node]
-		if !isOther || isLaterTimeline(floor, reply.Last) || reply.Proof != ProofCurrent { // Guard UNPROVEN_MAJORITY
-			return false
-		}
-		mayHaveChanged = mayHaveChanged || reply.HasPendingMembership
-		return true
+		return isOther && !isLaterTimeline(floor, reply.Last) && reply.Proof == ProofCurrent // Guard UNPROVEN_MAJORITY
 	}
-	membership := m.getNewestMembership(local)
-	if max(floor.Index, local.Last.Index) <= FoundingIndex || membership.HasMajority(hasProof) {
-		return false
-	}
-	// Half of the voters intersects each of their majorities, but not those of the next membership.
-	return mayHaveChanged || membership.HasMajority(func(node string) bool { return !hasProof(node) })
+	// Half of the voters would not intersect each majority of the previous or the next membership.
+	return max(floor.Index, local.Last.Index) > FoundingIndex && !m.getNewestMembership(local).HasMajority(hasProof) // Guard PROOF_MAJORITY
 }

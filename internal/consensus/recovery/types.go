@@ -107,10 +107,8 @@ type Reply struct {
 	IsLeader   bool
 	// IsLeaderless is set if the sender has a store of this group, and knows no leader.
 	IsLeaderless bool
-	// HasPendingMembership is set, by the member, if its log has a membership that it has not applied.
-	HasPendingMembership bool
-	StartID              uint64
-	Proof                Proof
+	StartID      uint64
+	Proof        Proof
 	// Incarnations include those of the Query.
 	Incarnations Incarnations
 }

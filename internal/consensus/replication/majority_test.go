@@ -131,3 +131,13 @@ func TestMembersAbandonAMembershipThatOnlyARemovedNodeHas(t *testing.T) {
 	g.runFor(4 * recovery.MissingMemberTimeout)
 	require.False(t, g.waitForLeader().member.IsHistoryProven())
 }
+
+// The restored founder may meanwhile have served another history alone.
+func TestOneOfTwoVotersProvesNoHistory(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	leader.executeRequest(newRemoval(followers[1]))
+	g.runFor(time.Second)
+	followers[0].rebootMember(followers[0].fs)
+	g.runFor(recovery.MissingMemberTimeout) // The leader loses its quorum.
+	require.False(t, g.waitForLeader().member.IsHistoryProven())
+}

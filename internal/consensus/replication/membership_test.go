@@ -26,8 +26,7 @@ func TestVotersChangeOnlyWhileTheStateMachineAllowsIt(t *testing.T) {
 func TestRemovedMemberProvesNothingAboutTheRemainingOne(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	leader.executeRequest(newRemoval(followers[0]))
-	followers[1].rebootMember(followers[1].fs)
-	require.True(t, g.waitForLeader().member.IsHistoryProven(), "one of two members is a proof while no change is pending")
+	g.runFor(time.Second)
 
 	image := leader.fs.Clone()
 	g.interceptMessage = func(*peerpb.Envelope) bool { return len(leader.member.ListVoters()) == 2 }

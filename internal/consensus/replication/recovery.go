@@ -45,7 +45,6 @@ func (m *Member) performActions(actions []recovery.Action) {
 				}
 			}
 		case recovery.SendReply:
-			action.Reply.HasPendingMembership = m.node.HasPendingMembership()
 			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply))
 		case recovery.SendJoinRequest:
 			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeJoinRequest(action.Request))

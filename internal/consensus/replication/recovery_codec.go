@@ -31,17 +31,16 @@ func encodeJoinRequest(request recovery.JoinRequest) *peerpb.ReplicationMessage 
 func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 	committed := reply.Committed
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_RecoveryReply{RecoveryReply: &peerpb.RecoveryReply{
-		Nonce:                reply.Nonce,
-		Term:                 uint64(reply.Term),
-		LastTerm:             uint64(reply.Last.Term),
-		LastIndex:            uint64(reply.Last.Index),
-		Membership:           encodeMembership(reply.Membership),
-		IsLeader:             reply.IsLeader,
-		StartId:              reply.StartID,
-		Proof:                peerpb.Proof(reply.Proof),
-		Incarnations:         encodeIncarnations(reply.Incarnations),
-		IsLeaderless:         reply.IsLeaderless,
-		HasPendingMembership: reply.HasPendingMembership,
+		Nonce:        reply.Nonce,
+		Term:         uint64(reply.Term),
+		LastTerm:     uint64(reply.Last.Term),
+		LastIndex:    uint64(reply.Last.Index),
+		Membership:   encodeMembership(reply.Membership),
+		IsLeader:     reply.IsLeader,
+		StartId:      reply.StartID,
+		Proof:        peerpb.Proof(reply.Proof),
+		Incarnations: encodeIncarnations(reply.Incarnations),
+		IsLeaderless: reply.IsLeaderless,
 		Committed: &peerpb.CommittedEntry{
 			Term: uint64(committed.Position.Term), Index: uint64(committed.Position.Index), CommitTerm: uint64(committed.CommitTerm),
 		},
@@ -51,16 +50,15 @@ func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 	committed := reply.Committed
 	return recovery.Reply{
-		Nonce:                reply.Nonce,
-		Term:                 raftlog.Term(reply.Term),
-		Last:                 raftlog.NewPosition(reply.LastTerm, reply.LastIndex),
-		Membership:           decodeMembership(reply.Membership),
-		IsLeader:             reply.IsLeader,
-		IsLeaderless:         reply.IsLeaderless,
-		HasPendingMembership: reply.HasPendingMembership,
-		StartID:              reply.StartId,
-		Proof:                recovery.Proof(reply.Proof),
-		Incarnations:         decodeIncarnations(reply.Incarnations),
+		Nonce:        reply.Nonce,
+		Term:         raftlog.Term(reply.Term),
+		Last:         raftlog.NewPosition(reply.LastTerm, reply.LastIndex),
+		Membership:   decodeMembership(reply.Membership),
+		IsLeader:     reply.IsLeader,
+		IsLeaderless: reply.IsLeaderless,
+		StartID:      reply.StartId,
+		Proof:        recovery.Proof(reply.Proof),
+		Incarnations: decodeIncarnations(reply.Incarnations),
 		Committed: recovery.CommittedEntry{
 			Position: raftlog.NewPosition(committed.GetTerm(), committed.GetIndex()), CommitTerm: raftlog.Term(committed.GetCommitTerm()),
 		},

@@ -792,11 +792,9 @@ type RecoveryReply struct {
 	Incarnations []*Incarnation  `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	Proof        Proof           `protobuf:"varint,10,opt,name=proof,proto3,enum=meridian.peer.Proof" json:"proof,omitempty"`
 	// The sender has a store of this group and knows no leader, so it counts in a recovery by a majority.
-	IsLeaderless bool `protobuf:"varint,120,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
-	// The sender's log has a membership that it has not applied.
-	HasPendingMembership bool `protobuf:"varint,121,opt,name=has_pending_membership,json=hasPendingMembership,proto3" json:"has_pending_membership,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	IsLeaderless  bool `protobuf:"varint,120,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -902,13 +900,6 @@ func (x *RecoveryReply) GetProof() Proof {
 func (x *RecoveryReply) GetIsLeaderless() bool {
 	if x != nil {
 		return x.IsLeaderless
-	}
-	return false
-}
-
-func (x *RecoveryReply) GetHasPendingMembership() bool {
-	if x != nil {
-		return x.HasPendingMembership
 	}
 	return false
 }
@@ -1537,7 +1528,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xf2\x03\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xbc\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1553,8 +1544,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
 	"\x05proof\x18\n" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x12#\n" +
-	"\ris_leaderless\x18x \x01(\bR\fisLeaderless\x124\n" +
-	"\x16has_pending_membership\x18y \x01(\bR\x14hasPendingMembershipJ\x04\b\v\x10\f\"\x9e\x03\n" +
+	"\ris_leaderless\x18x \x01(\bR\fisLeaderlessJ\x04\b\v\x10\f\"\x9e\x03\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +

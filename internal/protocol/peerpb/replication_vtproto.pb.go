@@ -303,7 +303,6 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.Committed = m.Committed.CloneVT()
 	r.Proof = m.Proof
 	r.IsLeaderless = m.IsLeaderless
-	r.HasPendingMembership = m.HasPendingMembership
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1017,9 +1016,6 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.IsLeaderless != that.IsLeaderless {
-		return false
-	}
-	if this.HasPendingMembership != that.HasPendingMembership {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1995,18 +1991,6 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasPendingMembership {
-		i--
-		if m.HasPendingMembership {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.IsLeaderless {
 		i--
 		if m.IsLeaderless {
@@ -2910,9 +2894,6 @@ func (m *RecoveryReply) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Proof))
 	}
 	if m.IsLeaderless {
-		n += 3
-	}
-	if m.HasPendingMembership {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4892,26 +4873,6 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderless = bool(v != 0)
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingMembership", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasPendingMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7776,26 +7737,6 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderless = bool(v != 0)
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingMembership", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasPendingMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
