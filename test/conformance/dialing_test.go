@@ -122,6 +122,8 @@ func checkOtherAuthorityEndsCalls(f *fixture) {
 	watch.callMethod(command.ReadWatch).requireError("UNAVAILABLE")
 	b.relaysAll.Store(true)
 	b.otherCluster.Store(nil)
+	// One handshake with the other authority may still be in progress, and fail this call.
+	f.sendQuery(command.Get, f.path).waitForResult()
 	b.fixture.completeRoundTrip()
 }
 
