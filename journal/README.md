@@ -83,6 +83,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A load generator that checks every run](load-generator.md)
 - [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)
 - [Runs on separate machines](separate-machines.md)
+- [The fleet against 578a659, on an otherwise idle cluster](fleet-series.md)
 - [One thread per role, with all I/O outside](actors.md)
 - [Event loops with their own threads: built and rejected](event-loops.md)
 - [Making the write path fast](write-path-speed.md)
