@@ -11,7 +11,7 @@ import (
 // WaiterState describes a queued acquisition.
 type WaiterState = meridianv1.WaiterState
 
-// SessionState describes a session's attachment to a namespace.
+// SessionState describes a namespace session.
 type SessionState = meridianv1.SessionState
 
 // ListLocks yields the held locks of namespace whose names start with prefix, in

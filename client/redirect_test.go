@@ -12,7 +12,7 @@ import (
 
 // A gateway first names an address, and 2 s later tells a client that has stayed to search.
 func TestUnusableRedirectAddressDoesNotPreventTheSearch(t *testing.T) {
-	for name, isFrozen := range map[string]bool{"silent": true, "other region": false} {
+	for name, isFrozen := range map[string]bool{"unresponsive": true, "other region": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			named := startMockGateway(t, nil)

@@ -112,4 +112,5 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [End-to-end findings](end-to-end-findings.md)
 - [Fixtures of released formats](format-fixtures.md)
 - [Release numbers](releases.md)
+- [Replacing the private vocabulary](vocabulary.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)

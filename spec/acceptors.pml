@@ -56,7 +56,7 @@ byte applied_index[8];
 byte promised, previously_promised;
 byte confirmed;                 /* confirmations sent; they survive a restart */
 
-byte view_index;                /* directory that the lease's owner has adopted */
+byte view_index;                /* directory that the lease's owner has applied */
 byte acked;                     /* unexpired acknowledgements of its epoch */
 bool has_carried_deadline;      /* from the epoch before a change of terms */
 hidden byte scratch;
@@ -77,7 +77,7 @@ hidden byte scratch;
 #define INTERSECTS(mask, first_set) (first_set == 0 || TWO_REGIONS(mask, first_set, CONFIRM_REGION_MAJORITY))
 #define AT_HEAD(a) ((APPLIED(a).epoch == HEAD.epoch) << a)
 #define OLD_AT_HEAD (AT_HEAD(0) | AT_HEAD(1) | AT_HEAD(2) | AT_HEAD(4) | AT_HEAD(5) | AT_HEAD(6) | AT_HEAD(7))
-#define PREVIOUS_LAPSED (~previously_promised & OLD_AT_HEAD)
+#define PREVIOUS_EXPIRED (~previously_promised & OLD_AT_HEAD)
 
 /* previously_promised is read only for the old set, in the new epoch, while the
  * previous terms can be retired. Clearing the other bits merges equivalent states. */
@@ -191,7 +191,7 @@ inline commit_acceptor_change() {
 
 inline commit_terms_retirement() {
   d_step {
-    !HEAD.revoked && HEAD.previous_first_set != 0 && INTERSECTS(PREVIOUS_LAPSED, OLD_SET);
+    !HEAD.revoked && HEAD.previous_first_set != 0 && INTERSECTS(PREVIOUS_EXPIRED, OLD_SET);
     append_entry();
     printf("entry %d: retire the previous terms\n", commit_index);
     HEAD.previous_first_set = 0;
@@ -222,10 +222,10 @@ inline commit_expire() {
 
 /* ---- The owner, which never learns of the revocation ---- */
 
-inline adopt_changed_terms() {
+inline apply_changed_terms() {
   d_step {
     view_index == 0 && history[1].first_set == NEW_SET;
-    printf("the owner adopts directory 1\n");
+    printf("the owner applies directory 1\n");
     has_carried_deadline = IS_HELD;
     acked = 0;
     view_index = 1
@@ -248,7 +248,7 @@ active proctype scheduler() {
   :: commit_acceptor_change()
   :: commit_revoke()
   :: commit_terms_retirement()
-  :: adopt_changed_terms()
+  :: apply_changed_terms()
   :: advance_time()
   ACCEPTOR_ACTIONS(0) ACCEPTOR_ACTIONS(1) ACCEPTOR_ACTIONS(2)
   LOG_ACTIONS(0, 0, 2 + CHANGE)

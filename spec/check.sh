@@ -59,10 +59,10 @@ restore COMPILED_WAIT    4
 restore CLOCK_FLOOR      4
 restore CONFIRMED_SWITCH 4
 restore VERIFY_HISTORY   4
-restore ADOPT_DESCENDANT 4
+restore APPLY_DESCENDANT 4
 restore KEEP_INTACT      4
 restore KEEP_RUNNING     4
-restore FROZEN_SILENT    4
+restore FROZEN_UNRESPONSIVE    4
 restore FENCE_UNREGISTERED 4
 restore FENCE_EVERY_GROUP  4
 delegation 0                    2 2 4 0 0 1
@@ -76,7 +76,7 @@ delegation REINSTATE_EPOCH      2 1 4 0 0 1
 delegation REINSTATE_TERMS      1 1 5 0 1 1
 delegation ACK_EPOCH            2 1 2 0 0 0
 delegation CONFIRM_APPLIED      2 1 2 0 0 0
-delegation CONFIRM_LAPSED       2 1 2 0 0 0
+delegation CONFIRM_EXPIRED       2 1 2 0 0 0
 delegation CONFIRM_QUORUM       2 1 2 0 0 0
 delegation CONFIRM_EPOCH        2 1 4 0 0 0
 delegation RESTART_CATCH_UP     2 1 2 0 0 0
@@ -84,7 +84,7 @@ delegation RESTART_PROMISE      2 1 2 0 0 0
 delegation SNAPSHOT_PROMISE     2 1 3 1 0 0
 delegation PROMISE_SPANS_EPOCHS 1 1 3 0 1 0
 delegation BOTH_TERMS           1 1 3 0 1 0
-delegation RETIRE_LAPSED        1 1 4 0 1 0
+delegation RETIRE_EXPIRED        1 1 4 0 1 0
 delegation TRANSFER_MOVE_ID     2 1 3 1 0 0
 delegation TRANSFER_UNREVOKED   2 1 3 1 0 0
 delegation TRANSFER_PROMISE     2 1 3 1 0 0
@@ -92,13 +92,13 @@ delegation TABLE_ID             2 1 4 1 0 0
 delegation REPLY_DEADLINE       2 1 2 0 0 0
 delegation CLIENT_DEADLINE_CAP  2 2 2 0 0 0
 delegation ATOMIC_VIEW          2 1 2 0 0 0
-delegation SURRENDER_FROZEN     2 1 1 1 0 0
+delegation OWNERSHIP_RELEASE_FROZEN     2 1 1 1 0 0
 delegation IMPORT_FULL_TTL      2 1 1 1 0 0
 delegation 0                    2 2 1 1 0 0
 delegation RENEWAL_SCOPE        2 2 1 1 0 0
 delegation CONFIRM_BY_VOTER     2 1 3 1 0 0
-delegation SURRENDER_APPLIED    2 1 1 1 0 0
-delegation SURRENDER_FINAL      2 1 1 1 0 0
+delegation OWNERSHIP_RELEASE_APPLIED    2 1 1 1 0 0
+delegation OWNERSHIP_RELEASE_FINAL      2 1 1 1 0 0
 delegation FREEZE_ONCE          2 1 1 1 0 0
 acceptors 0                       1 1 0
 acceptors 0                       3 0 0

@@ -29,7 +29,7 @@
 #define ACK_UNREVOKED        1
 #define ACK_EPOCH            2
 #define CONFIRM_APPLIED      3
-#define CONFIRM_LAPSED       4
+#define CONFIRM_EXPIRED       4
 #define CONFIRM_QUORUM       5
 #define CONFIRM_EPOCH        6
 #define RESTART_CATCH_UP     7
@@ -37,7 +37,7 @@
 #define SNAPSHOT_PROMISE     9
 #define PROMISE_SPANS_EPOCHS 10
 #define BOTH_TERMS           11
-#define RETIRE_LAPSED        12
+#define RETIRE_EXPIRED        12
 #define TRANSFER_MOVE_ID     13
 #define TRANSFER_UNREVOKED   14
 #define TRANSFER_PROMISE     15
@@ -45,11 +45,11 @@
 #define REPLY_DEADLINE       17
 #define CLIENT_DEADLINE_CAP  18
 #define ATOMIC_VIEW          19
-#define SURRENDER_FROZEN     20
+#define OWNERSHIP_RELEASE_FROZEN     20
 #define IMPORT_FULL_TTL      21
 #define RENEWAL_SCOPE        22
-#define SURRENDER_APPLIED    23
-#define SURRENDER_FINAL      24
+#define OWNERSHIP_RELEASE_APPLIED    23
+#define OWNERSHIP_RELEASE_FINAL      24
 #define FREEZE_ONCE          25
 #define CONFIRM_BY_VOTER     26
 #define ACK_UNBROKEN         27
@@ -64,9 +64,9 @@
 /* The phases of a move at its source. */
 #define UNFROZEN    0
 #define FROZEN      1
-#define SURRENDERED 2
+#define RELEASED 2
 #define ABANDONED   3
-#define IS_FROZEN(g) (groups[g].phase == FROZEN || groups[g].phase == SURRENDERED)
+#define IS_FROZEN(g) (groups[g].phase == FROZEN || groups[g].phase == RELEASED)
 
 /* The directory after a log prefix. */
 typedef Directory {
@@ -90,8 +90,8 @@ typedef Region {
 }
 
 typedef Group {
-  byte view_index;              /* global log prefix that the group adopted */
-  byte phase;                   /* of the move in the adopted directory */
+  byte view_index;              /* global log prefix that the group applied */
+  byte phase;                   /* of the move in the applied directory */
   byte takeover_epoch;          /* identifies the table that the group has */
   byte session_timer            /* 0: the lock is free in that table */
 }
@@ -105,7 +105,7 @@ byte transfer_promise;          /* ticks until a voter's promise for a transfer 
 byte has_voter_confirmed;       /* before the last transfer, which only a revocation allows */
 byte copied_move_id;            /* move for which the destination has a frozen table */
 byte is_copy_stale;             /* the source has served since it sent that table */
-byte surrendered_move_id;       /* report in flight */
+byte released_move_id;       /* report in flight */
 byte client_timer;              /* ticks until the latest holder's deadline */
 byte client_group;              /* tracked only without RENEWAL_SCOPE */
 byte max_served_epoch;
@@ -124,8 +124,8 @@ hidden byte scratch;
   (g == 1 || carried_timer > ticks || ACK_COUNT(ticks) >= VIEW(0).quorum)
 #define CONFIRM_COUNT (regions[0].confirmed + regions[1].confirmed + regions[2].confirmed)
 #define INTERSECTS(count, size) (size == 0 || count >= N - size + HAS(CONFIRM_QUORUM))
-#define PREVIOUS_LAPSED(r) (APPLIED(r).lease_epoch == HEAD.lease_epoch && \
-  REQUIRE(RETIRE_LAPSED, regions[r].previous_promise == 0))
+#define PREVIOUS_EXPIRED(r) (APPLIED(r).lease_epoch == HEAD.lease_epoch && \
+  REQUIRE(RETIRE_EXPIRED, regions[r].previous_promise == 0))
 #define RENEWAL_EPOCH (HAS(ATOMIC_VIEW) -> VIEW(0).lease_epoch : HEAD.lease_epoch)
 
 /* Symmetry reduction: regions are interchangeable, so they are kept sorted. */
@@ -185,7 +185,7 @@ inline confirm_revocation(r) {
   d_step {
     !regions[r].confirmed && HEAD.revoked &&
     REQUIRE(CONFIRM_APPLIED, APPLIED(r).revoked && APPLIED(r).lease_epoch == HEAD.lease_epoch) &&
-    REQUIRE(CONFIRM_LAPSED, regions[r].promise == 0);
+    REQUIRE(CONFIRM_EXPIRED, regions[r].promise == 0);
     printf("region %d confirms the revocation\n", r);
     regions[r].confirmed = 1;
     sort_regions()
@@ -212,7 +212,7 @@ inline promise_every_epoch(r, ticks) {
   regions[r].previous_promise = (TERMS -> ticks : 0)
 }
 
-/* The disk reverts to entry 0. A region that is silent until it has caught up is
+/* The disk reverts to entry 0. A region that is unresponsive until it has caught up is
  * equivalent to one that catches up at once and is then not scheduled. */
 inline restart_region(r) {
   d_step {
@@ -239,10 +239,10 @@ inline clear_move() {
   copied_move_id = 0;
   is_copy_stale = 0;
   /* With the guard, the report can no longer apply. Clearing it merges states. */
-  surrendered_move_id = (HAS(TRANSFER_MOVE_ID) -> 0 : surrendered_move_id)
+  released_move_id = (HAS(TRANSFER_MOVE_ID) -> 0 : released_move_id)
 }
 
-/* Enabled at any time: safety does not depend on the reports of a lapse. */
+/* Enabled at any time: safety does not depend on the reports of an expiry. */
 inline commit_revoke() {
   d_step {
     CAN_APPEND && !HEAD.revoked;
@@ -310,7 +310,7 @@ inline commit_terms_change() {
 inline commit_terms_retirement() {
   d_step {
     CAN_APPEND && HEAD.previous_quorum > 0 &&
-    INTERSECTS(PREVIOUS_LAPSED(0) + PREVIOUS_LAPSED(1) + PREVIOUS_LAPSED(2), HEAD.previous_quorum);
+    INTERSECTS(PREVIOUS_EXPIRED(0) + PREVIOUS_EXPIRED(1) + PREVIOUS_EXPIRED(2), HEAD.previous_quorum);
     append_entry();
     printf("entry %d: retire the previous terms\n", commit_index);
     HEAD.previous_quorum = 0
@@ -339,8 +339,8 @@ inline commit_move_abort() {
  * the promise that it makes then. Any lag would only make the promise end later. */
 inline commit_transfer(guard) {
   d_step {
-    CAN_APPEND && HEAD.move_id > 0 && surrendered_move_id > 0 &&
-    REQUIRE(TRANSFER_MOVE_ID, surrendered_move_id == HEAD.move_id) &&
+    CAN_APPEND && HEAD.move_id > 0 && released_move_id > 0 &&
+    REQUIRE(TRANSFER_MOVE_ID, released_move_id == HEAD.move_id) &&
     REQUIRE(TRANSFER_UNREVOKED, !HEAD.revoked);
     append_entry();
     HEAD.owner = 1 - HEAD.owner;
@@ -369,22 +369,22 @@ inline apply_freeze(g) {
   }
 }
 
-/* Unfreeze and surrender are entries of the source's log. Either can have been
+/* Unfreeze and ownership release are entries of the source's log. Either can have been
  * proposed at any time since the freeze, so each is checked when it is applied. */
 inline apply_unfreeze(g) {
   d_step {
-    groups[g].phase == FROZEN || !HAS(SURRENDER_FINAL) && groups[g].phase == SURRENDERED;
+    groups[g].phase == FROZEN || !HAS(OWNERSHIP_RELEASE_FINAL) && groups[g].phase == RELEASED;
     printf("group %d unfreezes\n", g);
     groups[g].phase = ABANDONED
   }
 }
 
-inline apply_and_report_surrender(g) {
+inline apply_and_report_ownership_release(g) {
   d_step {
-    IS_SOURCE(g) && (groups[g].phase == FROZEN || !HAS(SURRENDER_FROZEN) && groups[g].phase == ABANDONED);
-    printf("group %d surrenders for move %d\n", g, VIEW(g).move_id);
-    groups[g].phase = (HAS(SURRENDER_APPLIED) -> SURRENDERED : FROZEN);
-    surrendered_move_id = VIEW(g).move_id
+    IS_SOURCE(g) && (groups[g].phase == FROZEN || !HAS(OWNERSHIP_RELEASE_FROZEN) && groups[g].phase == ABANDONED);
+    printf("group %d releases ownership for move %d\n", g, VIEW(g).move_id);
+    groups[g].phase = (HAS(OWNERSHIP_RELEASE_APPLIED) -> RELEASED : FROZEN);
+    released_move_id = VIEW(g).move_id
   }
 }
 
@@ -398,10 +398,10 @@ inline carry_deadline() {
   sort_regions()
 }
 
-inline adopt_view(g, index) {
+inline apply_view(g, index) {
   d_step {
     groups[g].view_index < commit_index;
-    printf("group %d adopts the directory at entry %d\n", g, index);
+    printf("group %d applies the directory at entry %d\n", g, index);
     if
     :: g == 0 && history[index].lease_epoch != VIEW(g).lease_epoch -> carry_deadline()
     :: else
@@ -449,12 +449,12 @@ inline serve_request(g) {
   }
 }
 
-/* Renews the holder's attachment at g after g has frozen or lost the namespace. */
-inline renew_stale_attachment(g) {
+/* Renews the holder's namespace session at g after g has frozen or lost the namespace. */
+inline renew_stale_namespace_session(g) {
   d_step {
     !HAS(RENEWAL_SCOPE) && client_group == g && client_timer > 0 && LEASE_EXCEEDS(g, 0) &&
     (VIEW(g).owner != g || IS_FROZEN(g));
-    printf("group %d renews the holder's attachment\n", g);
+    printf("group %d renews the holder's namespace session\n", g);
     extend_client_deadline(g)
   }
 }
@@ -462,9 +462,9 @@ inline renew_stale_attachment(g) {
 #define REGION_ACTIONS(r) :: renew_lease(r) :: confirm_revocation(r) \
   :: apply_entry(r) :: restart_region(r)
 
-#define GROUP_ACTIONS(g) :: serve_request(g) :: renew_stale_attachment(g) \
-  :: apply_freeze(g) :: apply_unfreeze(g) :: apply_and_report_surrender(g) :: commit_expire(g) \
-  :: adopt_view(g, groups[g].view_index + 1) :: adopt_view(g, commit_index)
+#define GROUP_ACTIONS(g) :: serve_request(g) :: renew_stale_namespace_session(g) \
+  :: apply_freeze(g) :: apply_unfreeze(g) :: apply_and_report_ownership_release(g) :: commit_expire(g) \
+  :: apply_view(g, groups[g].view_index + 1) :: apply_view(g, commit_index)
 
 active proctype scheduler() {
   HEAD.quorum = R;

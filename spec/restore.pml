@@ -13,10 +13,10 @@
 #define CLOCK_FLOOR      4
 #define CONFIRMED_SWITCH 5
 #define VERIFY_HISTORY   6
-#define ADOPT_DESCENDANT 7
+#define APPLY_DESCENDANT 7
 #define KEEP_INTACT      8
 #define KEEP_RUNNING     9
-#define FROZEN_SILENT    10
+#define FROZEN_UNRESPONSIVE    10
 #define FENCE_UNREGISTERED 11
 #define FENCE_EVERY_GROUP  12
 
@@ -104,7 +104,7 @@ inline assign(g) {
   highest_range = (HEAD.range > highest_range -> HEAD.range : highest_range)
 }
 
-inline adopt(g, d) {
+inline applyView(g, d) {
   registered[g] = registered[g] && directories[d].root == VIEW(g).root || OMIT == CONFIRMED_SWITCH;
   view[g] = d
 }
@@ -128,7 +128,7 @@ end:
   :: atomic { /* Receive any directory that was ever published. */
        !destroyed[g] -> select_directory(d);
        if
-       :: DESCENDS(d, view[g]) || OMIT == CONFIRMED_SWITCH && directories[d].root != VIEW(g).root -> adopt(g, d)
+       :: DESCENDS(d, view[g]) || OMIT == CONFIRMED_SWITCH && directories[d].root != VIEW(g).root -> applyView(g, d)
        :: else
        fi;
        d = 0
@@ -136,8 +136,8 @@ end:
   :: atomic { /* A linearizable read returns a directory that does not descend from the view. */
        !destroyed[g] && !DESCENDS(head, view[g]) ->
        if
-       :: HEAD.root != VIEW(g).root || OMIT == ADOPT_DESCENDANT -> adopt(g, head)
-       :: HEAD.root == VIEW(g).root && OMIT != ADOPT_DESCENDANT && count < DIRECTORIES -> start_log()
+       :: HEAD.root != VIEW(g).root || OMIT == APPLY_DESCENDANT -> applyView(g, head)
+       :: HEAD.root == VIEW(g).root && OMIT != APPLY_DESCENDANT && count < DIRECTORIES -> start_log()
        :: else
        fi
      }
@@ -147,8 +147,8 @@ end:
        reported_intact[g] = !destroyed[g] && GUARD(KEEP_INTACT, registered[g]);
        reported_running[g] = reported_intact[g] && GUARD(KEEP_RUNNING, running[g])
      }
-  :: atomic { /* Resume a lapsed lease, with acceptors that know only the present log. */
-       !running[g] && view[g] == head && GUARD(FROZEN_SILENT, !IS_FROZEN) -> running[g] = true
+  :: atomic { /* Resume a timed-out lease, with acceptors that know only the present log. */
+       !running[g] && view[g] == head && GUARD(FROZEN_UNRESPONSIVE, !IS_FROZEN) -> running[g] = true
      }
   :: atomic { !registered[g] && view[g] == head && !IS_FROZEN && HEAD.owner != g -> registered[g] = true; fenced[g] = fenced[g] * IS_FENCED(g) }
   :: atomic { /* Restore the group's disks. Its own recovery detects that, and its measurement was in memory. */

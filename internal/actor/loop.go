@@ -154,7 +154,7 @@ func (l *Loop) runPass() {
 	l.mutex.Unlock()
 
 	// Messages precede the tick, so that a late loop does not take its own delay
-	// for a peer's silence.
+	// for an unresponsive peer.
 	for _, next := range l.inputs {
 		switch {
 		case l.failed:

@@ -18,7 +18,7 @@ const (
 	descriptorShareDivisor   = 4
 	minRetention             = time.Second
 	// gatewayTimeout is how long a new client waits for the agent's failover before it is
-	// rejected. It is below the silence after which a client tries its next endpoint.
+	// rejected. It is below the inactivity after which a client tries its next endpoint.
 	gatewayTimeout = 300 * time.Millisecond
 
 	unboundWarning = "a session will not be released on exit"
@@ -141,15 +141,15 @@ func (a *Agent) watchExit(p *process) {
 	}
 	a.beginUpdate()
 	p.hasExited = true
-	attachmentCount := 0
+	namespaceSessionCount := 0
 	for c := range p.connections {
-		attachmentCount += c.stream.HandleExit()
+		namespaceSessionCount += c.stream.HandleExit()
 		c.close()
 		a.removeConnection(c)
 	}
 	a.endUpdate()
-	if name := p.handle.Name; attachmentCount > 0 {
-		a.logger.Info("closing the sessions of a process that has exited", "pid", name.Pid, "pid_namespace", name.PidNamespace, "session_count", attachmentCount)
+	if name := p.handle.Name; namespaceSessionCount > 0 {
+		a.logger.Info("closing the sessions of a process that has exited", "pid", name.Pid, "pid_namespace", name.PidNamespace, "session_count", namespaceSessionCount)
 	}
 }
 

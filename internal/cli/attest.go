@@ -15,7 +15,7 @@ confirmation of the attested nodes, and the locks of their namespaces are lost.
 It is rejected while one of them answers. If one is only partitioned, or ever
 runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
 
-	diskCurrentRisk = `The node will vote although most of its group's configured nodes are silent.
+	diskCurrentRisk = `The node will vote although most of its group's configured nodes are unresponsive.
 A REGIONAL GROUP LOSES ALL OF ITS LOCKS, and waits until they have expired.
 If a voter's disk is from before the global group grew, A LOCK CAN HAVE TWO HOLDERS.
 Start the missing nodes instead, or delete them from the configuration file.`

@@ -45,10 +45,10 @@ type Timing struct {
 	DelegationDuration      time.Duration
 	RegionalElectionTimeout time.Duration
 	GlobalElectionTimeout   time.Duration
-	// UnreachableTimeout is how long a gateway waits for a silent or leaderless
+	// UnreachableTimeout is how long a gateway waits for an unresponsive or leaderless
 	// group before it rejects requests for that group's namespaces.
 	UnreachableTimeout time.Duration
-	// FailbackHoldDown is how long a home group must renew after one lapse
+	// FailbackHoldDown is how long a home group must renew after one expiry
 	// before its namespaces move back.
 	FailbackHoldDown time.Duration
 }

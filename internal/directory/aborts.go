@@ -10,11 +10,11 @@ import (
 func DescribeAbort(namespace *meridianv1.Namespace) (cause, remedy string) {
 	source, destination := namespace.GetGroup(), namespace.GetLastAbort().GetDestinationGroup()
 	switch namespace.GetLastAbort().GetCause() {
-	case meridianv1.AbortCause_ABORT_CAUSE_SOURCE_SILENT:
+	case meridianv1.AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE:
 		return fmt.Sprintf("the global leader got no report from group %s", source), "check that the group has a leader that reaches the voters"
-	case meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT:
+	case meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE:
 		return fmt.Sprintf("group %s did not hear from the global leader", source), "check the links from the voters to the group"
-	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_SILENT:
+	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE:
 		return fmt.Sprintf("group %s did not acknowledge the table that group %s sent", destination, source),
 			"check the links between the two groups, and that each one's configuration file lists the other"
 	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL:

@@ -10,5 +10,5 @@ const LatestVersion = 3
 const RecoveryVersion = 2
 
 // ReinstatementVersion is the first format version in which a revoked lease that has
-// not lapsed can be renewed and reinstated.
+// not timed out can be renewed and reinstated.
 const ReinstatementVersion = 3

@@ -106,10 +106,10 @@ func TestIncompleteHandshakesExcludeNoClient(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	var conn net.Conn
 	for range runtime.GOMAXPROCS(0) + 1 {
-		silent, err := net.Dial("tcp", f.gateway.Address().String())
+		unresponsive, err := net.Dial("tcp", f.gateway.Address().String())
 		require.NoError(t, err)
-		t.Cleanup(func() { _ = silent.Close() })
-		conn = silent
+		t.Cleanup(func() { _ = unresponsive.Close() })
+		conn = unresponsive
 	}
 	credentials := f.issueCredentials("worker")
 	requireStatus(t, f.dial(credentials).call(newAcquire()), meridianv1.Status_STATUS_OK, "")
@@ -118,7 +118,7 @@ func TestIncompleteHandshakesExcludeNoClient(t *testing.T) {
 	require.ErrorContains(t, protocol.ReadPreface(tls.Client(conn, credentials), protocol.ClientMagic), "certificate required")
 }
 
-func TestSilentConnectionIsClosed(t *testing.T) {
+func TestUnresponsiveConnectionIsClosed(t *testing.T) {
 	startFixture(t, 100*time.Millisecond).connect("worker").requireEOF()
 }
 

@@ -125,7 +125,7 @@ func (r *reader) abortIdleConnections() {
 	timeout := r.gateway.options.IdleTimeout
 	ticker := time.NewTicker(timeout / 10)
 	defer ticker.Stop()
-	// Silence is measured up to the previous tick, so that after a pause of this
+	// Inactivity is measured up to the previous tick, so that after a pause of this
 	// process the reader first reads what arrived meanwhile.
 	for checkedAt := time.Duration(0); ; checkedAt = time.Since(r.gateway.startedAt) {
 		select {

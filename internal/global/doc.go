@@ -7,6 +7,6 @@
 //
 // Package delegation has the safety argument, which assumes that the log has lost no committed
 // entry. A voter that cannot prove that acknowledges no renewal, and its log changes no owner,
-// until the regional groups have reported what they adopted (recovery.go).
+// until the regional groups have reported what they applied (recovery.go).
 // See docs/design/recovery-safety.md.
 package global

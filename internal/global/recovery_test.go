@@ -33,7 +33,7 @@ func TestRestartedVoterAcknowledgesNothingUntilEveryGroupHasReported(t *testing.
 }
 
 // After a rollback of the voters, a group reports an index that the log has lost.
-func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsAdopted(t *testing.T) {
+func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsApplied(t *testing.T) {
 	c := startCluster(t)
 	leader := c.findLeader()
 	owner := c.nodes["a"]

@@ -55,7 +55,7 @@ func (v *Voter) recordChange(command *delegation.Command) {
 	switch action := command.Action.(type) {
 	case *delegation.Command_Revoke:
 		v.counters[counterRevocations]++
-		v.logLeaseChange("revoked a lapsed lease", action.Revoke)
+		v.logLeaseChange("revoked a timed-out lease", action.Revoke)
 	case *delegation.Command_ReinstateLease:
 		v.logLeaseChange("reinstated a revoked lease that is being renewed", action.ReinstateLease)
 	case *delegation.Command_Expire:
@@ -67,7 +67,7 @@ func (v *Voter) recordChange(command *delegation.Command) {
 		v.counters[counterAbortedMoves]++
 		v.logChange("aborted a move", "namespace", action.AbortMove.Namespace, "move_id", action.AbortMove.MoveId, "cause", action.AbortMove.Cause)
 	case *delegation.Command_NamespaceReport:
-		if report := action.NamespaceReport; report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED {
+		if report := action.NamespaceReport; report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED {
 			v.counters[counterCompletedMoves]++
 			v.logChange("completed a move or deletion", "namespace", report.Namespace, "move_id", report.MoveId)
 		}

@@ -83,11 +83,11 @@ func TestAdminCalls(t *testing.T) {
 	require.EqualValues(t, 2, status.Counters[counterDirectoryChanges], "the bootstrap and the creation")
 }
 
-func TestOnlyTheOwnerCanSurrender(t *testing.T) {
+func TestOnlyTheOwnerCanReleaseOwnership(t *testing.T) {
 	c := startCluster(t)
 	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: "b"}}})
 	report := &peerpb.NamespaceReport{
-		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, Group: "a", Namespace: "a", MoveId: c.findNamespace("a", "a").Move.Id,
+		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED, Group: "a", Namespace: "a", MoveId: c.findNamespace("a", "a").Move.Id,
 	}
 	for _, step := range []struct{ sender, expectedOwner string }{{"b", "a"}, {"a", "b"}} {
 		c.nodes[step.sender].Send(&peerpb.Envelope{To: c.findLeader().name, Body: &peerpb.Envelope_NamespaceReport{NamespaceReport: report}})

@@ -24,8 +24,8 @@ const (
 	WindowDuration = 4 * ProbeInterval
 	// SustainedWindowCount consecutive windows cannot all contain one short stall.
 	SustainedWindowCount = 3
-	// SilenceTimeout is the age at which a peer's report is no longer used.
-	SilenceTimeout = time.Second
+	// InactivityTimeout is the age at which a peer's report is no longer used.
+	InactivityTimeout = time.Second
 	// maxSample bounds the effect of one stall on a window's mean.
 	maxSample = 250 * time.Millisecond
 	// A machine that runs only part of the time answers some probes at once, so a few peers have too few
@@ -119,7 +119,7 @@ func (m *Meter[R]) ReceiveReport(from string, report R, now clock.Instant) (repl
 		}
 		return nil
 	}
-	p.report, p.expiresAt = report, now.Add(SilenceTimeout)
+	p.report, p.expiresAt = report, now.Add(InactivityTimeout)
 	if probe.SampleUs != 0 {
 		p.samples = append(p.samples, FromMicroseconds(probe.SampleUs))
 	}
@@ -153,7 +153,7 @@ func (m *Meter[R]) RoundTrip() time.Duration { return m.roundTrip }
 // MinRoundTrip is RoundTrip from each peer's fastest sample.
 func (m *Meter[R]) MinRoundTrip() time.Duration { return m.minRoundTrip }
 
-// ListReports yields the latest report of each peer that is not silent, in the order of SetPeers.
+// ListReports yields the latest report of each peer that is not unresponsive, in the order of SetPeers.
 func (m *Meter[R]) ListReports(now clock.Instant) iter.Seq2[string, R] {
 	return func(yield func(string, R) bool) {
 		for _, p := range m.peers {

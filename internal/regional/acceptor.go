@@ -13,7 +13,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// acceptorHost runs the replica's lease acceptor on the group's adopted directory.
+// acceptorHost runs the replica's lease acceptor on the group's applied directory.
 type acceptorHost struct {
 	*acceptor.Acceptor
 	// globalLeader is the sender of the last announcement, which arrived at announcedAt.
@@ -66,7 +66,7 @@ func (r *Replica) receiveAnnouncement(envelope *peerpb.Envelope) {
 }
 
 // checkMemberRemoval rejects a removal that would leave an acceptor set unable to
-// confirm an expiry, because a removed replica adopts no more directories.
+// confirm an expiry, because a removed replica applies no more directories.
 func (r *Replica) checkMemberRemoval(removedNode string) error {
 	members := r.member.Membership().GetNodes()
 	if slices.Contains(members, removedNode) && slices.Contains(r.member.ListVoters(), removedNode) && !r.mayChangeVoters(removedNode) {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestMemberRemovalDoesNotRelyOnARemovedGroup(t *testing.T) {
-	n, serving := startAdoptingNode(t)
+	n, serving := startViewTestNode(t)
 	set := &meridianv1.AcceptorSet{Acceptors: []*meridianv1.Acceptor{{Node: "a", Group: "east"}, {Node: "b", Group: "west"}, {Node: "voter"}}}
 	withPeer := serving.CloneVT()
 	withPeer.Index++

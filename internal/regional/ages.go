@@ -138,7 +138,7 @@ func (r *Replica) receiveAgeReply(from string, reply *peerpb.SessionAgeReply) {
 	}
 	reader, restartAt := &r.leaderAges, now.Add(agePollInterval)
 	if r.leadership == nil {
-		r.state.AdoptLeaderAges(reply.Tables, clock.Instant(query.SentAt), now)
+		r.state.ApplyLeaderAges(reply.Tables, clock.Instant(query.SentAt), now)
 	} else {
 		readers := r.leadership.voterAges.readers
 		index := slices.IndexFunc(readers, func(reader ageReader) bool { return reader.node == from })

@@ -5,8 +5,8 @@ package regional
 // An acquire among them would take its lock for a session that nobody renews, and block
 // it for a TTL. That is safe, but avoidable. A leader discards a write batch if
 //   - the gateway has reported that it no longer waits for that batch, or
-//   - the batch was sent before a silence in which the gateway may have given up. Such a
-//     silence starts a new link epoch, and the gateway then sends again the batches that
+//   - the batch was sent before a period of inactivity in which the gateway may have given up. Such a
+//     inactivity starts a new link epoch, and the gateway then sends again the batches that
 //     it still waits for.
 
 import (
@@ -24,7 +24,7 @@ const maxBatchIDDistance = 1 << 40
 // gatewayLink is what a leader knows about one gateway.
 type gatewayLink struct {
 	heardAt clock.Instant
-	// epoch is when the term started or the last long silence ended.
+	// epoch is when the term started or the last long period of inactivity ended.
 	epoch         clock.Instant
 	oldestBatchID uint64
 	// reportedDemand and reportedEpoch are from the last LeaderInfo for the gateway.
@@ -47,7 +47,7 @@ func (l *leadership) ensureLink(gateway string) *gatewayLink {
 // recordContact must be called for each message that the leader gets from gateway.
 func (r *Replica) recordContact(gateway string, now clock.Instant) *gatewayLink {
 	link := r.leadership.ensureLink(gateway)
-	// The margin allows for the gateway's silence having started earlier than this one.
+	// The margin allows for the gateway's inactivity having started earlier than this one.
 	if now.Sub(link.heardAt) >= r.environment.Config().Timing.UnreachableTimeout/8*7 {
 		link.epoch = now
 	}

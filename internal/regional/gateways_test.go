@@ -70,7 +70,7 @@ func (l *soleLeader) runEvents() (maxAnswerCount int) {
 	return maxAnswerCount
 }
 
-func TestWritesFromBeforeALongSilenceAreDiscarded(t *testing.T) {
+func TestWritesFromBeforeALongInactivityAreDiscarded(t *testing.T) {
 	leader := startSoleLeader(t)
 	leader.receiveQuery(1)
 	epoch := leader.info.LinkEpoch

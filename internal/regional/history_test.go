@@ -12,7 +12,7 @@ import (
 )
 
 // pushGroupChange publishes the successor of current in which edit has changed the node's group.
-func (n *adoptingNode) pushGroupChange(current *meridianv1.Directory, edit func(*meridianv1.Group)) *meridianv1.Directory {
+func (n *viewTestNode) pushGroupChange(current *meridianv1.Directory, edit func(*meridianv1.Group)) *meridianv1.Directory {
 	next := current.CloneVT()
 	next.Index++
 	edit(next.Groups[0])
@@ -24,7 +24,7 @@ func (n *adoptingNode) pushGroupChange(current *meridianv1.Directory, edit func(
 }
 
 func TestSupersededHistoryWaitsAgainForEachRegisteredOne(t *testing.T) {
-	n, current := startAdoptingNode(t)
+	n, current := startViewTestNode(t)
 	n.confirmed = current
 	for range 2 {
 		n.now = n.now.Add(time.Hour)
@@ -36,13 +36,13 @@ func TestSupersededHistoryWaitsAgainForEachRegisteredOne(t *testing.T) {
 }
 
 func TestHistoryHasNoAgeWithoutAConfirmedDirectory(t *testing.T) {
-	n, current := startAdoptingNode(t)
+	n, current := startViewTestNode(t)
 	n.pushGroupChange(current, func(group *meridianv1.Group) { group.HistoryId++ })
 	require.Zero(t, n.replica.getHistoryAge(n.now))
 }
 
 func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
-	n, current := startAdoptingNode(t)
+	n, current := startViewTestNode(t)
 	for changeCount, recorded := range [][]string{{"a"}, {"a", "b"}, {"a", "b", "c"}} {
 		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.Members = &meridianv1.GroupMembers{Nodes: recorded, Index: 1000} })
 		require.Equal(t, changeCount == 0, n.replica.mayChangeVoters("z"))
@@ -53,8 +53,8 @@ func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
 }
 
 // measureFencingRound returns whether the age of a new round includes the 15 s before interrupt.
-func measureFencingRound(t *testing.T, registeredHistoryID uint64, interrupt func(*adoptingNode)) bool {
-	n, current := startAdoptingNode(t)
+func measureFencingRound(t *testing.T, registeredHistoryID uint64, interrupt func(*viewTestNode)) bool {
+	n, current := startViewTestNode(t)
 	current.Recovery = &meridianv1.Recovery{Id: 6, Verifying: true}
 	for range 3 {
 		current = n.pushGroupChange(current, func(group *meridianv1.Group) { group.HistoryId = registeredHistoryID })
@@ -67,16 +67,16 @@ func measureFencingRound(t *testing.T, registeredHistoryID uint64, interrupt fun
 }
 
 func TestFencingRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregisteredAndFenced(t *testing.T) {
-	require.True(t, measureFencingRound(t, 1, func(*adoptingNode) {}))
-	require.False(t, measureFencingRound(t, 0, func(*adoptingNode) {}), "registered")
-	require.False(t, measureFencingRound(t, 1, func(n *adoptingNode) { n.now = n.now.Add(time.Minute) }), "paused")
-	require.False(t, measureFencingRound(t, 1, func(n *adoptingNode) {
+	require.True(t, measureFencingRound(t, 1, func(*viewTestNode) {}))
+	require.False(t, measureFencingRound(t, 0, func(*viewTestNode) {}), "registered")
+	require.False(t, measureFencingRound(t, 1, func(n *viewTestNode) { n.now = n.now.Add(time.Minute) }), "paused")
+	require.False(t, measureFencingRound(t, 1, func(n *viewTestNode) {
 		n.config.Nodes[0].AdditionalGroups = []string{"west"}
 	}), "reloaded")
 }
 
 func TestUnregisteredGroupOnlyRegainsItsRecordedVoters(t *testing.T) {
-	n, current := startAdoptingNode(t)
+	n, current := startViewTestNode(t)
 	n.pushGroupChange(current, func(group *meridianv1.Group) {
 		group.HistoryId, group.Members = 1, &meridianv1.GroupMembers{Nodes: []string{"a", "b"}}
 	})
@@ -86,7 +86,7 @@ func TestUnregisteredGroupOnlyRegainsItsRecordedVoters(t *testing.T) {
 }
 
 func TestHistoryWithoutItsRecordedMajorityNeitherAgesNorReportsMembers(t *testing.T) {
-	n, current := startAdoptingNode(t)
+	n, current := startViewTestNode(t)
 	n.confirmed = current
 	n.replica.receiveAnnouncement(&peerpb.Envelope{From: n.name, FromRole: meridianv1.Role_ROLE_VOTER})
 	n.pushDirectory(current)

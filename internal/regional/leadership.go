@@ -55,7 +55,7 @@ type leadership struct {
 
 	// encodedEntry is the buffer of the last proposal.
 	encodedEntry        []byte
-	adoption            adoptionState
+	view                viewState
 	registrationSentAt  clock.Instant
 	membersWarnedAt     clock.Instant
 	globalVersionSentAt clock.Instant
@@ -75,7 +75,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	now := r.environment.Now()
 	r.checkRecordScope(now)
 	r.leadership = &leadership{startedAt: now, version: r.state.Version(), voterAges: r.newVoterAges()}
-	r.leadership.adoption.queued = directory.GetPosition(r.state.View())
+	r.leadership.view.queued = directory.GetPosition(r.state.View())
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	if r.state.LogID() == 0 {
@@ -127,7 +127,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 
 // flushLeadership reports whether it gave the Raft member more work.
 func (r *Replica) flushLeadership() bool {
-	r.adoptDirectory()
+	r.applyDirectory()
 	r.discardEarlierMoves()
 	if r.isRegistered() {
 		r.advanceMoves()

@@ -58,7 +58,7 @@ func (l *leaseTracker) startLeading(now clock.Instant) {
 	}
 }
 
-// getLeaseState returns the state of the adopted epoch of lease. A deadline carries
+// getLeaseState returns the state of the applied epoch of lease. A deadline carries
 // over only a change of terms, whose previous acceptors are still part of the proof
 // of expiry. A group that was removed and added again may have other acceptors.
 func (r *Replica) getLeaseState(lease *meridianv1.Lease) *leaseState {
@@ -182,9 +182,9 @@ func (r *Replica) receiveLeaseRequest(envelope *peerpb.Envelope, request *peerpb
 	}
 }
 
-// findAdoptedLease returns the renewable lease that grant names, if the group
-// has adopted exactly that epoch.
-func (r *Replica) findAdoptedLease(grant *peerpb.LeaseGrant) *meridianv1.Lease {
+// findAppliedLease returns the renewable lease that grant names, if the group
+// has applied exactly that epoch.
+func (r *Replica) findAppliedLease(grant *peerpb.LeaseGrant) *meridianv1.Lease {
 	if lease := directory.FindLease(r.state.Group(), grant.Policy); lease.GetTerms() != nil && lease.Epoch == grant.Epoch {
 		return lease
 	}
@@ -199,7 +199,7 @@ func (r *Replica) shareLeases(from string, request *peerpb.LeaseRequest) {
 	}
 	reply, context := &peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt, GlobalLogId: r.state.View().LogId}, r.refreshContext()
 	for _, grant := range request.Leases {
-		if r.findAdoptedLease(grant) != nil {
+		if r.findAppliedLease(grant) != nil {
 			reply.Leases = append(reply.Leases, &peerpb.LeaseGrant{
 				Policy: grant.Policy, Epoch: grant.Epoch, DurationMs: context.LeaseMilliseconds[grant.Policy],
 			})
@@ -221,7 +221,7 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		r.leases.roundTrips.recordSample(r.environment.Config().FindNode(sender.Node).Region, r.environment.Now().Sub(sentAt))
 	}
 	for _, grant := range reply.Leases {
-		lease := r.findAdoptedLease(grant)
+		lease := r.findAppliedLease(grant)
 		if lease == nil {
 			continue
 		}

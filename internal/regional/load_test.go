@@ -44,7 +44,7 @@ func TestLargeNamespaceCountsButIsNotOfferedForAMove(t *testing.T) {
 			})})
 		}
 	}
-	applyCommand(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: view}})
+	applyCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
 	var meter loadMeter
 	require.False(t, meter.takeSample(state, context.Now))
 	applyCommand(&statepb.Command{Kind: &statepb.Command_Batch{Batch: batch}})

@@ -59,7 +59,7 @@ func (r *Replica) checkRemainingVoters(removedNode string) error {
 }
 
 // describeMembers returns the record that a registered leader asks for. Its index follows
-// the adopted one, so the request is void once the record or the registration has changed.
+// the applied one, so the request is void once the record or the registration has changed.
 func (r *Replica) describeMembers() *meridianv1.GroupMembers {
 	return &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: r.state.Group().GetMembers().GetIndex() + 1}
 }

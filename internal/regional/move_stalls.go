@@ -22,11 +22,11 @@ func (r *Replica) reportStall(outgoing *outgoingMove, now clock.Instant) {
 	report := r.newNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED, outgoing.table.Namespace())
 	switch stream := outgoing.stream; {
 	case outgoing.isDelivered() || stream.isDelivered():
-		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT
+		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE
 	case stream.isDestinationFull:
 		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL
 	default:
-		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_SILENT
+		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE
 	}
 	r.sendToGlobalLeader(report)
 }

@@ -1,10 +1,10 @@
 package regional
 
 // This file is the source's side of a planned move: copy the table, freeze it, send
-// what has changed, log the surrender, and report it to the global leader. Until the
-// surrender is logged, a source that loses its destination or the global leader
+// what has changed, log the ownership release, and report it to the global leader. Until the
+// release is logged, a source that loses its destination or the global leader
 // unfreezes and serves again. After it, only the global log can end the freeze, so
-// the source surrenders only while it hears from a confirmed global leader.
+// the source releases ownership only while it hears from a confirmed global leader.
 
 import (
 	"cmp"
@@ -39,7 +39,7 @@ type moveKey struct {
 	id        protocol.MoveID
 }
 
-// moveState is a leader's progress in surrendering namespaces. Streams are not
+// moveState is a leader's progress in releasing ownership of namespaces. Streams are not
 // replicated, so a new leader starts each one again.
 type moveState struct {
 	viewIndex protocol.DirectoryIndex
@@ -59,7 +59,7 @@ type outgoingMove struct {
 	// chunkCount chunks were acknowledged at progressAt.
 	chunkCount int
 	progressAt clock.Instant
-	// isOutcomeQueued is true once a surrender or an unfreeze is queued.
+	// isOutcomeQueued is true once an ownership release or an unfreeze is queued.
 	isFreezeQueued, isOutcomeQueued bool
 	firstReportedAt, reportedAt     clock.Instant
 	stallCheckedAt                  clock.Instant
@@ -153,10 +153,10 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 	r.frozenAt[outgoing.key] = frozenAt
 	mayHaveHolders := table.LockCount() > 0 && now.Sub(frozenAt) <= r.getLongestSessionWait()
 	switch isDeletion := outgoing.move.DestinationGroup == ""; {
-	case table.MayUnfreeze(): // Guard SURRENDER_APPLIED.
+	case table.MayUnfreeze(): // Guard OWNERSHIP_RELEASE_APPLIED.
 		r.queueOutcome(outgoing, now.Sub(max(frozenAt, outgoing.progressAt)) > freezeTimeout, now)
 	case outgoing.isDelivered() && (!isDeletion || !mayHaveHolders):
-		r.reportSurrender(outgoing, now)
+		r.reportOwnershipRelease(outgoing, now)
 	}
 }
 
@@ -169,7 +169,7 @@ func (r *Replica) queueOutcome(outgoing *outgoingMove, hasTimedOut bool, now clo
 	case outgoing.isOutcomeQueued:
 	case outgoing.isDelivered() && r.isGlobalLeaderReachable(now):
 		outgoing.isOutcomeQueued = true
-		r.queueCommand(&statepb.Command{Kind: &statepb.Command_Surrender{Surrender: outgoing.newStep()}})
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: outgoing.newStep()}})
 	case hasTimedOut:
 		outgoing.isOutcomeQueued = true
 		r.environment.Logger().Warn("abandoning a move whose destination or global leader is unreachable", "namespace", outgoing.key.namespace)
@@ -190,15 +190,15 @@ func (r *Replica) reportCopyProgress(outgoing *outgoingMove, now clock.Instant) 
 	}
 }
 
-func (r *Replica) reportSurrender(outgoing *outgoingMove, now clock.Instant) {
+func (r *Replica) reportOwnershipRelease(outgoing *outgoingMove, now clock.Instant) {
 	if now.Sub(outgoing.reportedAt) >= reportInterval {
 		outgoing.firstReportedAt, outgoing.reportedAt = cmp.Or(outgoing.firstReportedAt, now), now
-		r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, outgoing.table.Namespace())
+		r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED, outgoing.table.Namespace())
 	}
 }
 
-// getSurrenderAge returns how long this leader has been reporting the surrender of table, or 0.
-func (r *Replica) getSurrenderAge(table *lockstate.Table, now clock.Instant) time.Duration {
+// getOwnershipReleaseAge returns how long this leader has been reporting the ownership release of table, or 0.
+func (r *Replica) getOwnershipReleaseAge(table *lockstate.Table, now clock.Instant) time.Duration {
 	if r.leadership == nil {
 		return 0
 	}

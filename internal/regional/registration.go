@@ -11,7 +11,7 @@ import (
 // replicas are wiped and initialized again, their new log would otherwise serve
 // the group's namespaces from empty tables, at epochs that already have holders.
 // The same holds for a log that may have lost entries (history.go).
-// An unregistered log neither serves, renews, imports nor surrenders anything.
+// An unregistered log neither serves, renews, imports nor releases ownership of anything.
 func (r *Replica) isRegistered() bool {
 	return r.state.LogID() != 0 && r.state.Group().GetLogId() == r.state.LogID() &&
 		r.state.Group().GetHistoryId() == r.state.HistoryID() && (r.leadership == nil || r.member.IsHistoryProven())

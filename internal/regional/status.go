@@ -66,7 +66,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 	electionSets := r.state.SummarizeElectionSets()
 	for _, table := range r.state.Tables() {
 		described := table.GetStatus(context)
-		described.SurrenderedMs = clock.ToMilliseconds(r.getSurrenderAge(table, context.Now))
+		described.SurrenderedMs = clock.ToMilliseconds(r.getOwnershipReleaseAge(table, context.Now))
 		described.ElectionSets = electionSets[described.Name]
 		status.Namespaces = append(status.Namespaces, described)
 	}

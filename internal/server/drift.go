@@ -21,7 +21,7 @@ const impliedDrift clock.Drift = 0.1
 // setting, as when an operator raises the value and misses a node.
 //
 // Every envelope carries its sender's own setting, never the raised one, so the value
-// falls once the last node has restarted with a lower one. A silent node keeps its
+// falls once the last node has restarted with a lower one. An unresponsive node keeps its
 // setting until it leaves the configuration. The methods are safe for concurrent use.
 type driftTracker struct {
 	logger *slog.Logger

@@ -178,13 +178,13 @@ func (t *Transport) dispatchDatagram(sender *peer, payload []byte) error {
 }
 
 // getStallLocked returns how long a ping or dial has been unanswered, and how long it normally
-// takes. A ping on the bulk lane can wait behind a long transfer, so only silence counts there.
+// takes. A ping on the bulk lane can wait behind a long transfer, so only inactivity counts there.
 func (l *link) getStallLocked(now time.Time) (stall, roundTrip time.Duration) {
 	switch {
 	case l.unansweredSince.IsZero():
 	case l.connection != nil && l.lane != peerpb.Lane_LANE_BULK:
 		return now.Sub(l.unansweredSince), l.connection.stream.roundTrip
-	case l.isSilentLocked(now):
+	case l.isUnresponsiveLocked(now):
 		return now.Sub(l.unansweredSince), maxHealthyRoundTrip
 	}
 	return 0, 0

@@ -8,7 +8,7 @@ type counters struct {
 	droppedFull, droppedStale, droppedInvalid   atomic.Uint64
 	relayed, forwarded                          atomic.Uint64
 	connections, dialFailures, rejectedIncoming atomic.Uint64
-	silences                                    atomic.Uint64
+	inactivityPeriods                           atomic.Uint64
 	datagramSessions, forwardedDatagrams        atomic.Uint64
 	sentDatagrams, sentDatagramBytes            atomic.Uint64
 }
@@ -30,7 +30,7 @@ func (t *Transport) GetCounters() map[string]uint64 {
 		"transport_dialled_connections": c.connections.Load(),
 		"transport_dial_failures":       c.dialFailures.Load(),
 		"transport_rejected_handshakes": c.rejectedIncoming.Load(),
-		"transport_link_silences":       c.silences.Load(),
+		"transport_link_silences":       c.inactivityPeriods.Load(),
 		"transport_datagram_sessions":   c.datagramSessions.Load(),
 		"transport_sent_datagrams":      c.sentDatagrams.Load(),
 		"transport_sent_datagram_bytes": c.sentDatagramBytes.Load(),

@@ -125,7 +125,7 @@ func TestDatagramsStopDuringSaturationAndThenResume(t *testing.T) {
 	setTCPStalled(nodes, true)
 	polltest.WaitUntil(t, testTimeout, func() bool {
 		nodes[0].sendData(nodes[1], controlLane, nil)
-		return nodes[0].counters.silences.Load() > 0
+		return nodes[0].counters.inactivityPeriods.Load() > 0
 	})
 	envelope := nodes[0].sendData(nodes[1], controlLane, nil)
 	require.Never(t, func() bool { return nodes[1].hasReceived(envelope) }, time.Second, pollInterval)

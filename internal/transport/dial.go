@@ -11,7 +11,7 @@ const (
 	minDialBackoff = 50 * time.Millisecond
 	maxDialBackoff = 400 * time.Millisecond
 	// A connect that began during a partition is in TCP's exponential backoff, so
-	// a silent link overlaps them. One has handshakeTimeout, to succeed on a
+	// an unresponsive link overlaps them. One has handshakeTimeout, to succeed on a
 	// very slow link. The others have overlappingDialTimeout, to notice a heal.
 	overlappingDialTimeout = 1500 * time.Millisecond
 	maxOverlappingDials    = 4
@@ -51,7 +51,7 @@ func (l *link) startDialLocked(now time.Time) {
 		return
 	case isPrimary:
 		d.hasPrimaryAttempt = true
-	case l.isSilentLocked(now) && d.overlappingCount < maxOverlappingDials:
+	case l.isUnresponsiveLocked(now) && d.overlappingCount < maxOverlappingDials:
 		d.overlappingCount++
 	default:
 		return

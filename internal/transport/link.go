@@ -13,11 +13,11 @@ const (
 	pingInterval = 200 * time.Millisecond
 	// keepaliveInterval is the time between pings on an idle connection.
 	keepaliveInterval = 4 * time.Second
-	// silenceTimeout is how long a ping or dial is unanswered before the link is
-	// silent. Silence closes nothing, so a false detection loses no message.
-	silenceTimeout = redundancy.SilenceTimeout
-	// slowRedialTimeout replaces silenceTimeout for dialing, during idleTimeout
-	// after a silent connection has answered. Late answers can mean that CPU is
+	// inactivityTimeout is how long a ping or dial is unanswered before the link is
+	// unresponsive. Inactivity closes nothing, so a false detection loses no message.
+	inactivityTimeout = redundancy.InactivityTimeout
+	// slowRedialTimeout replaces inactivityTimeout for dialing, during idleTimeout
+	// after an unresponsive connection has answered. Late answers can mean that CPU is
 	// short, and TLS handshakes would keep it so (journal/end-to-end-findings.md).
 	slowRedialTimeout = 8 * time.Second
 	// connectionTimeout closes a connection that has no acknowledgements.
@@ -50,9 +50,9 @@ type link struct {
 	isPingRequested        bool
 	// unansweredSince is the time of the first ping or dial since the last
 	// answer, or zero.
-	unansweredSince time.Time
-	isSilenceLogged bool
-	// lastLateAnswerAt is when a silence last ended on the same connection.
+	unansweredSince    time.Time
+	isInactivityLogged bool
+	// lastLateAnswerAt is when a period of inactivity last ended on the same connection.
 	lastLateAnswerAt time.Time
 }
 
@@ -109,7 +109,7 @@ func (l *link) flushQueue() {
 	}
 }
 
-// requestPingLocked starts the silence timeout at once, so that it also covers a
+// requestPingLocked starts the inactivity timeout at once, so that it also covers a
 // writer that is blocked on a full socket.
 func (l *link) requestPingLocked(now time.Time) {
 	if l.connection != nil {
@@ -125,15 +125,15 @@ func (l *link) expectAnswerLocked(now time.Time) {
 	}
 }
 
-func (l *link) isSilentLocked(now time.Time) bool {
-	return !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= silenceTimeout
+func (l *link) isUnresponsiveLocked(now time.Time) bool {
+	return !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= inactivityTimeout
 }
 
 func (l *link) handleAcknowledgement(connection *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.connection == connection {
-		if now := time.Now(); l.isSilentLocked(now) {
+		if now := time.Now(); l.isUnresponsiveLocked(now) {
 			l.lastLateAnswerAt = now
 		}
 		l.recordAnswerLocked()
@@ -204,7 +204,7 @@ func (l *link) handleIncomingConnection(now time.Time) {
 
 func (l *link) needsConnectionLocked(now time.Time) bool {
 	mayBeSlow := now.Sub(l.lastLateAnswerAt) < idleTimeout && now.Sub(l.unansweredSince) < slowRedialTimeout
-	return l.connection == nil || l.isSilentLocked(now) && !mayBeSlow
+	return l.connection == nil || l.isUnresponsiveLocked(now) && !mayBeSlow
 }
 
 func (l *link) addActivity(activity *peerActivity, now time.Time) {
@@ -212,7 +212,7 @@ func (l *link) addActivity(activity *peerActivity, now time.Time) {
 	defer l.mutex.Unlock()
 	activity.wasSentTo = activity.wasSentTo || !l.lastSentAt.IsZero()
 	activity.hasRecentSend = activity.hasRecentSend || (!l.lastSentAt.IsZero() && now.Sub(l.lastSentAt) < idleTimeout)
-	activity.hasSilentLink = activity.hasSilentLink || l.isSilentLocked(now)
+	activity.hasUnresponsiveLink = activity.hasUnresponsiveLink || l.isUnresponsiveLocked(now)
 }
 
 // runTimers handles the link's timeouts and returns the relays to probe.
@@ -227,11 +227,11 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 	if isInUse && l.needsConnectionLocked(now) {
 		l.startDialLocked(now)
 	} else if l.connection == nil {
-		l.unansweredSince, l.isSilenceLogged = time.Time{}, false
+		l.unansweredSince, l.isInactivityLogged = time.Time{}, false
 	}
 
 	interval := keepaliveInterval
-	if activity.hasSilentLink || !l.queue.isEmpty() {
+	if activity.hasUnresponsiveLink || !l.queue.isEmpty() {
 		interval = pingInterval
 	}
 	staysOpen := isInUse || (activity.wasSentTo && l.lane != peerpb.Lane_LANE_BULK)
@@ -239,14 +239,14 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 		l.requestPingLocked(now)
 	}
 
-	isSilent := l.isSilentLocked(now)
-	if isSilent && (isStandby || now.Sub(l.lastSentAt) < idleTimeout) {
+	isUnresponsive := l.isUnresponsiveLocked(now)
+	if isUnresponsive && (isStandby || now.Sub(l.lastSentAt) < idleTimeout) {
 		relays = l.selectRelaysLocked(now)
 	} else {
 		l.relay = relayState{}
 	}
-	hasChanged, lastError := isSilent != l.isSilenceLogged, l.dialer.lastError
-	l.isSilenceLogged = isSilent
+	hasChanged, lastError := isUnresponsive != l.isInactivityLogged, l.dialer.lastError
+	l.isInactivityLogged = isUnresponsive
 	stall, roundTrip := l.getStallLocked(now)
 	l.mutex.Unlock()
 
@@ -255,17 +255,17 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 		l.peer.copier.reportStall(stall, roundTrip)
 	}
 	if hasChanged {
-		l.logSilence(isSilent, lastError)
+		l.logInactivity(isUnresponsive, lastError)
 	}
 	return relays
 }
 
-func (l *link) logSilence(isSilent bool, lastError error) {
+func (l *link) logInactivity(isUnresponsive bool, lastError error) {
 	logger := l.transport.logger.With("peer", l.peer.name, "lane", l.lane.String())
-	if !isSilent {
+	if !isUnresponsive {
 		logger.Info("the direct link has recovered")
 		return
 	}
-	l.transport.counters.silences.Add(1)
-	logger.Warn("the direct link is silent", "address", l.peer.address, "error", lastError)
+	l.transport.counters.inactivityPeriods.Add(1)
+	logger.Warn("the direct link is unresponsive", "address", l.peer.address, "error", lastError)
 }

@@ -84,7 +84,7 @@ func (t *Transport) SetConfig(cfg *config.Config) {
 type peerActivity struct {
 	// wasSentTo and hasRecentSend count only the local node's own envelopes.
 	wasSentTo, hasRecentSend bool
-	hasSilentLink            bool
+	hasUnresponsiveLink      bool
 }
 
 func (p *peer) maintainLinks(now time.Time) {

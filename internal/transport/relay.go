@@ -11,7 +11,7 @@ import (
 // relayState is zero while the direct link works.
 type relayState = redundancy.Search[*peer]
 
-// selectRelaysLocked returns the relays that a silent link must probe now, on its own lane.
+// selectRelaysLocked returns the relays that an unresponsive link must probe now, on its own lane.
 func (l *link) selectRelaysLocked(now time.Time) []*peer {
 	if l.peer.region == l.transport.region {
 		return nil
@@ -43,7 +43,7 @@ func (t *Transport) sendProbe(kind messageKind, relay, destination *peer, lane p
 func (l *link) handleProbeReply(relay *peer, now time.Time) {
 	var backlog []message
 	l.mutex.Lock()
-	isAdopted := l.isSilentLocked(now) && l.relay.HandleReply(relay, now)
+	isAdopted := l.isUnresponsiveLocked(now) && l.relay.HandleReply(relay, now)
 	if isAdopted {
 		backlog = l.queue.popBatch(nil, math.MaxInt)
 	}

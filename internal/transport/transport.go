@@ -3,7 +3,7 @@
 // Delivery is best effort: an envelope may be lost, delayed or reordered. A node
 // has one link for each peer and lane, which sends on one connection at a time.
 // Two nodes of one region use the same connection in both directions. A link whose
-// pings are not acknowledged is silent. It dials a replacement connection, and
+// pings are not acknowledged is unresponsive. It dials a replacement connection, and
 // meanwhile sends through a relay in a third region if one can reach the peer.
 //
 // While a link between regions stalls or loses packets, its envelopes also travel as

@@ -180,7 +180,7 @@ func TestLatencySpikeLosesNothing(t *testing.T) {
 		time.Sleep(pollInterval)
 	}
 	receiver.waitForEnvelopes(t, sent...)
-	require.NotZero(t, sender.counters.silences.Load())
+	require.NotZero(t, sender.counters.inactivityPeriods.Load())
 }
 
 func TestLongFrameIsAcknowledgedBeforeItEnds(t *testing.T) {
@@ -252,8 +252,8 @@ func FuzzDecodeMessage(f *testing.F) {
 	})
 }
 
-// A peer may be silent because it is overloaded, and each handshake adds to its load.
-func TestSilentPeerGetsOneHandshakeAtATime(t *testing.T) {
+// A peer may be unresponsive because it is overloaded, and each handshake adds to its load.
+func TestUnresponsivePeerGetsOneHandshakeAtATime(t *testing.T) {
 	t.Parallel()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
@@ -265,7 +265,7 @@ func TestSilentPeerGetsOneHandshakeAtATime(t *testing.T) {
 	first, err := listener.Accept()
 	require.NoError(t, err)
 	defer first.Close()
-	require.NoError(t, listener.SetDeadline(time.Now().Add(3*silenceTimeout)))
+	require.NoError(t, listener.SetDeadline(time.Now().Add(3*inactivityTimeout)))
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }

@@ -67,12 +67,12 @@ func (b *balancer) waitForBusyConnection() *balancedConnection {
 	return busy
 }
 
-func checkSilentAttemptIsAbandoned(f *fixture) {
+func checkUnresponsiveAttemptIsAbandoned(f *fixture) {
 	b := f.startBalancer(3)
 	read := f.sendQuery(command.Get, f.path)
-	silent, next := b.waitForConnection(), b.waitForBusyConnection()
+	unresponsive, next := b.waitForConnection(), b.waitForBusyConnection()
 	time.Sleep(time.Second)
-	require.True(f.t, silent.hasEnded.Load(), "the client must have one attempt at a time")
+	require.True(f.t, unresponsive.hasEnded.Load(), "the client must have one attempt at a time")
 	next.client.Close()
 	b.relayUntilDone(read, nil)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
-func checkIdleAttachmentIsNotRenewed(f *fixture) {
+func checkIdleNamespaceSessionIsNotRenewed(f *fixture) {
 	gateway := f.startInterceptor()
 	session := f.createSession(longTTL, "")
 	session.callMethod(command.Acquire, f.path).requireSuccess().callMethod(command.Release).requireSuccess()

@@ -86,7 +86,7 @@ func checkIndefiniteRejectionIsCanceled(f *fixture) {
 	}
 }
 
-// A higher incarnation proves that the attachment has ended, whatever the status.
+// A higher incarnation proves that the namespace session has ended, whatever the status.
 func checkLaterIncarnationEndsGrants(f *fixture) {
 	gateway := f.startInterceptor()
 	for _, status := range []meridianv1.Status{meridianv1.Status_STATUS_LOCKED, meridianv1.Status_STATUS_FAILED_PRECONDITION} {
@@ -116,7 +116,7 @@ func checkUnansweredRequestIsSentAgain(f *fixture) {
 	request.waitForArrival()
 }
 
-// Each attachment expires before the response timeout, and the gateway still answers pings.
+// Each namespace session expires before the response timeout, and the gateway still answers pings.
 func checkRepeatedExpiryIsReported(f *fixture) {
 	f.startInterceptor().dropsAcquires.Store(true)
 	f.createSession(shortTTL, "").callMethod(command.TryAcquire, f.path).requireError("UNAVAILABLE")

@@ -10,7 +10,7 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
-// staleWaiterTime makes the next grant to a silent waiter tentative.
+// staleWaiterTime makes the next grant to an unresponsive waiter tentative.
 const staleWaiterTime = 600 * time.Millisecond
 
 // queuedTimes covers a grant that is final at once, and one that follows a probe.
@@ -18,7 +18,7 @@ var queuedTimes = []time.Duration{0, staleWaiterTime}
 
 func checkRetryReturnsSameToken(f *fixture) {
 	session := f.createSession(longTTL, "")
-	// The attachment is unconfirmed in the first iteration, and confirmed in the second.
+	// The namespace session is unconfirmed in the first iteration, and confirmed in the second.
 	for range 2 {
 		f.stallResponses()
 		grant := session.callMethod(command.TryAcquire, f.path)

@@ -33,7 +33,7 @@ func TestStatusPage(t *testing.T) {
 	page.waitForText("#election-sets", `us-east/books\s+all led\s+2\s+1\s`)
 	checkLookup(page)
 	checkRefreshThroughPartition(page, cluster)
-	checkSilentGateway(page, cluster)
+	checkUnresponsiveGateway(page, cluster)
 }
 
 func checkPageIsReadOnly(t *testing.T, pageURL string) {
@@ -99,7 +99,7 @@ func checkRefreshThroughPartition(page *browser, cluster *devcluster.Cluster) {
 	page.saveScreenshots("wide")
 }
 
-func checkSilentGateway(page *browser, cluster *devcluster.Cluster) {
+func checkUnresponsiveGateway(page *browser, cluster *devcluster.Cluster) {
 	const gateway, notice = "us-east-1", `Gateway us-east-1 sends no report. This one is \d+ s old`
 	require.NoError(page.t, cluster.Pause(gateway))
 	page.waitForText("#stale", notice)

@@ -16,7 +16,7 @@ func TestRegionAttestationCompletesTakeover(t *testing.T) {
 	token := cli.acquireAndRelease(path)
 	require.NoError(t, c.Kill(saEast, apNortheast))
 
-	// Under any-peer, the two silent regions could still be renewing sa-east's lease.
+	// Under any-peer, the two unresponsive regions could still be renewing sa-east's lease.
 	waiter := c.startAcquire(c.newSession(usEast), path)
 	c.requireLeasesRenewed(load)
 	c.requireLeasesRenewed(load)

@@ -85,9 +85,9 @@ type Record struct {
 	Value string        `json:"value,omitempty"`
 	Wait  bool          `json:"wait,omitempty"`
 	TTL   time.Duration `json:"ttl,omitempty"`
-	// MayHaveRestarted is false only if one attachment of the session lasted
+	// MayHaveRestarted is false only if one namespace session of the session lasted
 	// from before the call until after the return. Otherwise the client may have
-	// repeated the acquisition, and left a grant behind on the old attachment.
+	// repeated the acquisition, and left a grant behind on the old namespace session.
 	MayHaveRestarted bool `json:"may_have_restarted,omitempty"`
 	// Deadline is the latest time before which the grant was promised not to expire.
 	Deadline Time `json:"deadline,omitempty"`

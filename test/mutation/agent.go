@@ -4,9 +4,9 @@ package main
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"agent-close-is-no-exit", "agent/multiplexer/stream.go", "s.isClosed = true", "s.isClosed = true; s.HandleExit()"},
-		{"agent-only-bound-sessions", "client/clientcore/attachment.go", "if !session.OutlivesProcess {", "if true {"},
+		{"agent-only-bound-sessions", "client/clientcore/namespace_session.go", "if !session.OutlivesProcess {", "if true {"},
 	}...)
-	livenessMutations = append(livenessMutations, mutation{"agent-rebinding", "client/clientcore/core.go", "c.rebindAttachments()", ""})
+	livenessMutations = append(livenessMutations, mutation{"agent-rebinding", "client/clientcore/core.go", "c.rebindNamespaceSessions()", ""})
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"agent-named-process", "agent/multiplexer/binding.go", "case !isSameProcess(request.Process, s.process.Name):", "case false:"},
 		{"agent-pid-namespace", "agent/multiplexer/binding.go", "a.PidNamespace != 0 && a.PidNamespace == b.PidNamespace && ", ""},

@@ -10,7 +10,7 @@ func init() {
 		{"feed-confirmed-unread", "gateway/routing/feed.go", " || feed.unreadCount > 0", ""},
 		{"feed-window", "regional/lockstate/feed.go", " && source.freeWindow > 0", ""},
 		{"deferred-watch-stale", "gateway/routing/watchaccount.go", "w.phase != phaseCurrent || ", ""},
-		{"silent-watch-stale", "client/clientcore/staleness.go", "case isSilent || ", "case "},
+		{"unresponsive-watch-stale", "client/clientcore/staleness.go", "case isUnresponsive || ", "case "},
 		{"feed-value-digest", "regional/lockstate/feed.go", "bytes.Equal(digest[:], request.Value)", "bytes.Equal(digest[:0], nil)"},
 		{"feed-needs-lease", "regional/lockstate/feed.go", "context.getLeaseMilliseconds(t) == 0 || ", ""},
 		{"delayed-unwatch", "regional/lockstate/feed.go", " && s.requestID < c.request.Id", ""},

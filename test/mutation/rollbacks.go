@@ -38,7 +38,7 @@ func init() {
 		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
 		{"renewal-before-election", "global/delegation/registration.go", "c.reports.hasValidRenewal(registration.Group, now)", "false"},
 		{"abandoned-report", "consensus/recovery/machine.go", "m.recoverFromAbandonedReport(local, now)", ""},
-		{"silent-reported-voter", "consensus/recovery/abandoned.go", "!member.IsLearner && ", "false && "},
+		{"unresponsive-reported-voter", "consensus/recovery/abandoned.go", "!member.IsLearner && ", "false && "},
 		{"PROOF_MAJORITY", "consensus/recovery/history.go", "!m.getNewestMembership(local).HasMajority(hasProof)", "m.getNewestMembership(local).HasMajority(func(node string) bool { return !hasProof(node) })"},
 		{"FENCE_CHALLENGE", "global/recovery.go", " + uint64(l.replicaSet.since)", ""},
 		{"FENCE_ACTIVATION", "consensus/replication/fence.go", " && reply.ActivationId == interval.activationID", ""},

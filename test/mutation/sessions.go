@@ -15,7 +15,7 @@ func init() {
 // Without these, a grant that a client relies on could be withdrawn.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"TENTATIVE_SILENT", "regional/lockstate/notify.go", "if event.isTentative {", "if false {"},
+		{"TENTATIVE_UNRESPONSIVE", "regional/lockstate/notify.go", "if event.isTentative {", "if false {"},
 		{"COMMAND_FINALIZES", "regional/lockstate/commands.go", "t.finalizeTentativeGrants(index)", "owner.isStale = false"},
 		{"WITHDRAW_TENTATIVE", "regional/lockstate/tentative.go", " && record.token >= holder.firstTentativeToken", ""},
 		{"TENTATIVE_HIDDEN", "regional/lockstate/reads.go", ".hasEnded || t.isTentative(index)", ".hasEnded"},

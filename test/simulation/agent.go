@@ -173,7 +173,7 @@ func (c *client) exitProcess() {
 	c.disconnect()
 	for _, history := range s.namespaces {
 		for _, g := range history.grants {
-			g.isSurrendered = g.isSurrendered || g.client == c && !g.outlivesProcess
+			g.isReleased = g.isReleased || g.client == c && !g.outlivesProcess
 		}
 	}
 	p.postAfter(s.drawLANDelay(), func() {

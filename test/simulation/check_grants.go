@@ -30,8 +30,8 @@ type grant struct {
 	deadline clock.Instant
 	// validations holds the deadlines that ValidateToken gave out for the token.
 	validations []validation
-	// isSurrendered is set once the client starts a release or a close.
-	isSurrendered         bool
+	// isReleased is set once the client starts a release or a close.
+	isReleased            bool
 	releaseAcknowledgedAt time.Duration
 	values                []acknowledgedValue
 }
@@ -78,7 +78,7 @@ func (g *grant) Valid() bool { return g.isProtected() }
 
 // isProtected reports whether any client may now rely on the grant.
 func (g *grant) isProtected() bool {
-	return !g.isSurrendered && (g.holderClock.read() < g.deadline ||
+	return !g.isReleased && (g.holderClock.read() < g.deadline ||
 		slices.ContainsFunc(g.validations, func(v validation) bool { return v.clock.read() < v.deadline }))
 }
 
@@ -130,7 +130,7 @@ func (g *grant) recordEnd(cause error) {
 	c, s := g.client, g.client.simulation
 	s.tracef("%s ends: %v", g, cause)
 	c.grants = slices.DeleteFunc(c.grants, func(other *grant) bool { return other == g })
-	if g.isSurrendered = !errors.Is(cause, clientcore.ErrLockLost); g.isSurrendered {
+	if g.isReleased = !errors.Is(cause, clientcore.ErrLockLost); g.isReleased {
 		return
 	}
 	s.countEvent("lost grants")

@@ -145,6 +145,6 @@ func (t *fleetTerm) StopWork() {
 // endReliance ends the protection of a revoked grant whose work has stopped before its deadline.
 func (t *fleetTerm) endReliance() {
 	if granted := t.member.fleet.getHistory(scriptNamespace).grantsByToken[t.acquisition.Token()]; granted.isRevoked {
-		granted.isSurrendered = true
+		granted.isReleased = true
 	}
 }

@@ -164,7 +164,7 @@ func (a *singleUseAcquisition) holdGrant(token int64) {
 		// A grant that was lost stays in force until its deadline.
 		if a.isAlive() {
 			release := a.newCommand(meridianv1.Operation_OPERATION_RELEASE)
-			release.Name, release.Token, a.held.isSurrendered = a.request.Name, token, true
+			release.Name, release.Token, a.held.isReleased = a.request.Name, token, true
 			a.repeatCall(release, &a.isFinished, a.handleCleanup)
 		}
 	})

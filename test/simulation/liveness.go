@@ -13,7 +13,7 @@ import (
 )
 
 // defaultLivenessTimeout is below the time for which a client renews an unused
-// attachment, whose expiry would otherwise hide an orphan lock.
+// namespace session, whose expiry would otherwise hide an orphan lock.
 const defaultLivenessTimeout = 30 * time.Second
 
 // waitUntil runs the simulation until check returns nil.

@@ -31,7 +31,7 @@ const (
 	kindLeaseReply
 	kindVoterReport
 	kindNamespaceReport
-	kindSurrender
+	kindOwnershipRelease
 	kindImportChunk
 	kindImportReply
 	kindAdmin
@@ -67,8 +67,8 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 	case *peerpb.Envelope_AcceptorReport:
 		return kindVoterReport
 	case *peerpb.Envelope_NamespaceReport:
-		if body.NamespaceReport.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED {
-			return kindSurrender
+		if body.NamespaceReport.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED {
+			return kindOwnershipRelease
 		}
 		return kindNamespaceReport
 	case *peerpb.Envelope_ImportChunk:

@@ -51,8 +51,8 @@ func (n *node) closeWANLinks() {
 
 func (l *wanLink) readClock() time.Time { return time.Unix(0, int64(l.from.clock.read())) }
 
-func (l *wanLink) isSilent() bool {
-	return !l.isClosed && !l.unansweredSince.IsZero() && l.readClock().Sub(l.unansweredSince) >= redundancy.SilenceTimeout
+func (l *wanLink) isUnresponsive() bool {
+	return !l.isClosed && !l.unansweredSince.IsZero() && l.readClock().Sub(l.unansweredSince) >= redundancy.InactivityTimeout
 }
 
 func (l *wanLink) sendPingIfDue() {
@@ -80,12 +80,12 @@ func (l *wanLink) runTimer() (isDone bool) {
 		return false
 	}
 	l.sendPingIfDue()
-	if !l.isSilent() {
+	if !l.isUnresponsive() {
 		return false
 	}
 	for _, candidate := range l.search.SelectProbes(l.from.relayCandidates, l.to.Region, l.readClock()) {
 		l.sendRoundTrip(candidate, func() {
-			if l.isSilent() && l.search.HandleReply(candidate, l.readClock()) {
+			if l.isUnresponsive() && l.search.HandleReply(candidate, l.readClock()) {
 				l.from.simulation.tracef("%s sends to %s through %s", l.from, l.to, candidate)
 				l.from.simulation.countEvent("relayed links")
 			}

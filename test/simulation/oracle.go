@@ -50,8 +50,8 @@ type availabilityOracle struct {
 // obligation is the oracle's state for one namespace.
 type obligation struct {
 	name string
-	// isLeaseCertain is set while the owner has had no reason to let its lease lapse.
-	// After a lapse a revocation may be committed, and only survivors can end it.
+	// isLeaseCertain is set while the owner has had no reason to let its lease time out.
+	// After an expiry a revocation may be committed, and only survivors can end it.
 	isLeaseCertain     bool
 	canServe           condition
 	renewsThroughRelay bool
@@ -121,7 +121,7 @@ func (o *availabilityOracle) updateLeaseCertainty(b *obligation, namespace *meri
 			s.failCheck(checkAvailability, "namespace %s lost an owner that could renew its lease", b.name)
 		}
 		if !b.canServe.holds && s.now-b.canServe.since > toleratedOutage {
-			s.tracef("oracle: the lease of %s may lapse", b.name)
+			s.tracef("oracle: the lease of %s may time out", b.name)
 			b.isLeaseCertain, b.lostOwner = false, owner
 		}
 	case isOwnerLost && namespace.Policy == meridianv1.Policy_POLICY_PINNED:

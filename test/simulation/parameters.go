@@ -35,7 +35,7 @@ type parameters struct {
 	// hasSharedNodes gives the replicas of each region a second group. The spare group then runs
 	// on those of region a, and has no stores until it is added.
 	hasSharedNodes bool
-	// hasRelays lets a silent link between regions use a third region.
+	// hasRelays lets an unresponsive link between regions use a third region.
 	hasRelays bool
 	// hasBootstrapFaults starts the faults before the new global log has finished its first round.
 	hasBootstrapFaults bool

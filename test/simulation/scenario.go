@@ -77,7 +77,7 @@ var Directed = []Scenario{
 
 	{"nearest-failover", runNearestFailover},
 	{"cut-off-owner", runCutOffOwner},
-	{"holder-of-lapsing-owner", runHolderOfLapsingOwner},
+	{"holder-of-expiring-owner", runHolderOfExpiringOwner},
 	{"renewal-races-revocation", runRenewalRacesRevocation},
 	{"stale-revocation", runStaleRevocation},
 	{"renewal-after-takeover", runRenewalAfterTakeover},
@@ -98,10 +98,10 @@ var Directed = []Scenario{
 	{"abort-causes", runAbortCauses},
 	{"abandoned-move", runAbandonedMove},
 	{"restarted-leader-behind-split", runRestartedLeaderBehindSplit},
-	{"delayed-surrender", runDelayedSurrender},
+	{"delayed-ownership-release", runDelayedOwnershipRelease},
 	{"delayed-admin-copies", runDelayedAdminCopies},
 	{"deletion-under-elections", runDeletionUnderElections},
-	{"lapsing-destination", runLapsingDestination},
+	{"expiring-destination", runExpiringDestination},
 	{"revoked-destination", runRevokedDestination},
 }
 

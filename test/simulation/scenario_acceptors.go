@@ -97,7 +97,7 @@ func runForgottenConfirmation(s *simulation) {
 }
 
 // runConfirmationOfLostLog initializes the group of region c again after it has
-// confirmed a takeover. Its new log adopts the directory of a lagging voter.
+// confirmed a takeover. Its new log applies the directory of a lagging voter.
 //
 // Expected: the old owner gets no lease, and grants nothing.
 func runConfirmationOfLostLog(s *simulation) {

@@ -106,7 +106,7 @@ func (f *electionFleet) changeElections() {
 	f.declareElections()
 }
 
-// declareElections makes each member adopt the list after its own delay.
+// declareElections makes each member apply the list after its own delay.
 func (f *electionFleet) declareElections() {
 	for _, m := range f.members {
 		m.runStepAt(f.now+f.random.drawLogDuration(time.Millisecond, 2*time.Second), func() {

@@ -6,43 +6,43 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-// moveUntilSurrender moves the namespace toward region b, and returns the rule
-// that holds the source's surrender.
-func (s *simulation) moveUntilSurrender() *rule {
-	surrender := s.holdMessages(allNodes, allNodes, kindSurrender)
+// moveUntilOwnershipRelease moves the namespace toward region b, and returns the rule
+// that holds the source's ownership release.
+func (s *simulation) moveUntilOwnershipRelease() *rule {
+	ownershipRelease := s.holdMessages(allNodes, allNodes, kindOwnershipRelease)
 	s.startMove("b")
-	s.waitForCondition("the source surrenders", func() bool { return len(surrender.heldMessages) > 0 })
-	return surrender
+	s.waitForCondition("the source releases ownership", func() bool { return len(ownershipRelease.heldMessages) > 0 })
+	return ownershipRelease
 }
 
 // runStaleSource completes a move without the knowledge of the source's region.
 //
-// Expected: the source renews no session after its surrender, so its holder loses the lock before the next
+// Expected: the source renews no session after its ownership release, so its holder loses the lock before the next
 // grant.
 func runStaleSource(s *simulation) {
 	s.configureScript(3, 3)
 	s.startScript()
 	held := s.holdLock("a", scriptDuration)
-	surrender := s.moveUntilSurrender()
+	ownershipRelease := s.moveUntilOwnershipRelease()
 	s.dropMessages(allNodes, s.selectRegion("a"), kindDirectory)
-	s.removeRules(surrender)
+	s.removeRules(ownershipRelease)
 	s.holdLock("b", scriptDuration)
 	s.expectOwner("b")
 	s.expectLost(held)
 	s.finishScript()
 }
 
-// runDelayedSurrender delivers the surrender of an aborted move during a deletion.
+// runDelayedOwnershipRelease delivers the ownership release of an aborted move during a deletion.
 //
 // Expected: the deletion still waits until the holder has lost the lock.
-func runDelayedSurrender(s *simulation) {
+func runDelayedOwnershipRelease(s *simulation) {
 	s.configureScript(1, 1)
 	s.startScript()
-	surrender := s.moveUntilSurrender()
+	ownershipRelease := s.moveUntilOwnershipRelease()
 	held := s.holdLock("a", scriptDuration) // Only the abort ends the freeze.
 	s.deleteNamespace(scriptNamespace)
 	s.runFor(exchangeTime)
-	s.removeRules(surrender)
+	s.removeRules(ownershipRelease)
 	s.waitForOwner("")
 	s.expectLost(held)
 	s.finishScript()
@@ -63,11 +63,11 @@ func runDeletionUnderElections(s *simulation) {
 	s.finishScript()
 }
 
-// runLapsingDestination transfers a holder to a lease that ends before the
+// runExpiringDestination transfers a holder to a lease that ends before the
 // holder's deadline. One voter learns of the transfer from a snapshot.
 //
 // Expected: region a takes the namespace back only after the holder has lost the lock.
-func runLapsingDestination(s *simulation) {
+func runExpiringDestination(s *simulation) {
 	s.configureScript(1, 1)
 	s.timing.MaxClockDrift, s.tuning.RetainedLogSize = 0.001, 1
 	s.startScript()
@@ -76,7 +76,7 @@ func runLapsingDestination(s *simulation) {
 	held := s.holdLock("a", scriptDuration)
 	s.dropMessages(s.selectRegion("b"), allNodes, kindLeaseRequest)
 	s.runFor(scriptDuration / 4)
-	s.removeRules(s.moveUntilSurrender())
+	s.removeRules(s.moveUntilOwnershipRelease())
 	s.waitForOwner("b")
 	s.removeRules(laggingCut...)
 	s.waitForMessage(kindSnapshot, func() {})
@@ -85,7 +85,7 @@ func runLapsingDestination(s *simulation) {
 	s.finishScript()
 }
 
-// runRevokedDestination delivers a surrender after the voters have confirmed the
+// runRevokedDestination delivers an ownership release after the voters have confirmed the
 // revocation of the destination's lease. The global leader is new, so it has not
 // yet aborted the move.
 //
@@ -175,9 +175,9 @@ func runAbortCauses(s *simulation) {
 		kinds  kindSet
 		cause  meridianv1.AbortCause
 	}{
-		{allNodes, kindImportReply, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_SILENT},
-		{newNodeSet(s.global.nodes...), kindLeaderInfo, meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT},
-		{allNodes, kindDirectory, meridianv1.AbortCause_ABORT_CAUSE_SOURCE_SILENT},
+		{allNodes, kindImportReply, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE},
+		{newNodeSet(s.global.nodes...), kindLeaderInfo, meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE},
+		{allNodes, kindDirectory, meridianv1.AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE},
 		{s.selectRegion("b"), kindImportReply | kindLeaseRequest, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING},
 	} {
 		dropped := s.dropMessages(obstacle.sender, allNodes, obstacle.kinds)

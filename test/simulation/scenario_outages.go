@@ -87,7 +87,7 @@ func (s *simulation) runRandomOutages() {
 	s.finishScript()
 }
 
-// getFullDuration returns a duration in which a lease lapses and is taken over.
+// getFullDuration returns a duration in which a lease times out and is taken over.
 func (o *outage) getFullDuration() time.Duration {
 	return o.getPromiseTime() + takeoverMargin + 2*serviceTimeout
 }

@@ -13,7 +13,7 @@ const (
 // triggerKinds are the messages that mark a step of an election, a recovery, a move or a takeover.
 var triggerKinds = []kindSet{
 	kindVote, kindVoteReply, kindSnapshot, kindHandover, kindJoin, kindRecovery,
-	kindImportChunk, kindImportReply, kindNamespaceReport, kindSurrender, kindDirectory,
+	kindImportChunk, kindImportReply, kindNamespaceReport, kindOwnershipRelease, kindDirectory,
 }
 
 // startRandomRun starts the cluster and a workload, and sets faultsEndAt.

@@ -60,9 +60,9 @@ func (s *simulation) runRandomRejoins() {
 // and without the recovery replies of another member.
 func (s *simulation) provokeRejoin(g *group) {
 	order := s.random.Perm(len(g.nodes))
-	restarted, silent := g.nodes[order[0]], g.nodes[order[1]]
+	restarted, unresponsive := g.nodes[order[0]], g.nodes[order[1]]
 	s.addRuleUntil(min(s.now+3*time.Second, s.faultsEndAt),
-		&rule{from: newNodeSet(silent), to: newNodeSet(restarted), kinds: kindRecovery, effect: effectDrop})
+		&rule{from: newNodeSet(unresponsive), to: newNodeSet(restarted), kinds: kindRecovery, effect: effectDrop})
 	if s.random.drawBool(0.4) && restarted.mayLoseData() {
 		s.damageDisk(restarted, s.now, drawItem(s.random, restarted.eraseDisk, restarted.restoreRandomImage))
 	} else {

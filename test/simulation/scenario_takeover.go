@@ -39,11 +39,11 @@ func runCutOffOwner(s *simulation) {
 	s.finishScript()
 }
 
-// runHolderOfLapsingOwner lets a lease lapse on a fast clock while a holder with a
+// runHolderOfExpiringOwner lets a lease time out on a fast clock while a holder with a
 // slow clock renews.
 //
 // Expected: the grant ends no later than the lease.
-func runHolderOfLapsingOwner(s *simulation) {
+func runHolderOfExpiringOwner(s *simulation) {
 	s.configureScript(1, 1)
 	s.clockMode = clocksFastServers
 	s.startScript()
@@ -67,14 +67,14 @@ func runRenewalRacesRevocation(s *simulation) {
 	owner := s.selectRegion("a")
 	_, followers := s.splitMembers(s.global)
 	s.dropMessages(allNodes.without(owner), allNodes, kindLeaseRequest) // No other group can take over.
-	lapseLease := func() (renewals, directories, appends, reports *rule) {
+	expireLease := func() (renewals, directories, appends, reports *rule) {
 		renewals, directories = s.dropMessages(owner, allNodes, kindLeaseRequest), s.dropMessages(allNodes, owner, kindDirectory)
 		appends = s.waitForRevocationProposal()
-		s.runFor(time.Second) // The slowest acceptor reports the lapse too.
+		s.runFor(time.Second) // The slowest acceptor reports the expiry too.
 		return renewals, directories, appends, s.holdMessages(allNodes, allNodes, kindVoterReport)
 	}
 
-	renewals, directories, appends, firstConfirmations := lapseLease()
+	renewals, directories, appends, firstConfirmations := expireLease()
 	s.removeRules(appends)
 	s.runFor(exchangeTime)
 	firstConfirmations.stopMatching()
@@ -89,7 +89,7 @@ func runRenewalRacesRevocation(s *simulation) {
 	s.removeRules(directories)
 	s.waitUntil(s.checkLocksFree)
 
-	renewals, _, appends, reports := lapseLease()
+	renewals, _, appends, reports := expireLease()
 	s.removeRules(renewals)
 	held := s.holdLock("a", scriptDuration)
 	for _, delayed := range []*rule{appends, reports, firstConfirmations} {

@@ -35,7 +35,7 @@ func (s *simulation) configureScript(groupSizes ...int) {
 	s.timing.RegionalElectionTimeout, s.timing.GlobalElectionTimeout = 400*time.Millisecond, 400*time.Millisecond
 }
 
-// startScript returns once the promises that voters make at their start have lapsed.
+// startScript returns once the promises that voters make at their start have expired.
 func (s *simulation) startScript() {
 	s.faultsEndAt = time.Hour
 	s.startCluster()
@@ -182,7 +182,7 @@ func (s *simulation) waitForOwner(groups ...string) {
 	s.waitForCondition("the namespace changes owner", func() bool { return slices.Contains(groups, s.getScriptNamespace().GetGroup()) })
 }
 
-// waitForRevocationProposal holds the global log's appends until a lapse has
+// waitForRevocationProposal holds the global log's appends until an expiry has
 // caused one, and returns the rule that holds them.
 func (s *simulation) waitForRevocationProposal() *rule {
 	appends := s.holdMessages(newNodeSet(s.global.nodes...), allNodes, logKinds)

@@ -1888,7 +1888,7 @@ type NamespaceStatus struct {
 	SessionCount uint64                 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	LockCount    uint64                 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	WaiterCount  uint64                 `protobuf:"varint,6,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
-	// How long the leader has been reporting its surrender of the namespace. It cannot
+	// How long the leader has been reporting its ownership release. It cannot
 	// serve until it learns whether the global group has completed or aborted the move.
 	SurrenderedMs uint32 `protobuf:"varint,20,opt,name=surrendered_ms,json=surrenderedMs,proto3" json:"surrendered_ms,omitempty"`
 	// Set only by the group's leader: writes and reads, averaged over about 5 s.
@@ -2000,7 +2000,7 @@ type RouteStatus struct {
 	Leader      string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Reachable   bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	RoundTripUs uint32                 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	// The node of a third region that carries the traffic while the direct link is silent.
+	// The node of a third region that carries the traffic while the direct link is unresponsive.
 	Relay         string `protobuf:"bytes,140,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -78,11 +78,11 @@ type AbortCause int32
 const (
 	AbortCause_ABORT_CAUSE_UNSPECIFIED AbortCause = 0
 	// The global leader got no report from the owner.
-	AbortCause_ABORT_CAUSE_SOURCE_SILENT AbortCause = 1
-	// The owner could not surrender, because it did not hear from the global leader.
-	AbortCause_ABORT_CAUSE_GLOBAL_LEADER_SILENT AbortCause = 2
+	AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE AbortCause = 1
+	// The owner could not release ownership, because it did not hear from the global leader.
+	AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE AbortCause = 2
 	// The destination did not acknowledge the table.
-	AbortCause_ABORT_CAUSE_DESTINATION_SILENT AbortCause = 3
+	AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE AbortCause = 3
 	// The table exceeds the destination's size limit.
 	AbortCause_ABORT_CAUSE_DESTINATION_FULL         AbortCause = 4
 	AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING AbortCause = 5
@@ -94,21 +94,21 @@ const (
 var (
 	AbortCause_name = map[int32]string{
 		0: "ABORT_CAUSE_UNSPECIFIED",
-		1: "ABORT_CAUSE_SOURCE_SILENT",
-		2: "ABORT_CAUSE_GLOBAL_LEADER_SILENT",
-		3: "ABORT_CAUSE_DESTINATION_SILENT",
+		1: "ABORT_CAUSE_SOURCE_UNRESPONSIVE",
+		2: "ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE",
+		3: "ABORT_CAUSE_DESTINATION_UNRESPONSIVE",
 		4: "ABORT_CAUSE_DESTINATION_FULL",
 		5: "ABORT_CAUSE_DESTINATION_NOT_RENEWING",
 		6: "ABORT_CAUSE_HISTORY_REPLACED",
 	}
 	AbortCause_value = map[string]int32{
-		"ABORT_CAUSE_UNSPECIFIED":              0,
-		"ABORT_CAUSE_SOURCE_SILENT":            1,
-		"ABORT_CAUSE_GLOBAL_LEADER_SILENT":     2,
-		"ABORT_CAUSE_DESTINATION_SILENT":       3,
-		"ABORT_CAUSE_DESTINATION_FULL":         4,
-		"ABORT_CAUSE_DESTINATION_NOT_RENEWING": 5,
-		"ABORT_CAUSE_HISTORY_REPLACED":         6,
+		"ABORT_CAUSE_UNSPECIFIED":                0,
+		"ABORT_CAUSE_SOURCE_UNRESPONSIVE":        1,
+		"ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE": 2,
+		"ABORT_CAUSE_DESTINATION_UNRESPONSIVE":   3,
+		"ABORT_CAUSE_DESTINATION_FULL":           4,
+		"ABORT_CAUSE_DESTINATION_NOT_RENEWING":   5,
+		"ABORT_CAUSE_HISTORY_REPLACED":           6,
 	}
 )
 
@@ -140,7 +140,7 @@ func (AbortCause) EnumDescriptor() ([]byte, []int) {
 }
 
 // Directory is the whole state of the global group. A published Directory is
-// committed and immutable; a stale one is safe to route from and to adopt.
+// committed and immutable; a stale one is safe to route from and to apply.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The global log index of the last change.
@@ -436,7 +436,7 @@ type RecoveryGroup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	// The group has adopted a directory of this round, or is attested as destroyed.
+	// The group has applied a directory of this round, or is attested as destroyed.
 	Reported bool `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
 	// The group has proved that its own log is complete.
 	Intact bool `protobuf:"varint,4,opt,name=intact,proto3" json:"intact,omitempty"`
@@ -1293,7 +1293,7 @@ func (x *MoveAbort) GetCount() uint32 {
 	return 0
 }
 
-// Move asks the owner to freeze a namespace and surrender it.
+// Move asks the owner to freeze a namespace and release ownership of it.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The global log index that started the move.
@@ -1490,13 +1490,13 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +
 	"\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n" +
-	"\rPOLICY_PINNED\x10\x03*\x80\x02\n" +
+	"\rPOLICY_PINNED\x10\x03*\x92\x02\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
-	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12\x1d\n" +
-	"\x19ABORT_CAUSE_SOURCE_SILENT\x10\x01\x12$\n" +
-	" ABORT_CAUSE_GLOBAL_LEADER_SILENT\x10\x02\x12\"\n" +
-	"\x1eABORT_CAUSE_DESTINATION_SILENT\x10\x03\x12 \n" +
+	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12#\n" +
+	"\x1fABORT_CAUSE_SOURCE_UNRESPONSIVE\x10\x01\x12*\n" +
+	"&ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE\x10\x02\x12(\n" +
+	"$ABORT_CAUSE_DESTINATION_UNRESPONSIVE\x10\x03\x12 \n" +
 	"\x1cABORT_CAUSE_DESTINATION_FULL\x10\x04\x12(\n" +
 	"$ABORT_CAUSE_DESTINATION_NOT_RENEWING\x10\x05\x12 \n" +
 	"\x1cABORT_CAUSE_HISTORY_REPLACED\x10\x06B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"

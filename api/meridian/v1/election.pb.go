@@ -104,7 +104,7 @@ type ElectionSetPoll struct {
 	// The elections that the member can lead, in ascending byte order. The lock of
 	// one is Request.name + "/" + election. Sent only after needs_elections.
 	Elections []string `protobuf:"bytes,7,rep,name=elections,proto3" json:"elections,omitempty"`
-	// The attachment that campaigns, or 0 while there is none.
+	// The namespace session that campaigns, or 0 while there is none.
 	SessionId uint64 `protobuf:"fixed64,8,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The number of elections that the member leads. A change prompts a new plan.
 	LeaderCount uint32 `protobuf:"varint,9,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`

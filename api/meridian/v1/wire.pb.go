@@ -41,7 +41,7 @@ const (
 	Operation_OPERATION_PROCLAIM Operation = 4
 	// Attaches the session and does nothing else.
 	Operation_OPERATION_OPEN_SESSION Operation = 5
-	// Ends the attachment and releases its locks without an expiry wait.
+	// Ends the namespace session and releases its locks without an expiry wait.
 	Operation_OPERATION_CLOSE_SESSION Operation = 6
 	// Stops the renewals of the session that holds name (under token, if that is
 	// not 0). The lock is free once that session expires. Answers OK with the
@@ -81,7 +81,7 @@ const (
 	// Assigns the connection's following requests to stream_id, which a gateway
 	// treats as a connection of its own. The first use of a stream_id opens it.
 	Operation_OPERATION_SELECT_STREAM Operation = 18
-	// Sent only to an agent: once process has exited, close the attachment that
+	// Sent only to an agent: once process has exited, close the namespace session that
 	// namespace, session_id and attach name. Without process, withdraws that.
 	Operation_OPERATION_BIND_SESSION Operation = 19
 )
@@ -228,7 +228,7 @@ const (
 	Status_STATUS_QUEUED   Status = 1
 	Status_STATUS_LOCKED   Status = 2
 	Status_STATUS_NOT_HELD Status = 3
-	// The attachment has ended, or will not be renewed again.
+	// The namespace session has ended, or will not be renewed again.
 	Status_STATUS_SESSION_EXPIRED Status = 4
 	// A stale route, a namespace that is moving, or an id out of order. Send the
 	// request again with a new id. An earlier copy may have taken effect.
@@ -312,7 +312,7 @@ const (
 	// A queued acquisition was granted. Sets session_id, incarnation, acquire_id,
 	// token and notification_count. It does not extend the client's deadline.
 	Event_EVENT_GRANTED Event = 1
-	// Events may have been lost. Renew every attachment that has waiters now.
+	// Events may have been lost. Renew every namespace session that has waiters now.
 	Event_EVENT_RESYNC Event = 2
 	// The election set member whose member_id is in session_id should poll now.
 	Event_EVENT_ASSIGNMENT_CHANGED Event = 8
@@ -647,7 +647,7 @@ type Request struct {
 	Operation Operation `protobuf:"varint,2,opt,name=operation,proto3,enum=meridian.v1.Operation" json:"operation,omitempty"`
 	Namespace string    `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Name      string    `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	// Random and non-zero; chosen by the client for each attachment.
+	// Random and non-zero; chosen by the client for each namespace session.
 	SessionId uint64 `protobuf:"fixed64,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// From the first response for session_id. Until then 0, with attach set.
 	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -673,7 +673,7 @@ type Request struct {
 	// neither queued nor granted. For a session that several senders share.
 	ExistingOnly bool `protobuf:"varint,20,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
 	// ACQUIRE and CANCEL, for senders that cannot order their commands by id. The
-	// attachment records acquire_id as used when it is queued, granted or canceled.
+	// namespace session records acquire_id as used when it is queued, granted or canceled.
 	// An ACQUIRE with a used ID acts as with existing_only. The record has the
 	// 1,024 most recently recorded ranges of consecutive IDs. Such a CANCEL also
 	// increments notification_count.
@@ -927,7 +927,7 @@ func (x *Request) GetHost() *Host {
 	return nil
 }
 
-// Attach creates a session's attachment to a namespace if it does not exist.
+// Attach creates a namespace session if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. Distinguishes two clients that chose the same session_id.
@@ -998,13 +998,13 @@ type Response struct {
 	Token  int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// Set in answers to requests that had attach set, and in events.
 	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The attachment, or the validated token, cannot expire earlier than this
+	// The namespace session, or the validated token, cannot expire earlier than this
 	// long after the request was sent.
 	ValidityMs uint32 `protobuf:"varint,5,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
 	Event      Event  `protobuf:"varint,6,opt,name=event,proto3,enum=meridian.v1.Event" json:"event,omitempty"`
 	SessionId  uint64 `protobuf:"fixed64,7,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	AcquireId  uint64 `protobuf:"varint,8,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
-	// Counts the changes that the server has made to the attachment's waiters.
+	// Counts the changes that the server has made to the namespace session's waiters.
 	// A client that sees a gap sends all of its waiting acquisitions again.
 	NotificationCount uint64 `protobuf:"varint,9,opt,name=notification_count,json=notificationCount,proto3" json:"notification_count,omitempty"`
 	// RENEW: for each session, 0 if it has expired, else notification_count + 1.

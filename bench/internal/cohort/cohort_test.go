@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSilentSocketSendsNothingAndStaysOpen(t *testing.T) {
+func TestUnresponsiveSocketSendsNothingAndStaysOpen(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -23,7 +23,7 @@ func TestSilentSocketSendsNothingAndStaysOpen(t *testing.T) {
 	_, err = io.WriteString(connection, "before")
 	require.NoError(t, err)
 	require.True(t, sockets.isAwaitingResponse())
-	sockets.fault.Store(&socketFault{isSilent: true})
+	sockets.fault.Store(&socketFault{isUnresponsive: true})
 	_, err = io.WriteString(connection, "after")
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())

@@ -117,7 +117,7 @@ func (m *massExpiry) run(ctx context.Context, end time.Time) {
 // killClient returns the latest deadline of the client's grants.
 func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time.Time) {
 	sockets := &m.dying.sockets[clientIndex]
-	sockets.fault.Store(&socketFault{isSilent: true})
+	sockets.fault.Store(&socketFault{isUnresponsive: true})
 	for timeout := time.Now().Add(lastResponseTimeout); sockets.isAwaitingResponse() && time.Now().Before(timeout); {
 		time.Sleep(faultPollInterval)
 	}

@@ -20,10 +20,10 @@ var errSocketFault = errors.New("generator: the client's network has an injected
 
 // socketFault describes how sockets fail. Every fault also prevents reconnects.
 type socketFault struct {
-	// isSilent discards writes. With isSilent or blocksReads, a socket stays open
+	// isUnresponsive discards writes. With isUnresponsive or blocksReads, a socket stays open
 	// when its client closes it.
-	isSilent    bool
-	blocksReads bool
+	isUnresponsive bool
+	blocksReads    bool
 	// writePeriod delays each write until the wall clock reaches its next multiple.
 	writePeriod time.Duration
 }
@@ -91,7 +91,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	fault := s.owner.getFault()
-	if fault.isSilent {
+	if fault.isUnresponsive {
 		return len(data), nil
 	}
 	if fault.writePeriod > 0 {
@@ -104,7 +104,7 @@ func (s *socket) Write(data []byte) (int, error) {
 }
 
 func (s *socket) Close() error {
-	if fault := s.owner.getFault(); fault.isSilent || fault.blocksReads {
+	if fault := s.owner.getFault(); fault.isUnresponsive || fault.blocksReads {
 		return nil
 	}
 	s.owner.open.Delete(s)

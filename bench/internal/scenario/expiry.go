@@ -14,7 +14,7 @@ const maxRegrantDelayAfterLeaderKill = 3 * time.Second
 // maxRegrantDelay is the target for the time from TTL plus drift to the next grant.
 const maxRegrantDelay = 250 * time.Millisecond
 
-type expiryVariant struct{ isSilent, killsLeader, hasOneHolder bool }
+type expiryVariant struct{ isUnresponsive, killsLeader, hasOneHolder bool }
 
 func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	sessionCount, lockCount, spread := t.scaleCount(30_000), t.scaleCount(300_000), 10*time.Second
@@ -43,7 +43,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	// The load has no elections of its own, so that every notification is a regrant.
 	measured, usage, err := t.runMeasuredLoad(ctx, lastExpiry.Truncate(time.Second)+3*time.Second, []string{
 		"--elections=0", fmt.Sprint("--dying-sessions=", sessionCount), fmt.Sprint("--dying-locks=", lockCount),
-		fmt.Sprint("--die-silently=", v.isSilent), fmt.Sprint("--cohort-start=", baseline), fmt.Sprint("--cohort-duration=", spread),
+		fmt.Sprint("--die-silently=", v.isUnresponsive), fmt.Sprint("--cohort-start=", baseline), fmt.Sprint("--cohort-duration=", spread),
 	}, script)
 	if err != nil {
 		return err

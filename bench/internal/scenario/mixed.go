@@ -13,7 +13,7 @@ const manyNamespacesFlag = "--namespaces=200"
 
 // runMixed sends a tenth of the peak, with the variety of an application's traffic.
 func runMixed(ctx context.Context, t *trial) error {
-	// The measured phase starts once the first unused attachments have expired.
+	// The measured phase starts once the first unused namespace sessions have expired.
 	const start, end = 10 * time.Second, 20 * time.Second
 	var usage serverUsage
 	measured, err := t.runLoad(ctx, end, []string{

@@ -72,7 +72,7 @@ func ListScenarios() []Scenario {
 		{Name: "renewals-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runRenewalsInManyNamespaces},
 		{Name: "mixed", Description: "T16: a tenth of the peak in 1,000 namespaces, with long names, reads, watches and waits", loadsAllRegions: true, run: runMixed},
 		{Name: "mass-expiry", Description: "T7: 30,000 sessions die, and their connections close", run: expiryVariant{}.run},
-		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isSilent: true}.run},
+		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isUnresponsive: true}.run},
 		{Name: "mass-expiry-leader-kill", Description: "T7: the leader is killed while they expire", run: expiryVariant{killsLeader: true}.run},
 		{Name: "mass-expiry-large-holder", Description: "T7: one session with 100,000 locks dies", run: expiryVariant{hasOneHolder: true}.run},
 		{Name: "slow-link", Description: "T8: 3% loss on all of a region's links, then also 2 s spikes, then 2 s of constant delay", loadsAllRegions: true, run: runSlowLink},

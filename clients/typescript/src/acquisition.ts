@@ -1,4 +1,4 @@
-import type { Attachment, Dependent, Waiter } from "./attachment.js";
+import type { NamespaceSession, Dependent, Waiter } from "./namespace-session.js";
 import { type Call, type CallOptions, UNAVAILABLE_TIMEOUT_MS } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { addJitter, readClock } from "./clock.js";
@@ -13,26 +13,26 @@ export interface AcquisitionOptions extends CallOptions {
   acquireId: bigint;
   wait: boolean;
   value: Uint8Array | undefined;
-  /** Returns the session's current attachment to the namespace, or throws CLOSED. */
-  getAttachment(): Attachment;
+  /** Returns the session's current namespace session for the namespace, or throws CLOSED. */
+  getNamespaceSession(): NamespaceSession;
   resolve(grant: Grant): void;
   reject(reason: unknown): void;
 }
 
-/** One attempt to acquire locks. It restarts on a new attachment if its attachment ends. */
+/** One attempt to acquire locks. It restarts on a new namespace session if its namespace session ends. */
 export class Acquisition implements Dependent, Waiter {
-  #attachment!: Attachment;
+  #namespaceSession!: NamespaceSession;
   #call!: Call;
   #wasQueued = false;
   #firstExpiryAt: number | undefined;
   readonly #handleAbort = () => this.#abandon(this.options.signal?.reason, this.#call.sendCount > 0);
 
   constructor(private readonly options: AcquisitionOptions) {
-    this.#bindAttachment();
+    this.#bindNamespaceSession();
   }
 
   start(): void {
-    const { throttle } = this.#attachment;
+    const { throttle } = this.#namespaceSession;
     if (!throttle || throttle.until <= readClock()) this.transmit();
     else if (this.options.waitForAvailability) this.#call.scheduleRetry(throttle.until - readClock());
     else this.#abandon(throttle.cause, false);
@@ -42,21 +42,21 @@ export class Acquisition implements Dependent, Waiter {
     this.#call.transmit();
   }
 
-  /** Requires a confirmed attachment whose deadline was just checked. */
+  /** Requires a confirmed namespace session whose deadline was just checked. */
   acceptGrant(token: bigint): void {
-    this.#unbindAttachment();
-    this.options.resolve(new Grant(this.#attachment, this.options.names, token));
+    this.#unbindNamespaceSession();
+    this.options.resolve(new Grant(this.#namespaceSession, this.options.names, token));
   }
 
-  handleAttachmentEnd(): void {
-    this.#unbindAttachment();
-    if (this.#attachment.isPastDeadline && !this.#handleExpiry()) {
+  handleNamespaceSessionEnd(): void {
+    this.#unbindNamespaceSession();
+    if (this.#namespaceSession.isPastDeadline && !this.#handleExpiry()) {
       const detail = "the namespace's owner repeatedly did not answer within the session's TTL";
       this.options.reject(new MeridianError("UNAVAILABLE", detail));
       return;
     }
     try {
-      this.#bindAttachment();
+      this.#bindNamespaceSession();
       this.#call.scheduleRetry();
     } catch (error) {
       this.options.reject(error); // The abort listener of a lost grant has closed the session.
@@ -74,13 +74,13 @@ export class Acquisition implements Dependent, Waiter {
     return readClock() - this.#firstExpiryAt < UNAVAILABLE_TIMEOUT_MS;
   }
 
-  #bindAttachment(): void {
+  #bindNamespaceSession(): void {
     const { names, acquireId, wait, value, signal, waitForAvailability } = this.options;
-    this.#attachment = this.options.getAttachment();
-    this.#attachment.dependents.add(this);
-    if (wait) this.#attachment.waiters.set(acquireId, this);
+    this.#namespaceSession = this.options.getNamespaceSession();
+    this.#namespaceSession.dependents.add(this);
+    if (wait) this.#namespaceSession.waiters.set(acquireId, this);
     signal?.addEventListener("abort", this.#handleAbort);
-    this.#call = this.#attachment.createCall({
+    this.#call = this.#namespaceSession.createCall({
       buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
       cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
@@ -89,16 +89,16 @@ export class Acquisition implements Dependent, Waiter {
         // Unlike UNAVAILABLE, this rejection means that the last transmission has no effect.
         const isRejected = error.code === "RESOURCE_EXHAUSTED";
         if (isRejected)
-          this.#attachment.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
+          this.#namespaceSession.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
         if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRejected ? 1 : 0));
       },
     });
   }
 
-  #unbindAttachment(): void {
+  #unbindNamespaceSession(): void {
     this.#call.finish();
-    this.#attachment.dependents.delete(this);
-    this.#attachment.waiters.delete(this.options.acquireId);
+    this.#namespaceSession.dependents.delete(this);
+    this.#namespaceSession.waiters.delete(this.options.acquireId);
     this.options.signal?.removeEventListener("abort", this.#handleAbort);
   }
 
@@ -118,11 +118,11 @@ export class Acquisition implements Dependent, Waiter {
 
   /** needsCancel says that the server may have queued or granted the acquisition. */
   #abandon(reason: unknown, needsCancel: boolean): void {
-    this.#unbindAttachment();
+    this.#unbindNamespaceSession();
     this.options.reject(reason);
     if (!needsCancel) return;
     const { names, acquireId } = this.options;
     // The caller already has a result, and the cleanup retries by itself.
-    runCleanup(this.#attachment, { operation: Operation.CANCEL, acquireId, ...names }).catch(() => undefined);
+    runCleanup(this.#namespaceSession, { operation: Operation.CANCEL, acquireId, ...names }).catch(() => undefined);
   }
 }

@@ -8,7 +8,7 @@ import { type RequestFields, type Response, Status } from "./wire.js";
  * earlier copy, so with a shorter timeout no call would finish on a slow link.
  */
 const RESPONSE_TIMEOUT_MS = 12_000;
-/** How long a call waits for a connection, or restarts on attachments that expire, before it gets UNAVAILABLE. */
+/** How long a call waits for a connection, or restarts on namespace sessions that expire, before it gets UNAVAILABLE. */
 export const UNAVAILABLE_TIMEOUT_MS = 3000;
 /** Bounds the delay that a response can request. */
 const MAX_RETRY_AFTER_MS = 3000;

@@ -1,31 +1,31 @@
-import type { Attachment } from "./attachment.js";
+import type { NamespaceSession } from "./namespace-session.js";
 import { createResponseError, type MeridianError } from "./errors.js";
 import { Operation, type RequestFields, Status } from "./wire.js";
 
-/** These rejections have causes that may pass while the attachment lives, such as a gateway's stale directory. */
+/** These rejections have causes that may pass while the namespace session lives, such as a gateway's stale directory. */
 const UNEXECUTED_STATUSES = [Status.NOT_FOUND, Status.PERMISSION_DENIED, Status.INVALID_ARGUMENT];
 
 /**
- * Sends a RELEASE, CANCEL or CLOSE_SESSION until it is answered or the attachment ends. The retries continue after a
+ * Sends a RELEASE, CANCEL or CLOSE_SESSION until it is answered or the namespace session ends. The retries continue after a
  * rejection with UNAVAILABLE or RESOURCE_EXHAUSTED and, except for CLOSE_SESSION, with UNEXECUTED_STATUSES.
  *
  * During an outage every failed acquisition adds a cleanup, so one of them retries for all.
  */
-export function runCleanup(attachment: Attachment, request: RequestFields): Promise<void> {
+export function runCleanup(namespaceSession: NamespaceSession, request: RequestFields): Promise<void> {
   return new Promise((resolve, reject) => {
-    const deferred = attachment.deferredCleanups;
-    const dependent = { handleAttachmentEnd: finishCleanup };
+    const deferred = namespaceSession.deferredCleanups;
+    const dependent = { handleNamespaceSessionEnd: finishCleanup };
     let successorError: MeridianError | undefined;
 
     function finishCleanup(error: MeridianError | undefined): void {
       call.finish();
-      attachment.rejectedCleanups.delete(call);
-      attachment.dependents.delete(dependent);
+      namespaceSession.rejectedCleanups.delete(call);
+      namespaceSession.dependents.delete(dependent);
       if (error) reject(error);
       else resolve();
     }
 
-    const call = attachment.createCall({
+    const call = namespaceSession.createCall({
       buildRequest: () => request,
       handleResponse(response) {
         if (deferred.delete(call)) {
@@ -37,7 +37,7 @@ export function runCleanup(attachment: Attachment, request: RequestFields): Prom
         } else if (request.operation !== Operation.CLOSE_SESSION && UNEXECUTED_STATUSES.includes(response.status)) {
           reject(createResponseError(response));
           call.park();
-          attachment.rejectedCleanups.add(call);
+          namespaceSession.rejectedCleanups.add(call);
         } else if (request.successor) {
           // The lock is still held, but its grant cannot become valid again.
           successorError = createResponseError(response);
@@ -53,10 +53,10 @@ export function runCleanup(attachment: Attachment, request: RequestFields): Prom
         if (probe !== call) call.park();
       },
     });
-    if (attachment.endCause) {
-      reject(attachment.endCause);
+    if (namespaceSession.endCause) {
+      reject(namespaceSession.endCause);
     } else {
-      attachment.dependents.add(dependent);
+      namespaceSession.dependents.add(dependent);
       call.transmit();
     }
   });

@@ -135,7 +135,7 @@ export class Client {
       await Promise.race([timeout, waitForAll(closures)]);
     } finally {
       clearTimeout(timer);
-      for (const attachment of this.#renewer.attachments.values()) attachment.end(cause);
+      for (const namespaceSession of this.#renewer.namespaceSessions.values()) namespaceSession.end(cause);
       this.channel.close();
     }
   }

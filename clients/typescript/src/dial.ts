@@ -9,13 +9,13 @@ import { loadSocketWrapper, type SocketWrapper } from "./socket.js";
 /** Bounds one attempt, handshakes included. */
 const DIAL_TIMEOUT_MS = 5000;
 /** How long an address may take to accept a connection, and then to send its first byte, before the next is tried. */
-const INITIAL_SILENCE_TIMEOUT_MS = 500;
+const INITIAL_INACTIVITY_TIMEOUT_MS = 500;
 const FULL_BACKLOG_RETRY_DELAY_MS = 5;
 
 /** Matches the codes of OpenSSL's verification errors, and of the alerts that it receives. */
 const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT/;
 
-class SilentAddressError extends Error {}
+class UnresponsiveAddressError extends Error {}
 
 /** Authentication has failed at every address. That needs an operator, so no call waits for it to pass. */
 export class CertificateRejectedError extends Error {}
@@ -33,7 +33,7 @@ export class Dialer {
 
   /**
    * Returns the first connection that answers a PING, preferring one that is not degraded. It tries every address
-   * once. Until DIAL_TIMEOUT_MS has passed it then repeats the silent ones, with twice the timeout in each round.
+   * once. Until DIAL_TIMEOUT_MS has passed it then repeats the unresponsive ones, with twice the timeout in each round.
    */
   async dialAnyAddress(
     signal: AbortSignal,
@@ -42,7 +42,7 @@ export class Dialer {
   ): Promise<Connection> {
     const wrapSocket = await loadSocketWrapper(this.config.tls);
     const { addresses, lookupFailures } = await this.#resolver.listAddresses(previous, endpoints);
-    const attempts = addresses.map((address) => ({ address, timeoutMs: INITIAL_SILENCE_TIMEOUT_MS }));
+    const attempts = addresses.map((address) => ({ address, timeoutMs: INITIAL_INACTIVITY_TIMEOUT_MS }));
     const failures = new Map<GatewayAddress, string>();
     let rejectedCount = 0;
     const repeatUntil = readClock() + DIAL_TIMEOUT_MS;
@@ -60,7 +60,7 @@ export class Dialer {
       } catch (error) {
         failures.set(address, `${address.description}: ${(error as Error).message}`);
         if (AUTHENTICATION_FAILURE_CODE.test((error as NodeJS.ErrnoException).code ?? "")) rejectedCount++;
-        if (error instanceof SilentAddressError) attempts.push({ address, timeoutMs: 2 * timeoutMs });
+        if (error instanceof UnresponsiveAddressError) attempts.push({ address, timeoutMs: 2 * timeoutMs });
       }
     }
     if (degraded && !degraded.isClosed) return degraded;
@@ -88,13 +88,13 @@ async function retryFullBacklog(timeoutMs: number, dial: () => Promise<Connectio
 }
 
 /**
- * Rejects with SilentAddressError if the gateway may be dead. One that has sent a byte is running, and has all of
+ * Rejects with UnresponsiveAddressError if the gateway may be dead. One that has sent a byte is running, and has all of
  * DIAL_TIMEOUT_MS to reach this client's handshake.
  */
 function dialAddress(
   address: GatewayAddress,
   wrapSocket: SocketWrapper,
-  silenceTimeoutMs: number,
+  inactivityTimeoutMs: number,
   signal: AbortSignal,
 ): Promise<Connection> {
   const isLocal = "path" in address;
@@ -102,7 +102,7 @@ function dialAddress(
   const connection = new Connection(isLocal ? socket : wrapSocket(socket, address.host), address);
   return new Promise((resolve, reject) => {
     function finishAttempt(error?: Error): void {
-      clearTimeout(silenceTimer);
+      clearTimeout(inactivityTimer);
       clearTimeout(dialTimer);
       signal.removeEventListener("abort", handleAbort);
       connection.removeAllListeners();
@@ -114,18 +114,19 @@ function dialAddress(
       }
     }
 
-    function checkSilence(): void {
-      if (socket.bytesRead === 0) finishAttempt(new SilentAddressError(`no response for ${silenceTimeoutMs} ms`));
+    function checkInactivity(): void {
+      if (socket.bytesRead === 0)
+        finishAttempt(new UnresponsiveAddressError(`no response for ${inactivityTimeoutMs} ms`));
     }
 
     const handleAbort = () => finishAttempt(new Error("the attempt was canceled"));
     // setImmediate first reads the input that arrived during a pause of this process.
-    const silenceTimer = setTimeout(() => setImmediate(checkSilence), silenceTimeoutMs);
+    const inactivityTimer = setTimeout(() => setImmediate(checkInactivity), inactivityTimeoutMs);
     const dialTimer = setTimeout(
       () => finishAttempt(new Error(`the handshake took over ${DIAL_TIMEOUT_MS} ms`)),
       DIAL_TIMEOUT_MS,
     );
-    socket.on("connect", () => silenceTimer.refresh());
+    socket.on("connect", () => inactivityTimer.refresh());
     signal.addEventListener("abort", handleAbort);
     connection.on("pong", finishAttempt).on("close", finishAttempt);
   });

@@ -181,7 +181,7 @@ export class Elector {
       weight: this.options.weight ?? 1,
       priority: this.options.priority ?? 0,
       inPreferredRegion: this.#isInPreferredRegion,
-      sessionId: Session.getAttachmentId(this.session, this.#set.namespace),
+      sessionId: Session.getNamespaceSessionId(this.session, this.#set.namespace),
       leaderCount: this.#countTerms(),
       leaving: this.#state !== "active",
       declinedIndexes: this.#poll.elections.flatMap((election, index) => (isDeclined(election) ? index : [])),

@@ -1,4 +1,4 @@
-import type { Attachment, Dependent } from "./attachment.js";
+import type { NamespaceSession, Dependent } from "./namespace-session.js";
 import type { Call } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { createResponseError, MeridianError } from "./errors.js";
@@ -13,7 +13,7 @@ export class Grant {
   /** Created on demand, because aborting a signal costs more than the rest of a release. */
   #controller: AbortController | undefined;
   readonly #dependent: Dependent = {
-    handleAttachmentEnd: (cause) => this.#end(cause),
+    handleNamespaceSessionEnd: (cause) => this.#end(cause),
     handleSessionClose: (cause) => this.#end(cause),
   };
   /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
@@ -23,25 +23,25 @@ export class Grant {
 
   /** Use the methods of Session to obtain a grant. */
   constructor(
-    private readonly attachment: Attachment,
+    private readonly namespaceSession: NamespaceSession,
     private readonly names: LockNames,
     /** The fencing token, or an election's term. Pass it with each write to a guarded resource. */
     readonly token: bigint,
   ) {
-    attachment.dependents.add(this.#dependent);
+    namespaceSession.dependents.add(this.#dependent);
   }
 
   /** Ends grant with LOCK_LOST. Its session holds the lock until the returned function releases it. */
   static revoke(grant: Grant): (successor: string) => Promise<void> {
-    const { attachment, token, names } = grant;
-    // Without a dependent, the attachment could end as idle, and the lock would wait for its expiry.
-    const heldLock: Dependent = { handleAttachmentEnd: () => undefined };
-    attachment.dependents.add(heldLock);
+    const { namespaceSession, token, names } = grant;
+    // Without a dependent, the namespace session could end as idle, and the lock would wait for its expiry.
+    const heldLock: Dependent = { handleNamespaceSessionEnd: () => undefined };
+    namespaceSession.dependents.add(heldLock);
     grant.#end(new MeridianError("LOCK_LOST", "an operator has revoked the grant"));
     return async (successor) => {
-      attachment.dependents.delete(heldLock);
-      if (!attachment.endCause)
-        await runCleanup(attachment, { operation: Operation.RELEASE, token, successor, ...names });
+      namespaceSession.dependents.delete(heldLock);
+      if (!namespaceSession.endCause)
+        await runCleanup(namespaceSession, { operation: Operation.RELEASE, token, successor, ...names });
     };
   }
 
@@ -60,7 +60,7 @@ export class Grant {
 
   /** Returns how long the grant lasts if no further renewal succeeds, or 0 if it has ended. */
   getRemainingMs(): number {
-    return this.#endCause ? 0 : this.attachment.checkDeadline();
+    return this.#endCause ? 0 : this.namespaceSession.checkDeadline();
   }
 
   /**
@@ -82,7 +82,7 @@ export class Grant {
     let resolveRelease!: (result: Promise<void>) => void;
     this.#release = new Promise((resolve) => (resolveRelease = resolve));
     this.#end(RELEASED);
-    resolveRelease(runCleanup(this.attachment, request));
+    resolveRelease(runCleanup(this.namespaceSession, request));
     return this.#release;
   }
 
@@ -101,7 +101,7 @@ export class Grant {
         `the grant has ${MAX_QUEUED_PROCLAMATIONS} unfinished proclamations`,
       );
     }
-    const call = this.attachment.createCall({
+    const call = this.namespaceSession.createCall({
       buildRequest: () => request,
       handleUnavailable: (error) => this.#finishProclamation(error),
       handleResponse: (response) => {
@@ -124,8 +124,8 @@ export class Grant {
 
   /** Returns why the grant has ended, if it has. */
   #checkValidity(): MeridianError | undefined {
-    this.attachment.checkDeadline();
-    return this.#endCause ?? this.attachment.endCause;
+    this.namespaceSession.checkDeadline();
+    return this.#endCause ?? this.namespaceSession.endCause;
   }
 
   #throwIfEnded(): void {
@@ -136,7 +136,7 @@ export class Grant {
   /** Abort listeners run synchronously and may call the client, so they run last. */
   #end(cause: MeridianError): void {
     this.#endCause = cause;
-    this.attachment.dependents.delete(this.#dependent);
+    this.namespaceSession.dependents.delete(this.#dependent);
     while (this.#proclamations.length > 0) this.#finishProclamation(cause);
     this.#controller?.abort(cause);
   }

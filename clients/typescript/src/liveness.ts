@@ -19,7 +19,7 @@ export class LivenessMonitor {
   isSuspect = false;
   /** Estimates the responses due. */
   #unansweredCount = 0;
-  #silentTicks = 0;
+  #unresponsiveTicks = 0;
   #ticksSinceRequest = 0;
   #timeoutTicks = MIN_TIMEOUT_TICKS;
   #busyUntil = 0;
@@ -49,12 +49,12 @@ export class LivenessMonitor {
   }
 
   recordInput(): void {
-    const doubledDelayTicks = 2 * (this.#silentTicks - PING_TICKS + 1);
+    const doubledDelayTicks = 2 * (this.#unresponsiveTicks - PING_TICKS + 1);
     if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
       this.#timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
       this.#busyUntil = performance.now() + BUSY_DURATION_MS;
     }
-    this.#silentTicks = this.#isIdle ? 0 : -1; // The current tick is not silent.
+    this.#unresponsiveTicks = this.#isIdle ? 0 : -1; // The current tick does not count.
     if (this.isSuspect) this.#setSuspect(false);
   }
 
@@ -65,7 +65,7 @@ export class LivenessMonitor {
 
   #startIdleTimer(): void {
     this.#isIdle = true;
-    this.#silentTicks = 0;
+    this.#unresponsiveTicks = 0;
     this.#timer = setTimeout(() => this.handlers.sendPing(), IDLE_PING_INTERVAL_MS);
   }
 
@@ -75,13 +75,13 @@ export class LivenessMonitor {
       return;
     }
     this.#timer?.refresh();
-    const isPingDue = ++this.#silentTicks === PING_TICKS;
+    const isPingDue = ++this.#unresponsiveTicks === PING_TICKS;
     if (isPingDue && performance.now() >= this.#busyUntil) this.#timeoutTicks = MIN_TIMEOUT_TICKS;
     if (isPingDue || ++this.#ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) this.handlers.sendPing();
-    const overdueTicks = this.#silentTicks - PING_TICKS - this.#timeoutTicks;
+    const overdueTicks = this.#unresponsiveTicks - PING_TICKS - this.#timeoutTicks;
     if (overdueTicks === 0) this.#setSuspect(true);
     if (overdueTicks === SUSPECT_TICKS) {
-      this.handlers.close(new Error(`no response for ${this.#silentTicks * TICK_MS} ms`));
+      this.handlers.close(new Error(`no response for ${this.#unresponsiveTicks * TICK_MS} ms`));
     }
   }
 }

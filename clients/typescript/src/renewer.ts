@@ -1,4 +1,4 @@
-import type { Attachment } from "./attachment.js";
+import type { NamespaceSession } from "./namespace-session.js";
 import type { Channel } from "./channel.js";
 import { addJitter } from "./clock.js";
 import { MeridianError } from "./errors.js";
@@ -10,26 +10,26 @@ const BATCH_WINDOW_MS = 2;
 /** Sets the delay after a rejected renewal. */
 const RETRIES_PER_TTL = 20;
 
-/** Renews a client's attachments in batches, and routes events to them. */
+/** Renews a client's namespace sessions in batches, and routes events to them. */
 export class Renewer {
-  /** The attachments that have not ended, by ID. */
-  readonly attachments = new Map<bigint, Attachment>();
-  readonly #dueByNamespace = new Map<string, Attachment[]>();
+  /** The namespace sessions that have not ended, by ID. */
+  readonly namespaceSessions = new Map<bigint, NamespaceSession>();
+  readonly #dueByNamespace = new Map<string, NamespaceSession[]>();
 
   constructor(private readonly channel: Channel) {
     channel.on("event", (event) => this.#handleEvent(event));
     channel.on("connect", () => {
-      for (const attachment of this.attachments.values()) {
-        attachment.sendBinding();
-        attachment.scheduleRenewal(0);
+      for (const namespaceSession of this.namespaceSessions.values()) {
+        namespaceSession.sendBinding();
+        namespaceSession.scheduleRenewal(0);
       }
     });
   }
 
-  enqueueRenewal(attachment: Attachment): void {
-    const { namespace } = attachment.options;
+  enqueueRenewal(namespaceSession: NamespaceSession): void {
+    const { namespace } = namespaceSession.options;
     const due = this.#dueByNamespace.get(namespace) ?? [];
-    if (due.push(attachment) > 1) return;
+    if (due.push(namespaceSession) > 1) return;
     this.#dueByNamespace.set(namespace, due);
     setTimeout(() => {
       this.#dueByNamespace.delete(namespace);
@@ -39,32 +39,33 @@ export class Renewer {
   }
 
   /** A renewal is never sent again: later ones overlap it, and each response counts from its own send time. */
-  #sendRenewal(namespace: string, batch: Attachment[]): void {
-    const sessionIds = batch.map((attachment) => attachment.id);
-    const incarnations = batch.map((attachment) => attachment.incarnation);
+  #sendRenewal(namespace: string, batch: NamespaceSession[]): void {
+    const sessionIds = batch.map((namespaceSession) => namespaceSession.id);
+    const incarnations = batch.map((namespaceSession) => namespaceSession.incarnation);
     const request = { operation: Operation.RENEW, namespace, sessionIds, incarnations };
     const id = this.channel.sendRequest(request, (response, sentAt) => {
       this.channel.removeHandler(id);
       clearTimeout(timer);
       const retryFraction = addJitter(1) / RETRIES_PER_TTL;
-      for (const [index, attachment] of batch.entries()) {
+      for (const [index, namespaceSession] of batch.entries()) {
         const renewal = response.status === Status.OK ? response.renewals[index] : undefined;
-        if (response.sessionsLost) attachment.end(new MeridianError("LOCK_LOST", response.message));
-        else if (renewal === undefined) attachment.scheduleRenewal(retryFraction * attachment.options.ttlMs);
-        else attachment.handleRenewal(renewal, sentAt, response.validityMs);
+        if (response.sessionsLost) namespaceSession.end(new MeridianError("LOCK_LOST", response.message));
+        else if (renewal === undefined)
+          namespaceSession.scheduleRenewal(retryFraction * namespaceSession.options.ttlMs);
+        else namespaceSession.handleRenewal(renewal, sentAt, response.validityMs);
       }
     });
     // After the longest TTL, a response could extend no deadline.
-    const longestTtlMs = Math.max(...batch.map((attachment) => attachment.options.ttlMs));
+    const longestTtlMs = Math.max(...batch.map((namespaceSession) => namespaceSession.options.ttlMs));
     const timer = setTimeout(() => this.channel.removeHandler(id), longestTtlMs).unref();
   }
 
   #handleEvent(event: Response): void {
     if (event.event === Event.GRANTED || (event.event === Event.RESYNC && event.acquireId !== 0n)) {
-      this.attachments.get(event.sessionId)?.handleWaiterEvent(event);
+      this.namespaceSessions.get(event.sessionId)?.handleWaiterEvent(event);
     } else if (event.event === Event.RESYNC) {
-      for (const attachment of this.attachments.values()) {
-        if (attachment.waiters.size > 0) attachment.scheduleRenewal(0);
+      for (const namespaceSession of this.namespaceSessions.values()) {
+        if (namespaceSession.waiters.size > 0) namespaceSession.scheduleRenewal(0);
       }
     }
   }

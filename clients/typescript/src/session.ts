@@ -1,5 +1,5 @@
 import { Acquisition } from "./acquisition.js";
-import { Attachment } from "./attachment.js";
+import { NamespaceSession } from "./namespace-session.js";
 import type { CallOptions } from "./call.js";
 import type { Channel } from "./channel.js";
 import { runCleanup } from "./cleanup.js";
@@ -30,12 +30,12 @@ export interface SessionOptions {
 /** Acquires locks and renews them. It outlives the loss of its grants. Locks are not reentrant. */
 export class Session {
   readonly #options: Required<SessionOptions>;
-  readonly #attachmentsByNamespace = new Map<string, Attachment>();
+  readonly #sessionsByNamespace = new Map<string, NamespaceSession>();
   #closeCause: MeridianError | undefined;
   #closure: Promise<unknown> | undefined;
   #isRenewing = true;
 
-  /** Use Client.createSession. activeSessions holds the session while it has attachments. */
+  /** Use Client.createSession. activeSessions holds the session while it has namespace sessions. */
   constructor(
     private readonly client: { channel: Channel; renewer: Renewer; activeSessions: Set<Session>; closed: AbortSignal },
     { ttlMs = DEFAULT_TTL_MS, label = "", releaseOnExit = true }: SessionOptions,
@@ -44,9 +44,9 @@ export class Session {
     this.#options = { ttlMs, label: checkLabel(label), releaseOnExit };
   }
 
-  /** Returns 0 if session has no attachment to namespace. */
-  static getAttachmentId(session: Session, namespace: string): bigint {
-    return session.#attachmentsByNamespace.get(namespace)?.id ?? 0n;
+  /** Returns 0 if session has no namespace session for namespace. */
+  static getNamespaceSessionId(session: Session, namespace: string): bigint {
+    return session.#sessionsByNamespace.get(namespace)?.id ?? 0n;
   }
 
   /** Leaves session to expire. */
@@ -74,7 +74,8 @@ export class Session {
     if (!this.#closeCause) {
       const cause = (this.#closeCause = new MeridianError("CLOSED", "the session is closed"));
       const closures = [];
-      for (const attachment of this.#attachmentsByNamespace.values()) closures.push(closeAttachment(attachment, cause));
+      for (const namespaceSession of this.#sessionsByNamespace.values())
+        closures.push(closeNamespaceSession(namespaceSession, cause));
       this.#closure = waitForAll(closures);
     }
     await this.#closure;
@@ -98,48 +99,48 @@ export class Session {
         wait,
         value: value === undefined ? undefined : encodeValue(value),
         acquireId: channel.allocateId(),
-        getAttachment: () => this.#getAttachment(names.namespace),
+        getNamespaceSession: () => this.#getNamespaceSession(names.namespace),
         resolve,
         reject,
       }).start();
     });
   }
 
-  #getAttachment(namespace: string): Attachment {
-    // After a pause, the server could still grant on an attachment that is past its deadline here.
-    this.#attachmentsByNamespace.get(namespace)?.checkDeadline();
+  #getNamespaceSession(namespace: string): NamespaceSession {
+    // After a pause, the server could still grant on a namespace session that is past its deadline here.
+    this.#sessionsByNamespace.get(namespace)?.checkDeadline();
     if (this.#closeCause) throw this.#closeCause;
     this.client.closed.throwIfAborted();
-    const existing = this.#attachmentsByNamespace.get(namespace);
+    const existing = this.#sessionsByNamespace.get(namespace);
     if (existing) return existing;
     const { channel, renewer, activeSessions } = this.client;
-    const attachment: Attachment = new Attachment(channel, {
+    const namespaceSession: NamespaceSession = new NamespaceSession(channel, {
       ...this.#options,
       namespace,
       onRenewalDue: () => {
-        if (!this.#closeCause && this.#isRenewing) renewer.enqueueRenewal(attachment);
+        if (!this.#closeCause && this.#isRenewing) renewer.enqueueRenewal(namespaceSession);
       },
       onEnd: () => {
-        renewer.attachments.delete(attachment.id);
-        this.#attachmentsByNamespace.delete(namespace);
-        if (this.#attachmentsByNamespace.size === 0) activeSessions.delete(this);
+        renewer.namespaceSessions.delete(namespaceSession.id);
+        this.#sessionsByNamespace.delete(namespace);
+        if (this.#sessionsByNamespace.size === 0) activeSessions.delete(this);
       },
     });
-    renewer.attachments.set(attachment.id, attachment);
-    this.#attachmentsByNamespace.set(namespace, attachment);
+    renewer.namespaceSessions.set(namespaceSession.id, namespaceSession);
+    this.#sessionsByNamespace.set(namespace, namespaceSession);
     activeSessions.add(this);
-    return attachment;
+    return namespaceSession;
   }
 }
 
-async function closeAttachment(attachment: Attachment, cause: MeridianError): Promise<void> {
-  for (const dependent of attachment.dependents) dependent.handleSessionClose?.(cause);
+async function closeNamespaceSession(namespaceSession: NamespaceSession, cause: MeridianError): Promise<void> {
+  for (const dependent of namespaceSession.dependents) dependent.handleSessionClose?.(cause);
   try {
-    await runCleanup(attachment, { operation: Operation.CLOSE_SESSION });
-    attachment.end(cause);
+    await runCleanup(namespaceSession, { operation: Operation.CLOSE_SESSION });
+    namespaceSession.end(cause);
   } catch (error) {
-    // An attachment that is unconfirmed or has ended holds no lock for the caller.
-    if (attachment.incarnation !== 0n && !attachment.endCause) throw error;
+    // A namespace session that is unconfirmed or has ended holds no lock for the caller.
+    if (namespaceSession.incarnation !== 0n && !namespaceSession.endCause) throw error;
   }
 }
 

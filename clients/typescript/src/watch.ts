@@ -7,10 +7,10 @@ import { type LockState, Operation, type PrefixUpdate, type RequestFields, type 
 /** How long a watch may take to resume before it is stale. */
 const INTERRUPTION_TIMEOUT_MS = 2000;
 /** How long the connection may have no input before every watch is stale. A PING is sent after half of it. */
-const SILENCE_TIMEOUT_MS = 3000;
-const SILENCE_CHECK_INTERVAL_MS = 250;
+const INACTIVITY_TIMEOUT_MS = 3000;
+const INACTIVITY_CHECK_INTERVAL_MS = 250;
 
-/** The watches of one client. It detects a silent connection, which no gateway can report. */
+/** The watches of one client. It detects an unresponsive connection, which no gateway can report. */
 export class WatchMonitor {
   readonly watches = new Set<Watch>();
   #ticker: NodeJS.Timeout | undefined;
@@ -25,7 +25,7 @@ export class WatchMonitor {
   addWatch(watch: Watch): void {
     if (this.watches.add(watch).size > 1) return;
     this.#startPeriod();
-    this.#ticker = setInterval(() => this.#checkSilence(), SILENCE_CHECK_INTERVAL_MS);
+    this.#ticker = setInterval(() => this.#checkInactivity(), INACTIVITY_CHECK_INTERVAL_MS);
   }
 
   removeWatch(watch: Watch): void {
@@ -38,14 +38,14 @@ export class WatchMonitor {
     this.#hasPinged = false;
   }
 
-  #checkSilence(): void {
-    const silenceMs = readClock() - this.#heardAt;
+  #checkInactivity(): void {
+    const inactivityMs = readClock() - this.#heardAt;
     if (this.#responseCount !== this.channel.responseCount) {
       this.#startPeriod();
-    } else if (silenceMs >= SILENCE_TIMEOUT_MS) {
+    } else if (inactivityMs >= INACTIVITY_TIMEOUT_MS) {
       this.#startPeriod();
-      for (const watch of this.watches) watch.handleSilence();
-    } else if (silenceMs >= SILENCE_TIMEOUT_MS / 2 && !this.#hasPinged) {
+      for (const watch of this.watches) watch.handleInactivity();
+    } else if (inactivityMs >= INACTIVITY_TIMEOUT_MS / 2 && !this.#hasPinged) {
       this.#hasPinged = true;
       this.channel.sendRequest({ operation: Operation.PING });
     }
@@ -115,7 +115,7 @@ export class Watch {
   }
 
   /** Sends the request again, so that no delayed response makes the watch current. */
-  handleSilence(): void {
+  handleInactivity(): void {
     if (!this.#isEstablished || this.isStale) return;
     this.#setStale(true);
     if (this.#isRequested) this.#call.transmit();

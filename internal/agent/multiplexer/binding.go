@@ -12,10 +12,10 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxBindingsPerStream bounds a stream's memory. Further attachments expire by their TTL.
+// maxBindingsPerStream bounds a stream's memory. Further namespace sessions expire by their TTL.
 const maxBindingsPerStream = 1 << 17
 
-type attachmentKey struct {
+type namespaceSessionKey struct {
 	namespace string
 	sessionID uint64
 }
@@ -35,18 +35,18 @@ func (s *Stream) updateBinding(request *meridianv1.Request) (meridianv1.Status, 
 	case err != nil:
 		return meridianv1.Status_STATUS_INVALID_ARGUMENT, err
 	case request.Process == nil:
-		delete(s.bindings, attachmentKey{request.Namespace, request.SessionId})
+		delete(s.bindings, namespaceSessionKey{request.Namespace, request.SessionId})
 	case !isSameProcess(request.Process, s.process.Name):
 		// The peer may be a proxy, whose exit says nothing about the client behind it.
 		return meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			fmt.Errorf("process (pid %d) cannot be identified as the socket's peer (pid %d)", request.Process.Pid, s.process.Name.GetPid())
 	case len(s.bindings) >= maxBindingsPerStream:
-		return meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Errorf("a connection must not bind more than %d attachments", maxBindingsPerStream)
+		return meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Errorf("a connection must not bind more than %d namespace sessions", maxBindingsPerStream)
 	case !s.canGrow(len(s.bindings) * bindingSize):
 		return meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Errorf("the bindings and unread responses of all clients must not exceed %d bytes", maxTotalSize)
 	default:
-		// The label is not needed to close an attachment.
-		s.bindings[attachmentKey{strings.Clone(request.Namespace), request.SessionId}] = &meridianv1.Attach{Nonce: request.Attach.Nonce, TtlMs: request.Attach.TtlMs}
+		// The label is not needed to close a namespace session.
+		s.bindings[namespaceSessionKey{strings.Clone(request.Namespace), request.SessionId}] = &meridianv1.Attach{Nonce: request.Attach.Nonce, TtlMs: request.Attach.TtlMs}
 		s.longestTTL = max(s.longestTTL, clock.FromMilliseconds(request.Attach.TtlMs))
 	}
 	return meridianv1.Status_STATUS_OK, nil
@@ -71,7 +71,7 @@ func isSameProcess(a, b *meridianv1.ProcessName) bool {
 }
 
 // BindingLifetime returns for how long after Close an exit of the peer is still worth
-// reporting. By then its attachments have expired, or it has another connection.
+// reporting. By then its namespace sessions have expired, or it has another connection.
 func (s *Stream) BindingLifetime() time.Duration {
 	if len(s.bindings) == 0 {
 		return 0
@@ -79,14 +79,14 @@ func (s *Stream) BindingLifetime() time.Duration {
 	return min(s.longestTTL, protocol.MaxDelegationDuration)
 }
 
-// HandleExit closes the stream and its bound attachments. The caller must have proof
+// HandleExit closes the stream and its bound namespace sessions. The caller must have proof
 // from the kernel that the peer has exited.
-func (s *Stream) HandleExit() (attachmentCount int) {
+func (s *Stream) HandleExit() (namespaceSessionCount int) {
 	s.Close()
-	attachmentCount = len(s.bindings)
+	namespaceSessionCount = len(s.bindings)
 	s.multiplexer.closer.addExit(s.multiplexer.now, s.bindings)
 	s.bindings = nil
 	s.updateSize()
 	s.multiplexer.sendCloses()
-	return attachmentCount
+	return namespaceSessionCount
 }

@@ -51,9 +51,9 @@ func newCloser() closer {
 	return closer{unanswered: map[uint64]transmission{}, lastID: firstCloseID, dueAt: clock.Never}
 }
 
-// addExit names each attachment by its attach, so a close also follows a first command
+// addExit names each namespace session by its attach, so a close also follows a first command
 // whose response, with the incarnation, never arrived.
-func (c *closer) addExit(now clock.Instant, bindings map[attachmentKey]*meridianv1.Attach) {
+func (c *closer) addExit(now clock.Instant, bindings map[namespaceSessionKey]*meridianv1.Attach) {
 	e := &exit{exitedAt: now, retryAt: clock.Never}
 	for key, attach := range bindings {
 		e.unsent = append(e.unsent, &meridianv1.Request{

@@ -30,7 +30,7 @@ type Stream struct {
 	hasLostGateway   bool
 	window           streamWindow
 	// bindings outlive the connection, because a closed socket is no proof of an exit.
-	bindings   map[attachmentKey]*meridianv1.Attach
+	bindings   map[namespaceSessionKey]*meridianv1.Attach
 	longestTTL time.Duration
 	// takenSize is that of the last result of TakeOutput, which the driver may still be writing.
 	// size is the stream's part of Multiplexer.totalSize.
@@ -51,7 +51,7 @@ type StreamHooks struct {
 // it is already closed, and its output has the cause.
 func (m *Multiplexer) OpenStream(process *Process, hooks StreamHooks) *Stream {
 	m.lastStreamID++
-	s := &Stream{multiplexer: m, id: m.lastStreamID, process: process, hooks: hooks, bindings: map[attachmentKey]*meridianv1.Attach{}}
+	s := &Stream{multiplexer: m, id: m.lastStreamID, process: process, hooks: hooks, bindings: map[namespaceSessionKey]*meridianv1.Attach{}}
 	m.streams[s.id] = s
 	if !m.IsConnected() {
 		s.failAsUnavailable()

@@ -37,7 +37,7 @@ type Acquisition struct {
 	call
 	acquireID uint64
 	token     int64
-	// firstExpiryAt is when an attachment first expired during phaseAcquiring, or 0.
+	// firstExpiryAt is when a namespace session first expired during phaseAcquiring, or 0.
 	firstExpiryAt clock.Instant
 	// endCause is why the grant ended.
 	endCause error
@@ -95,13 +95,13 @@ func (a *Acquisition) setPhase(next phase) {
 	a.phase, a.backoffStep = next, 0
 }
 
-// acceptGrant requires a confirmed attachment. By the invariant on Core.now, its
+// acceptGrant requires a confirmed namespace session. By the invariant on Core.now, its
 // deadline has not passed.
 func (a *Acquisition) acceptGrant(token int64) {
 	a.token, a.Value = token, nil
 	a.setPhase(phaseHeld)
 	a.finish(nil)
-	a.attachment.grants.moveToBack(&a.call)
+	a.namespaceSession.grants.moveToBack(&a.call)
 }
 
 func (a *Acquisition) buildRequest() *meridianv1.Request {
@@ -124,13 +124,13 @@ func (a *Acquisition) buildRequest() *meridianv1.Request {
 }
 
 func (a *Acquisition) handleResponse(response *meridianv1.Response) {
-	if a.attachment.retryingCleanup == a {
-		a.attachment.resumeCleanups()
+	if a.namespaceSession.retryingCleanup == a {
+		a.namespaceSession.resumeCleanups()
 	}
 	switch {
 	case a.isCleanup() && isRejectedUnexecuted(response.Status):
 		a.report(GetResponseError(response))
-		a.attachment.parkRejectedCleanup(a)
+		a.namespaceSession.parkRejectedCleanup(a)
 	case a.phase == phaseReleasing:
 		a.handleReleaseResponse(response)
 	case a.phase == phaseCanceling:
@@ -154,7 +154,7 @@ func (a *Acquisition) handleUnavailable(err error) bool {
 		if !a.WaitForAvailability {
 			a.report(err)
 		}
-		return a.attachment.deferCleanup(a)
+		return a.namespaceSession.deferCleanup(a)
 	}
 	if a.WaitForAvailability || a.wasQueued {
 		return true
@@ -176,10 +176,10 @@ func (a *Acquisition) handleExpiry() (shouldRetry bool) {
 	return a.core.now.Sub(a.firstExpiryAt) < unavailableTimeout || a.handleUnavailable(errRepeatedExpiry)
 }
 
-func (a *Acquisition) handleAttachmentEnd(cause error) {
+func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 	switch a.phase {
 	case phaseAcquiring:
-		a.attachment.session.bindCall(&a.call, a.Namespace)
+		a.namespaceSession.session.bindCall(&a.call, a.Namespace)
 		if !errors.Is(cause, errDeadlinePassed) || a.handleExpiry() {
 			a.core.retryCall(&a.call, 0)
 		}

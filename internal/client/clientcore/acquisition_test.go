@@ -153,7 +153,7 @@ func TestGrantEventMayPrecedeQueuedAndRepeat(t *testing.T) {
 	h.Empty(h.takeRequests())
 }
 
-func TestGrantEventOnUnconfirmedAttachmentNeedsResponse(t *testing.T) {
+func TestGrantEventOnUnconfirmedNamespaceSessionNeedsResponse(t *testing.T) {
 	h := newHarness(t)
 	waiter := h.requestLock()
 	h.deliverResponse(newGrantEvent(waiter.request, 1))

@@ -1,6 +1,6 @@
 package clientcore
 
-// A binding tells a host agent to close an attachment once the client's process has exited.
+// A binding tells a host agent to close a namespace session once the client's process has exited.
 // The agent keeps bindings per connection, so each new connection repeats them.
 
 import (
@@ -11,8 +11,8 @@ import (
 // SetProcess precedes SetConnected. process is nil unless that connection is to a host agent.
 func (c *Core) SetProcess(process *meridianv1.ProcessName) { c.process = process }
 
-func (c *Core) rebindAttachments() {
-	for _, a := range c.listAttachments() {
+func (c *Core) rebindNamespaceSessions() {
+	for _, a := range c.listNamespaceSessions() {
 		if !a.isEnded {
 			c.sendBinding(a)
 		}
@@ -20,8 +20,8 @@ func (c *Core) rebindAttachments() {
 }
 
 // sendBinding binds a ahead of its first command, and unbinds it once it has ended. The
-// response is ignored: an attachment that is not bound only waits for its TTL.
-func (c *Core) sendBinding(a *attachment) {
+// response is ignored: a namespace session that is not bound only waits for its TTL.
+func (c *Core) sendBinding(a *namespaceSession) {
 	if c.process == nil || a.binding == nil || a.deadline == clock.Never {
 		return
 	}

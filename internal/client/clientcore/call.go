@@ -21,7 +21,7 @@ const (
 	// would finish on a slow link (journal/lossy-links.md).
 	responseTimeout = protocol.ResponseTimeout
 	// unavailableTimeout is how long a call waits for a connection, or restarts on
-	// attachments that expire, before it gets ErrUnavailable.
+	// namespace sessions that expire, before it gets ErrUnavailable.
 	unavailableTimeout = 3 * time.Second
 	// maxRetryAfter bounds the delay that a response can request.
 	maxRetryAfter = 3 * time.Second
@@ -51,8 +51,8 @@ type call struct {
 	operation operation
 	// done is nil once the caller has a result.
 	done Handler
-	// attachment is nil unless the call is a session command.
-	attachment *attachment
+	// namespaceSession is nil unless the call is a session command.
+	namespaceSession *namespaceSession
 
 	// id and sentAt describe the latest transmission. id is the call's key in
 	// Core.callsByID, or 0.
@@ -64,7 +64,7 @@ type call struct {
 	links     [linkCount]link
 	heapIndex int32
 	isDelayed bool
-	// sendCount counts the transmissions on attachment that may take effect, up to 2.
+	// sendCount counts the transmissions on namespace session that may take effect, up to 2.
 	sendCount   uint8
 	backoffStep uint8
 }
@@ -104,8 +104,8 @@ func (c *Core) transmit(call *call) {
 	}
 	call.dueAt = c.now.Add(responseTimeout)
 	request := call.operation.buildRequest()
-	if call.attachment != nil {
-		c.addressRequest(request, call.attachment)
+	if call.namespaceSession != nil {
+		c.addressRequest(request, call.namespaceSession)
 	}
 	call.id, call.sentAt, call.sendCount = c.sendRequest(request), c.now, min(call.sendCount+1, 2)
 	c.callsByID[call.id] = call
@@ -162,7 +162,7 @@ func (c *Core) listCalls() []*call {
 }
 
 func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
-	if call.attachment != nil && !c.updateAttachment(call, response) {
+	if call.namespaceSession != nil && !c.updateNamespaceSession(call, response) {
 		return
 	}
 	switch response.Status {
@@ -211,6 +211,6 @@ func (c *call) report(err error) {
 // finish reports err and removes c from all lists.
 func (c *call) finish(err error) {
 	c.unschedule()
-	c.unlink(attachmentLink)
+	c.unlink(namespaceSessionLink)
 	c.report(err)
 }

@@ -10,10 +10,10 @@ import (
 )
 
 // Close ends the session's grants and acquisitions with ErrClosed, and then
-// closes its attachments. done receives the first error once all have ended.
+// closes its namespace sessions. done receives the first error once all have ended.
 func (s *Session) Close(done Handler) {
 	s.isClosed = true
-	s.core.closeAttachments(s.attachments, newCloseGroup(done))
+	s.core.closeNamespaceSessions(s.namespaceSessions, newCloseGroup(done))
 }
 
 // Close fails all queries and watches with ErrClosed, and closes all sessions.
@@ -21,18 +21,18 @@ func (s *Session) Close(done Handler) {
 func (c *Core) Close(done Handler) {
 	c.isClosed = true
 	for _, call := range c.listCalls() {
-		if call.attachment == nil {
+		if call.namespaceSession == nil {
 			call.finish(ErrClosed)
 		}
 	}
-	group, attachments := newCloseGroup(done), c.listAttachments()
+	group, namespaceSessions := newCloseGroup(done), c.listNamespaceSessions()
 	for _, e := range c.electors {
 		group.remainingCount++
 		e.closeGroups = append(e.closeGroups, group)
 		e.Stop(ErrClosed)
-		attachments = slices.DeleteFunc(attachments, func(a *attachment) bool { return a.session == e.session })
+		namespaceSessions = slices.DeleteFunc(namespaceSessions, func(a *namespaceSession) bool { return a.session == e.session })
 	}
-	c.closeAttachments(attachments, group)
+	c.closeNamespaceSessions(namespaceSessions, group)
 }
 
 // IsClosed reports whether Close was called.
@@ -40,9 +40,9 @@ func (c *Core) IsClosed() bool { return c.isClosed }
 
 // Abort follows Close, and completes the calls that are still unanswered.
 func (c *Core) Abort() {
-	for _, a := range c.listAttachments() {
+	for _, a := range c.listNamespaceSessions() {
 		if !a.isEnded {
-			c.endAttachment(a, errDeadlinePassed)
+			c.endNamespaceSession(a, errDeadlinePassed)
 		}
 	}
 }
@@ -54,7 +54,7 @@ type closeGroup struct {
 	done           Handler
 }
 
-// newCloseGroup counts one result, which closeAttachments adds last.
+// newCloseGroup counts one result, which closeNamespaceSessions adds last.
 func newCloseGroup(done Handler) *closeGroup { return &closeGroup{remainingCount: 1, done: done} }
 
 func (g *closeGroup) addResult(c *Core, err error) {
@@ -64,8 +64,8 @@ func (g *closeGroup) addResult(c *Core, err error) {
 	}
 }
 
-func (c *Core) closeAttachments(attachments []*attachment, group *closeGroup) {
-	for _, a := range slices.Clone(attachments) {
+func (c *Core) closeNamespaceSessions(namespaceSessions []*namespaceSession, group *closeGroup) {
+	for _, a := range slices.Clone(namespaceSessions) {
 		if !a.isEnded && a.closure == nil {
 			c.startClosure(a)
 		}
@@ -77,7 +77,7 @@ func (c *Core) closeAttachments(attachments []*attachment, group *closeGroup) {
 	group.addResult(c, nil)
 }
 
-func (c *Core) startClosure(a *attachment) {
+func (c *Core) startClosure(a *namespaceSession) {
 	for a.grants.head != nil {
 		a.grants.head.operation.(*Acquisition).loseGrant(ErrClosed)
 	}
@@ -88,43 +88,43 @@ func (c *Core) startClosure(a *attachment) {
 		}
 	}
 	if a.deadline == clock.Never { // Nothing was ever sent.
-		c.endAttachment(a, ErrClosed)
+		c.endNamespaceSession(a, ErrClosed)
 		return
 	}
 	a.closure, a.renewAt = &closure{}, clock.Never
-	a.closure.call = call{core: c, operation: a.closure, attachment: a}
+	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a}
 	a.commands.moveToBack(&a.closure.call)
 	c.transmit(&a.closure.call)
 }
 
-// closure is the CLOSE_SESSION command of one attachment.
+// closure is the CLOSE_SESSION command of one namespace session.
 type closure struct {
 	call
 	groups []*closeGroup
 }
 
 func (c *closure) buildRequest() *meridianv1.Request {
-	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, Namespace: c.attachment.namespace}
+	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, Namespace: c.namespaceSession.namespace}
 }
 
 func (c *closure) handleResponse(response *meridianv1.Response) {
-	// Whatever rejected an unconfirmed attachment's commands also rejects its close.
-	if c.attachment.isConfirmed() {
+	// Whatever rejected an unconfirmed namespace session's commands also rejects its close.
+	if c.namespaceSession.isConfirmed() {
 		c.reportToGroups(GetResponseError(response))
 	}
-	c.core.endAttachment(c.attachment, ErrClosed)
+	c.core.endNamespaceSession(c.namespaceSession, ErrClosed)
 }
 
 func (c *closure) handleUnavailable(error) bool {
-	// An unconfirmed attachment gave the caller no lock, so the caller does not
+	// An unconfirmed namespace session gave the caller no lock, so the caller does not
 	// wait for an owner that was never reached.
-	if !c.attachment.isConfirmed() {
+	if !c.namespaceSession.isConfirmed() {
 		c.reportToGroups(nil)
 	}
 	return true
 }
 
-func (c *closure) handleAttachmentEnd(cause error) {
+func (c *closure) handleNamespaceSessionEnd(cause error) {
 	c.finish(nil)
 	if errors.Is(cause, errDeadlinePassed) {
 		c.reportToGroups(errCloseUnanswered)

@@ -1,10 +1,10 @@
 package clientcore
 
-// A call can be in two lists at once: one of the core's, and one of its attachment's
+// A call can be in two lists at once: one of the core's, and one of its namespace session's
 // or, for a watch, the watchMonitor's.
 const (
 	coreLink = iota
-	attachmentLink
+	namespaceSessionLink
 	linkCount
 )
 

@@ -32,7 +32,7 @@ const HandshakeID = 1
 type Core struct {
 	random *rand.Rand
 	// now never exceeds the real time, so it is a safe send time for any request.
-	// Invariant: every attachment's deadline is after now.
+	// Invariant: every namespace session's deadline is after now.
 	now      clock.Instant
 	isClosed bool
 	// disconnectCause is nil while there is a connection.
@@ -63,13 +63,13 @@ type Core struct {
 	waiters map[uint64]*Acquisition
 	watches watchMonitor
 
-	shards          []*attachmentShard
-	attachmentsByID map[uint64]*attachment
-	// maintenanceAt is no later than any attachment's next renewal or expiry.
+	shards                []*namespaceSessionShard
+	namespaceSessionsByID map[uint64]*namespaceSession
+	// maintenanceAt is no later than any namespace session's next renewal or expiry.
 	maintenanceAt clock.Instant
 	// wallOffset is the wall clock less now.
 	wallOffset time.Duration
-	// lastCommandAt is when any attachment last sent a command.
+	// lastCommandAt is when any namespace session last sent a command.
 	lastCommandAt clock.Instant
 	// renewals has the unanswered RENEW requests, by ID.
 	renewals map[uint64]renewal
@@ -80,16 +80,16 @@ type Core struct {
 // New returns a core that has no connection yet. Session IDs come from random.
 func New(now clock.Instant, random *rand.Rand) *Core {
 	c := &Core{
-		random:          random,
-		now:             now,
-		disconnectCause: errNotConnected,
-		lastRequestID:   HandshakeID,
-		callsByID:       map[uint64]*call{},
-		waiters:         map[uint64]*Acquisition{},
-		watches:         watchMonitor{calls: callList{linkIndex: attachmentLink}},
-		attachmentsByID: map[uint64]*attachment{},
-		maintenanceAt:   clock.Never,
-		renewals:        map[uint64]renewal{},
+		random:                random,
+		now:                   now,
+		disconnectCause:       errNotConnected,
+		lastRequestID:         HandshakeID,
+		callsByID:             map[uint64]*call{},
+		waiters:               map[uint64]*Acquisition{},
+		watches:               watchMonitor{calls: callList{linkIndex: namespaceSessionLink}},
+		namespaceSessionsByID: map[uint64]*namespaceSession{},
+		maintenanceAt:         clock.Never,
+		renewals:              map[uint64]renewal{},
 	}
 	c.addShard(0)
 	return c
@@ -103,7 +103,7 @@ func (c *Core) Now() clock.Instant { return c.now }
 func (c *Core) Advance(now clock.Instant) {
 	c.now = max(c.now, now)
 	if c.now >= c.maintenanceAt {
-		c.maintainAttachments()
+		c.maintainNamespaceSessions()
 	}
 	if c.now >= c.watches.getNextDeadline() {
 		c.checkWatches()
@@ -124,19 +124,19 @@ func (c *Core) NextDeadline() clock.Instant {
 }
 
 // SetConnected reports a new connection, which replaces any earlier one. All
-// unfinished calls are sent again and all attachments are renewed.
+// unfinished calls are sent again and all namespace sessions are renewed.
 func (c *Core) SetConnected(now clock.Instant) {
 	if c.disconnectCause == nil {
 		c.SetDisconnected(errNotConnected)
 	}
 	c.Advance(now)
 	c.disconnectCause = nil
-	c.rebindAttachments()
+	c.rebindNamespaceSessions()
 	for _, call := range append(c.parked.collect(), c.awaiting.collect()...) {
 		c.transmit(call)
 	}
-	for _, attachment := range c.listAttachments() {
-		c.scheduleRenewal(attachment, c.now)
+	for _, namespaceSession := range c.listNamespaceSessions() {
+		c.scheduleRenewal(namespaceSession, c.now)
 	}
 	c.Advance(now)
 }

@@ -104,7 +104,7 @@ func runRandomSchedule(t *testing.T, seed uint64) (trace []byte) {
 		h.NotErrorIs(done.err, errPending, "seed %d", seed)
 	}
 	h.Equal(clock.Never, h.core.NextDeadline(), "seed %d", seed)
-	h.Zero(len(h.core.callsByID)+len(h.core.waiters)+len(h.core.attachmentsByID)+h.core.parked.length, "seed %d", seed)
+	h.Zero(len(h.core.callsByID)+len(h.core.waiters)+len(h.core.namespaceSessionsByID)+h.core.parked.length, "seed %d", seed)
 	return trace
 }
 

@@ -107,8 +107,8 @@ func (p *electorPoll) buildRequest() *meridianv1.Request {
 	if p.unknownDigestCount >= 2 {
 		poll.Elections = e.Elections
 	}
-	if index, found := e.session.findAttachment(e.Namespace); found {
-		poll.SessionId = e.session.attachments[index].id
+	if index, found := e.session.findNamespaceSession(e.Namespace); found {
+		poll.SessionId = e.session.namespaceSessions[index].id
 	}
 	if !p.omitsDeclined {
 		poll.DeclinedIndexes = e.listDeclinedIndexes()

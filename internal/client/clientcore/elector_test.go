@@ -210,7 +210,7 @@ func TestRevokedGrantIsReleasedAtItsLastDeadline(t *testing.T) {
 	h.serveUntilRelease()
 	h.GreaterOrEqual(h.core.Now(), deadline)
 	h.LessOrEqual(h.core.Now().Sub(deadline), 200*time.Millisecond)
-	h.False(grant.attachment.isEnded, "the session's other grants must continue")
+	h.False(grant.namespaceSession.isEnded, "the session's other grants must continue")
 }
 
 func TestAbandonedElectorLeavesItsSessionToExpire(t *testing.T) {

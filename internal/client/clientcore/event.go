@@ -14,7 +14,7 @@ func (c *Core) handleEvent(event *meridianv1.Response) {
 			c.handleWaiterEvent(event)
 			return
 		}
-		for _, a := range c.listAttachments() {
+		for _, a := range c.listNamespaceSessions() {
 			if a.commands.length > 0 {
 				c.scheduleRenewal(a, c.now)
 			}
@@ -52,12 +52,12 @@ func (c *Core) hasOperatorCall() bool {
 
 // handleWaiterEvent takes a grant, or answers a probe.
 func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
-	a := c.attachmentsByID[event.SessionId]
+	a := c.namespaceSessionsByID[event.SessionId]
 	if a == nil {
 		return
 	}
 	acquisition := c.waiters[event.AcquireId]
-	isWaiting := acquisition != nil && acquisition.attachment == a
+	isWaiting := acquisition != nil && acquisition.namespaceSession == a
 	switch {
 	case !a.isConfirmed():
 		// An event carries no validity, and a has none yet. A response has both.
@@ -67,7 +67,7 @@ func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 	case event.Incarnation < a.incarnation:
 		// A delayed event for an incarnation that has ended.
 	case event.Incarnation > a.incarnation:
-		c.endAttachment(a, errIncarnationChanged)
+		c.endNamespaceSession(a, errIncarnationChanged)
 	default:
 		if isWaiting && event.Event == meridianv1.Event_EVENT_GRANTED {
 			acquisition.acceptGrant(event.Token)
@@ -82,7 +82,7 @@ func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 // itself delivers deliveredCount notifications. If any other is missing, every
 // waiter is sent again. That includes those in flight, whose QUEUED response may
 // predate the missing notification.
-func (c *Core) recordNotifications(a *attachment, notificationCount, deliveredCount uint64) {
+func (c *Core) recordNotifications(a *namespaceSession, notificationCount, deliveredCount uint64) {
 	hasGap := notificationCount > a.notificationCount+deliveredCount
 	a.notificationCount = max(a.notificationCount, notificationCount)
 	if !hasGap {

@@ -19,7 +19,7 @@ func (a *Acquisition) Deadline() clock.Instant {
 	if a.phase != phaseHeld {
 		return 0
 	}
-	return a.attachment.deadline
+	return a.namespaceSession.deadline
 }
 
 // SetEndHook makes the core call hook when the grant ends, or now if it has.
@@ -61,7 +61,7 @@ func (a *Acquisition) sendRelease(successor string, done Handler) {
 	}
 	a.setPhase(phaseReleasing)
 	a.done = done
-	a.attachment.commands.moveToBack(&a.call)
+	a.namespaceSession.commands.moveToBack(&a.call)
 	a.core.transmit(&a.call)
 }
 

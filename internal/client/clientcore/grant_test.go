@@ -84,7 +84,7 @@ func TestProclamationsAreSentInOrder(t *testing.T) {
 	h.Zero(grant.Deadline())
 }
 
-func TestCloseWaitsForEveryAttachment(t *testing.T) {
+func TestCloseWaitsForEveryNamespaceSession(t *testing.T) {
 	h := newHarness(t)
 	waiter := h.queueWaiter()
 	h.session = h.newSession()

@@ -17,10 +17,10 @@ const (
 	namespaceClassCount = 32
 )
 
-// attachmentShard is a set of attachments that are renewed together. Most clients have one.
-type attachmentShard struct {
-	// attachments is in creation order. Ended ones stay until the next maintenance.
-	attachments []*attachment
+// namespaceSessionShard is a set of namespace sessions that are renewed together. Most clients have one.
+type namespaceSessionShard struct {
+	// namespaceSessions is in creation order. Ended ones stay until the next maintenance.
+	namespaceSessions []*namespaceSession
 	// maintenanceAt is no later than any of their next renewals or expiries.
 	maintenanceAt clock.Instant
 	renewalPhase  time.Duration
@@ -30,33 +30,33 @@ type attachmentShard struct {
 }
 
 func (c *Core) addShard(namespaceClass uint32) {
-	c.shards = append(c.shards, &attachmentShard{
+	c.shards = append(c.shards, &namespaceSessionShard{
 		maintenanceAt: clock.Never, renewalPhase: time.Duration(c.random.Int64N(int64(time.Hour))), namespaceClass: namespaceClass,
 	})
 }
 
-func (c *Core) addToShard(a *attachment) {
+func (c *Core) addToShard(a *namespaceSession) {
 	class := crc32.ChecksumIEEE([]byte(a.namespace)) % namespaceClassCount
-	index := slices.IndexFunc(c.shards, func(shard *attachmentShard) bool {
-		return len(shard.attachments) < maxShardLength && (shard == c.shards[0] || shard.namespaceClass == class)
+	index := slices.IndexFunc(c.shards, func(shard *namespaceSessionShard) bool {
+		return len(shard.namespaceSessions) < maxShardLength && (shard == c.shards[0] || shard.namespaceClass == class)
 	})
 	if index < 0 {
 		index = len(c.shards)
 		c.addShard(class)
 	}
 	a.shard = c.shards[index]
-	a.shard.attachments = append(a.shard.attachments, a)
+	a.shard.namespaceSessions = append(a.shard.namespaceSessions, a)
 }
 
-// listAttachments returns a new slice, which may include ended attachments.
-func (c *Core) listAttachments() (attachments []*attachment) {
+// listNamespaceSessions returns a new slice, which may include ended namespace sessions.
+func (c *Core) listNamespaceSessions() (namespaceSessions []*namespaceSession) {
 	for _, shard := range c.shards {
-		attachments = append(attachments, shard.attachments...)
+		namespaceSessions = append(namespaceSessions, shard.namespaceSessions...)
 	}
-	return attachments
+	return namespaceSessions
 }
 
-func (c *Core) scheduleMaintenance(a *attachment) {
+func (c *Core) scheduleMaintenance(a *namespaceSession) {
 	dueAt := a.renewAt
 	if a.deadline != clock.Never {
 		dueAt = min(dueAt, a.deadline.Add(-expiryMargin))
@@ -64,8 +64,8 @@ func (c *Core) scheduleMaintenance(a *attachment) {
 	a.shard.maintenanceAt, c.maintenanceAt = min(a.shard.maintenanceAt, dueAt), min(c.maintenanceAt, dueAt)
 }
 
-// maintainAttachments maintains the shards that are due.
-func (c *Core) maintainAttachments() {
+// maintainNamespaceSessions maintains the shards that are due.
+func (c *Core) maintainNamespaceSessions() {
 	for _, shard := range c.shards {
 		if c.now >= shard.maintenanceAt {
 			c.maintainShard(shard)
@@ -77,22 +77,22 @@ func (c *Core) maintainAttachments() {
 	}
 }
 
-// maintainShard ends the attachments that are expired or unused, and renews
+// maintainShard ends the namespace sessions that are expired or unused, and renews
 // those that are due.
-func (c *Core) maintainShard(shard *attachmentShard) {
+func (c *Core) maintainShard(shard *namespaceSessionShard) {
 	cause := errDeadlinePassed
 	if c.disconnectCause != nil {
 		cause = fmt.Errorf("%w: no gateway is reachable: %s", cause, c.disconnectCause.Error())
 	}
-	for _, a := range shard.attachments {
+	for _, a := range shard.namespaceSessions {
 		if !a.isEnded && (c.isTooOldToReuse(a) || a.deadline <= c.now.Add(2*expiryMargin)) {
-			c.endAttachment(a, cause)
+			c.endNamespaceSession(a, cause)
 		}
 	}
-	shard.attachments = slices.DeleteFunc(shard.attachments, func(a *attachment) bool { return a.isEnded })
+	shard.namespaceSessions = slices.DeleteFunc(shard.namespaceSessions, func(a *namespaceSession) bool { return a.isEnded })
 	c.sendDueRenewals(shard)
 	shard.maintenanceAt = clock.Never
-	for _, a := range shard.attachments {
+	for _, a := range shard.namespaceSessions {
 		c.scheduleMaintenance(a)
 	}
 }

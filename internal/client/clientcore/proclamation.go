@@ -37,14 +37,14 @@ type Proclamation struct {
 // The acquisition must have succeeded.
 func (a *Acquisition) Proclaim(proclamation *Proclamation, done Handler) {
 	p, election := proclamation, a.getElectionState()
-	p.call, p.grant = call{core: a.core, operation: p, done: done, attachment: a.attachment}, a
+	p.call, p.grant = call{core: a.core, operation: p, done: done, namespaceSession: a.namespaceSession}, a
 	switch {
 	case a.phase != phaseHeld:
 		p.finish(a.endCause)
 	case len(election.proclamations) >= maxQueuedProclamations:
 		p.finish(fmt.Errorf("%w: the grant has reached its limit of %d unfinished proclamations", ErrResourceExhausted, maxQueuedProclamations))
 	case a.core.admitCall(&p.call):
-		// The call joins no list of the attachment: it ends with its grant.
+		// The call joins no list of the namespace session: it ends with its grant.
 		election.proclamations = append(election.proclamations, p)
 		if len(election.proclamations) == 1 {
 			a.core.transmit(&p.call)

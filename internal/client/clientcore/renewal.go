@@ -30,8 +30,8 @@ type renewal struct {
 	sentAt clock.Instant
 	// expiresAt is when a response could no longer extend any deadline. Dropping
 	// the renewal then bounds Core.renewals.
-	expiresAt   clock.Instant
-	attachments []*attachment
+	expiresAt         clock.Instant
+	namespaceSessions []*namespaceSession
 }
 
 // SetWallTime tells the core that the wall clock shows wallTime at Now. That only
@@ -40,19 +40,19 @@ func (c *Core) SetWallTime(wallTime time.Time) {
 	c.wallOffset = time.Duration(wallTime.UnixNano()) - time.Duration(c.now)
 }
 
-func (a *attachment) getRenewalInterval() time.Duration {
+func (a *namespaceSession) getRenewalInterval() time.Duration {
 	return a.session.ttl / protocol.RenewalsPerTTL
 }
 
 // isTooOldToReuse reports that a is idle and was not extended for a renewal
-// interval. It is tested at least once per interval, so an attachment that is reused
+// interval. It is tested at least once per interval, so a namespace session that is reused
 // has missed at most one renewal, and its next command has time to be answered.
-func (c *Core) isTooOldToReuse(a *attachment) bool {
+func (c *Core) isTooOldToReuse(a *namespaceSession) bool {
 	return a.isIdle() && c.now.Sub(a.extendedAt) >= a.getRenewalInterval()
 }
 
 // scheduleRenewal makes a's next renewal happen no later than renewAt.
-func (c *Core) scheduleRenewal(a *attachment, renewAt clock.Instant) {
+func (c *Core) scheduleRenewal(a *namespaceSession, renewAt clock.Instant) {
 	if a.isConfirmed() && !a.isEnded && a.closure == nil {
 		a.renewAt = min(a.renewAt, renewAt)
 		c.scheduleMaintenance(a)
@@ -60,13 +60,13 @@ func (c *Core) scheduleRenewal(a *attachment, renewAt clock.Instant) {
 }
 
 // getNextRenewalTime returns the next multiple of a's renewal interval, offset by
-// the client's phase so that attachments with one TTL renew together. It returns
+// the client's phase so that namespace sessions with one TTL renew together. It returns
 // an earlier time if a third of the remaining validity is shorter.
 //
 // A quiet client, which has sent no command for an interval, rounds that multiple
 // up on the wall clock. Many clients' renewals then share one wake-up of a gateway.
 // A busy client's gateway is awake anyway, and a burst would only delay its commands.
-func (c *Core) getNextRenewalTime(a *attachment) clock.Instant {
+func (c *Core) getNextRenewalTime(a *namespaceSession) clock.Instant {
 	interval := a.getRenewalInterval()
 	start := c.now.Add(renewalWindow)
 	periodic := start.Add(interval - (time.Duration(start)+a.shard.renewalPhase)%interval)
@@ -77,11 +77,11 @@ func (c *Core) getNextRenewalTime(a *attachment) clock.Instant {
 	return min(periodic, c.now.Add(max(a.deadline.Sub(c.now)/3, minRenewalInterval)))
 }
 
-// sendDueRenewals sends one RENEW for each namespace that has attachments due.
-func (c *Core) sendDueRenewals(shard *attachmentShard) {
+// sendDueRenewals sends one RENEW for each namespace that has namespace sessions due.
+func (c *Core) sendDueRenewals(shard *namespaceSessionShard) {
 	maps.DeleteFunc(c.renewals, func(_ uint64, r renewal) bool { return r.expiresAt <= c.now })
-	var due []*attachment
-	for _, a := range shard.attachments {
+	var due []*namespaceSession
+	for _, a := range shard.namespaceSessions {
 		if a.renewAt <= c.now.Add(renewalWindow) {
 			a.renewAt = c.getNextRenewalTime(a)
 			if !a.isIdle() && !a.session.isAbandoned {
@@ -89,7 +89,7 @@ func (c *Core) sendDueRenewals(shard *attachmentShard) {
 			}
 		}
 	}
-	slices.SortStableFunc(due, func(a, b *attachment) int { return strings.Compare(a.namespace, b.namespace) })
+	slices.SortStableFunc(due, func(a, b *namespaceSession) int { return strings.Compare(a.namespace, b.namespace) })
 	for len(due) > 0 && c.disconnectCause == nil {
 		count := 1
 		for count < len(due) && due[count].namespace == due[0].namespace {
@@ -100,43 +100,43 @@ func (c *Core) sendDueRenewals(shard *attachmentShard) {
 	}
 }
 
-func (c *Core) sendRenewal(attachments []*attachment) {
+func (c *Core) sendRenewal(namespaceSessions []*namespaceSession) {
 	c.request = meridianv1.Request{
 		Operation:    meridianv1.Operation_OPERATION_RENEW,
-		Namespace:    attachments[0].namespace,
-		SessionIds:   make([]uint64, len(attachments)),
-		Incarnations: make([]uint64, len(attachments)),
+		Namespace:    namespaceSessions[0].namespace,
+		SessionIds:   make([]uint64, len(namespaceSessions)),
+		Incarnations: make([]uint64, len(namespaceSessions)),
 	}
 	var longestTTL time.Duration
-	for i, a := range attachments {
+	for i, a := range namespaceSessions {
 		c.request.SessionIds[i], c.request.Incarnations[i] = a.id, a.incarnation
 		longestTTL = max(longestTTL, a.session.ttl)
 	}
-	c.renewals[c.sendRequest(&c.request)] = renewal{sentAt: c.now, expiresAt: c.now.Add(longestTTL), attachments: attachments}
+	c.renewals[c.sendRequest(&c.request)] = renewal{sentAt: c.now, expiresAt: c.now.Add(longestTTL), namespaceSessions: namespaceSessions}
 }
 
 func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
 	if response.SessionsLost {
-		for _, a := range r.attachments {
+		for _, a := range r.namespaceSessions {
 			if !a.isEnded {
-				c.endAttachment(a, fmt.Errorf("%w: %s", ErrLockLost, response.Message))
+				c.endNamespaceSession(a, fmt.Errorf("%w: %s", ErrLockLost, response.Message))
 			}
 		}
 		return
 	}
-	if response.Status != meridianv1.Status_STATUS_OK || len(response.Renewals) != len(r.attachments) {
-		// One jitter for all keeps the attachments in one request.
+	if response.Status != meridianv1.Status_STATUS_OK || len(response.Renewals) != len(r.namespaceSessions) {
+		// One jitter for all keeps the namespace sessions in one request.
 		jitter := c.addJitter(time.Second).Seconds()
-		for _, a := range r.attachments {
+		for _, a := range r.namespaceSessions {
 			c.scheduleRenewal(a, c.now.Add(time.Duration(jitter*float64(a.session.ttl/renewalRetriesPerTTL))))
 		}
 		return
 	}
-	for i, a := range r.attachments {
+	for i, a := range r.namespaceSessions {
 		switch {
 		case a.isEnded || a.closure != nil:
 		case response.Renewals[i] == 0:
-			c.endAttachment(a, errSessionExpired)
+			c.endNamespaceSession(a, errSessionExpired)
 		default:
 			if a.hasRejectedCleanups {
 				a.resumeCleanups()

@@ -10,8 +10,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// Session is a TTL and a label, with one attachment for each namespace in use.
-// It outlives its attachments.
+// Session is a TTL and a label, with one namespace session for each namespace in use.
+// It outlives its namespace sessions.
 type Session struct {
 	// OutlivesProcess keeps the session from being bound to its process. It must be set before the first command.
 	OutlivesProcess bool
@@ -19,14 +19,14 @@ type Session struct {
 	core  *Core
 	ttl   time.Duration
 	label string
-	// attachments is sorted by namespace. None has ended.
-	attachments []*attachment
-	isClosed    bool
+	// namespaceSessions is sorted by namespace. None has ended.
+	namespaceSessions []*namespaceSession
+	isClosed          bool
 	// isAbandoned stops the renewals.
 	isAbandoned bool
 }
 
-// NewSession returns a session without attachments. ttl is rounded down to
+// NewSession returns a session without namespace sessions. ttl is rounded down to
 // whole milliseconds, as on the wire.
 func (c *Core) NewSession(ttl time.Duration, label string) (*Session, error) {
 	if c.isClosed {
@@ -41,28 +41,28 @@ func (c *Core) NewSession(ttl time.Duration, label string) (*Session, error) {
 	return &Session{core: c, ttl: clock.FromMilliseconds(clock.ToMilliseconds(ttl)), label: label}, nil
 }
 
-func (s *Session) findAttachment(namespace string) (index int, found bool) {
-	return slices.BinarySearchFunc(s.attachments, namespace, func(a *attachment, namespace string) int {
+func (s *Session) findNamespaceSession(namespace string) (index int, found bool) {
+	return slices.BinarySearchFunc(s.namespaceSessions, namespace, func(a *namespaceSession, namespace string) int {
 		return strings.Compare(a.namespace, namespace)
 	})
 }
 
-// bindCall adds call to the attachment for namespace, which is created if necessary.
+// bindCall adds call to the namespace session for namespace, which is created if necessary.
 func (s *Session) bindCall(call *call, namespace string) {
-	index, found := s.findAttachment(namespace)
-	// An unconfirmed attachment has no renewal times at which its age is tested.
-	if found && !s.attachments[index].isConfirmed() && s.core.isTooOldToReuse(s.attachments[index]) {
-		s.core.endAttachment(s.attachments[index], errDeadlinePassed)
+	index, found := s.findNamespaceSession(namespace)
+	// An unconfirmed namespace session has no renewal times at which its age is tested.
+	if found && !s.namespaceSessions[index].isConfirmed() && s.core.isTooOldToReuse(s.namespaceSessions[index]) {
+		s.core.endNamespaceSession(s.namespaceSessions[index], errDeadlinePassed)
 		found = false
 	}
 	if !found {
-		s.attachments = slices.Insert(s.attachments, index, s.core.newAttachment(s, namespace))
+		s.namespaceSessions = slices.Insert(s.namespaceSessions, index, s.core.newNamespaceSession(s, namespace))
 	}
-	call.attachment, call.sendCount = s.attachments[index], 0
-	call.attachment.commands.moveToBack(call)
+	call.namespaceSession, call.sendCount = s.namespaceSessions[index], 0
+	call.namespaceSession.commands.moveToBack(call)
 }
 
-func (s *Session) removeAttachment(namespace string) {
-	index, _ := s.findAttachment(namespace)
-	s.attachments = slices.Delete(s.attachments, index, index+1)
+func (s *Session) removeNamespaceSession(namespace string) {
+	index, _ := s.findNamespaceSession(namespace)
+	s.namespaceSessions = slices.Delete(s.namespaceSessions, index, index+1)
 }

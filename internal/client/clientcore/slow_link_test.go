@@ -25,7 +25,7 @@ func TestSlowResponseCompletesTheOnlyTransmission(t *testing.T) {
 	h.Empty(h.takeRequests())
 }
 
-func TestAcquisitionFailsWhenItsAttachmentsKeepExpiring(t *testing.T) {
+func TestAcquisitionFailsWhenItsNamespaceSessionsKeepExpiring(t *testing.T) {
 	h := newHarness(t)
 	queued, failing := h.queueWaiter(), h.requestLock()
 	retrying := h.startAcquisition(&Acquisition{Namespace: "orders", Name: "b", WaitForAvailability: true})
@@ -37,7 +37,7 @@ func TestAcquisitionFailsWhenItsAttachmentsKeepExpiring(t *testing.T) {
 	h.ErrorIs(failing.err, ErrUnavailable)
 	h.ErrorIs(queued.err, errPending)
 	h.ErrorIs(retrying.err, errPending)
-	h.Len(h.takeRequests(), 2, "an ended attachment needs no CANCEL")
+	h.Len(h.takeRequests(), 2, "an ended namespace session needs no CANCEL")
 }
 
 func TestUnansweredCallIsSentAgainAfterTheResponseTimeout(t *testing.T) {

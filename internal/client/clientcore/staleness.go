@@ -80,7 +80,7 @@ func (w *watchCall) sendUnwatch() {
 
 func (m *watchMonitor) recordInput(now clock.Instant) { m.heardAt, m.hasPinged = now, false }
 
-func (m *watchMonitor) getSilenceDeadline() clock.Instant {
+func (m *watchMonitor) getInactivityDeadline() clock.Instant {
 	if m.hasPinged {
 		return m.heardAt.Add(protocol.MaxWatchLag)
 	}
@@ -92,9 +92,9 @@ func (m *watchMonitor) getNextDeadline() clock.Instant {
 	case m.calls.head == nil:
 		return clock.Never
 	case m.checkAt == 0:
-		return m.getSilenceDeadline()
+		return m.getInactivityDeadline()
 	default:
-		return min(m.checkAt, m.getSilenceDeadline())
+		return min(m.checkAt, m.getInactivityDeadline())
 	}
 }
 
@@ -107,14 +107,14 @@ func (c *Core) interruptWatches() {
 // checkWatches must be called at watchMonitor.getNextDeadline.
 func (c *Core) checkWatches() {
 	monitor := &c.watches
-	isSilent := c.now.Sub(monitor.heardAt) >= protocol.MaxWatchLag
-	if isSilent {
+	isUnresponsive := c.now.Sub(monitor.heardAt) >= protocol.MaxWatchLag
+	if isUnresponsive {
 		monitor.recordInput(c.now) // Starts the next period.
-	} else if c.now >= monitor.getSilenceDeadline() {
+	} else if c.now >= monitor.getInactivityDeadline() {
 		monitor.hasPinged = true
 		c.SendPing()
 	}
-	if !isSilent && (monitor.checkAt == 0 || c.now < monitor.checkAt) {
+	if !isUnresponsive && (monitor.checkAt == 0 || c.now < monitor.checkAt) {
 		return
 	}
 	nextStaleAt := clock.Never
@@ -122,7 +122,7 @@ func (c *Core) checkWatches() {
 		operation := call.operation.(watchOperation)
 		switch watch := operation.getWatchCall(); {
 		case watch.isStale:
-		case isSilent || watch.staleAt != 0 && watch.staleAt <= c.now:
+		case isUnresponsive || watch.staleAt != 0 && watch.staleAt <= c.now:
 			watch.isStale = true
 			operation.markStale()
 		case watch.staleAt != 0:

@@ -56,7 +56,7 @@ func TestWatchReportsErrorBeforeFirstState(t *testing.T) {
 	}
 }
 
-func TestWatchIsStaleAfterSilenceOrALongInterruption(t *testing.T) {
+func TestWatchIsStaleAfterInactivityOrALongInterruption(t *testing.T) {
 	for timeout, interrupt := range map[time.Duration]func(*harness){
 		protocol.MaxWatchLag: func(*harness) {},
 		interruptionTimeout:  func(h *harness) { h.core.SetDisconnected(nil) },

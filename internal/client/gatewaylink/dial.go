@@ -17,14 +17,14 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// initialSilenceTimeout is how long an address may take to accept a connection,
+// initialInactivityTimeout is how long an address may take to accept a connection,
 // and then to send its first byte, before the next address is tried.
-const initialSilenceTimeout = 500 * time.Millisecond
+const initialInactivityTimeout = 500 * time.Millisecond
 
 const fullBacklogRetryDelay = 5 * time.Millisecond
 
 var (
-	errSilentAddress = errors.New("no response")
+	errUnresponsiveAddress = errors.New("no response")
 	// ErrCertificateRejected needs an operator, so no call waits for it to pass.
 	ErrCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
 )
@@ -54,20 +54,20 @@ func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
 
 // dialAddresses returns the first connection to a gateway that is not degraded, or else to
 // one that is, or else the error of each address. It tries every address once. While none has
-// answered and DialTimeout has not passed, it then repeats the silent ones, with twice the
+// answered and DialTimeout has not passed, it then repeats the unresponsive ones, with twice the
 // timeout in each round, in case the network is slow.
 func (d *dialer) dialAddresses(ctx context.Context, addresses []gatewayAddress) (degraded *connection, errs []error) {
 	errs = make([]error, len(addresses))
 	repeatUntil := time.Now().Add(d.config.DialTimeout)
 	needsAttempt := func(err error) bool {
-		return err == nil || errors.Is(err, errSilentAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
+		return err == nil || errors.Is(err, errUnresponsiveAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
 	}
-	for silenceTimeout := initialSilenceTimeout; degraded == nil && slices.ContainsFunc(errs, needsAttempt); silenceTimeout *= 2 {
+	for inactivityTimeout := initialInactivityTimeout; degraded == nil && slices.ContainsFunc(errs, needsAttempt); inactivityTimeout *= 2 {
 		for index, address := range addresses {
 			if !needsAttempt(errs[index]) {
 				continue
 			}
-			switch connection, err := d.dialAddress(ctx, address, silenceTimeout); {
+			switch connection, err := d.dialAddress(ctx, address, inactivityTimeout); {
 			case err != nil:
 				errs[index] = fmt.Errorf("%s: %w", address, err)
 			case !connection.isDegraded:
@@ -91,17 +91,17 @@ func isAuthenticationFailure(err error) bool {
 	return isUnverified || isNetworkError && alert.Op == "remote error"
 }
 
-// dialAddress fails with errSilentAddress if the gateway may be dead. One that has
+// dialAddress fails with errUnresponsiveAddress if the gateway may be dead. One that has
 // sent a byte is running, and has all of DialTimeout to reach this client's handshake.
-func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenceTimeout time.Duration) (*connection, error) {
+func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, inactivityTimeout time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.config.DialTimeout)
 	defer cancel()
-	socket, err := d.openSocket(ctx, address, silenceTimeout)
+	socket, err := d.openSocket(ctx, address, inactivityTimeout)
 	if err != nil {
 		return nil, err
 	}
 	wrapped := netio.WrapConn(socket)
-	connection := &connection{socket: socket, address: address, stream: &firstByteConn{Conn: wrapped, timeout: silenceTimeout}}
+	connection := &connection{socket: socket, address: address, stream: &firstByteConn{Conn: wrapped, timeout: inactivityTimeout}}
 	connection.direct, _ = wrapped.(*netio.Conn)
 	if d.config.TLS != nil && !address.isLocal() {
 		tlsConfig := d.config.TLS.Clone()
@@ -119,7 +119,7 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, silenc
 	}
 	if err != nil {
 		socket.Close()
-		if d.config.TLS == nil && !address.isLocal() && ctx.Err() == nil && !errors.Is(err, errSilentAddress) {
+		if d.config.TLS == nil && !address.isLocal() && ctx.Err() == nil && !errors.Is(err, errUnresponsiveAddress) {
 			err = fmt.Errorf("%w (this client has no TLS configuration)", err)
 		}
 		return nil, fmt.Errorf("handshake: %w", err)
@@ -144,12 +144,12 @@ func (d *dialer) openSocket(ctx context.Context, address gatewayAddress, timeout
 		socket, err = d.config.DialContext(ctx, network, target)
 	}
 	if err != nil && !time.Now().Before(deadline) {
-		err = fmt.Errorf("%w for %s", errSilentAddress, timeout)
+		err = fmt.Errorf("%w for %s", errUnresponsiveAddress, timeout)
 	}
 	return socket, err
 }
 
-// firstByteConn fails its first Read with errSilentAddress after timeout.
+// firstByteConn fails its first Read with errUnresponsiveAddress after timeout.
 type firstByteConn struct {
 	net.Conn
 	// timeout is 0 after the first Read.
@@ -165,7 +165,7 @@ func (c *firstByteConn) Read(data []byte) (int, error) {
 	size, err := c.Conn.Read(data)
 	_ = c.SetReadDeadline(time.Time{})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = fmt.Errorf("%w for %s", errSilentAddress, c.timeout)
+		err = fmt.Errorf("%w for %s", errUnresponsiveAddress, c.timeout)
 	}
 	c.timeout = 0
 	return size, err

@@ -10,7 +10,7 @@ import (
 const (
 	// idlePingInterval keeps a connection from reaching the gateway's idle timeout.
 	idlePingInterval = 2 * time.Second
-	// pingDelay is the silence, while a response is expected, that causes a PING.
+	// pingDelay is the inactivity, while a response is expected, that causes a PING.
 	pingDelay = 100 * time.Millisecond
 	// minPingTimeout is how long that PING may be unanswered before a new connection
 	// is dialed. A gateway that has answered one slowly is busy: for busyDuration,
@@ -18,7 +18,7 @@ const (
 	minPingTimeout = 150 * time.Millisecond
 	maxPingTimeout = 2 * time.Second
 	busyDuration   = 5 * time.Second
-	// disconnectTimeout is the further silence after which the connection is
+	// disconnectTimeout is the further inactivity after which the connection is
 	// closed although no new one has answered.
 	disconnectTimeout = 4 * time.Second
 )

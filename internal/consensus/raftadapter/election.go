@@ -101,7 +101,7 @@ func (n *Node) getSuccessorDelay(leaderID uint64) (delay time.Duration) {
 	return delay
 }
 
-// SkipElectionTimeout makes a follower vote and campaign as if its leader had been silent for a whole
+// SkipElectionTimeout makes a follower vote and campaign as if its leader had been unresponsive for a whole
 // timeout. The leader's next message reverses that, and a pre-vote fails unless a majority has
 // lost the leader. The campaign is repeated, because other followers may lose it later.
 func (n *Node) SkipElectionTimeout() {

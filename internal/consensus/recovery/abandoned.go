@@ -20,9 +20,9 @@ func (m *Machine) isReportAbandoned(local Local, now clock.Instant) bool {
 		!local.hasOwnStore() || local.Membership.findID(local.MemberID) == nil || !m.hasConfiguredMajority() {
 		return false
 	}
-	isSilent := func(node string) bool { return node != m.options.Node && !m.hasRecentReply(node, now) }
-	return local.Membership.HasMajority(func(node string) bool { return !isSilent(node) }) &&
-		!slices.ContainsFunc(m.reportedMembership.Members, func(member Member) bool { return !member.IsLearner && isSilent(member.Node) })
+	isUnresponsive := func(node string) bool { return node != m.options.Node && !m.hasRecentReply(node, now) }
+	return local.Membership.HasMajority(func(node string) bool { return !isUnresponsive(node) }) &&
+		!slices.ContainsFunc(m.reportedMembership.Members, func(member Member) bool { return !member.IsLearner && isUnresponsive(member.Node) })
 }
 
 func (m *Machine) recoverFromAbandonedReport(local Local, now clock.Instant) {

@@ -140,7 +140,7 @@ func (m *Machine) resumeFromMarker(local Local) bool {
 }
 
 // IsOwnNonce reports whether nonce is that of a query of this process.
-func (m *Machine) IsOwnNonce(nonce uint64) bool { return nonce-m.startID <= m.round.nonce-m.startID }
+func (m *Machine) IsOwnNonce(nonce uint64) bool { return nonce-m.bootID <= m.round.nonce-m.bootID }
 
 // checkNonce reports a reply to a query that this process never sent. Replies go to
 // the node's configured address, so a second process elsewhere never recovers.

@@ -101,7 +101,7 @@ func TestRepliesToAnotherProcessAreReported(t *testing.T) {
 	m.tick()
 	for expectedCount := range 2 {
 		m.receiveReply("b")
-		m.receiveReply("c", func(reply *Reply) { reply.Nonce = m.StartID() - 1 })
+		m.receiveReply("c", func(reply *Reply) { reply.Nonce = m.BootID() - 1 })
 		require.Len(t, listActions[ReportDuplicate](m), expectedCount)
 		m.now = m.now.Add(duplicateReportInterval)
 	}

@@ -31,8 +31,8 @@ type Options struct {
 // Machine is the recovery of one start of a member. It is not safe for concurrent use.
 type Machine struct {
 	options Options
-	// startID is random, and identifies this start of the member.
-	startID  uint64
+	// bootID is random, and identifies this start of the member.
+	bootID   uint64
 	isActive bool
 	// hasMarker is false from the loss of a marker until the next activation.
 	hasMarker bool
@@ -69,17 +69,17 @@ type Machine struct {
 // New returns the machine of an inactive member.
 func New(options Options) *Machine {
 	m := &Machine{
-		options: options, startID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
+		options: options, bootID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
 		lastReplies: map[string]timedReply{}, campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
 	}
-	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.startID
+	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.bootID
 	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)
 	m.startRound()
 	return m
 }
 
-// StartID returns a random value that identifies this start of the member.
-func (m *Machine) StartID() uint64 { return m.startID }
+// BootID returns a random value that identifies this start of the member.
+func (m *Machine) BootID() uint64 { return m.bootID }
 
 // IsActive reports whether the member may send and receive Raft messages.
 func (m *Machine) IsActive() bool { return m.isActive }
@@ -125,7 +125,7 @@ func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, quer
 		Committed:    committed,
 		IsLeader:     local.IsLeader && m.isActive,
 		IsLeaderless: m.isLeaderless(local, now),
-		StartID:      m.startID,
+		BootID:       m.bootID,
 		Proof:        m.getProof(local),
 		Incarnations: maps.Clone(m.marker.Incarnations),
 	}})

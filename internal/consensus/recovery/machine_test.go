@@ -140,7 +140,7 @@ func TestVoteIsForOneStartOfItsCandidate(t *testing.T) {
 	m := newTestMember("a", "b", "c")
 	require.True(t, m.RecordCampaign("b", testTerm, 7, m.local.Last))
 	require.False(t, m.RecordCampaign("b", testTerm, 8, m.local.Last))
-	require.EqualValues(t, 7, m.GetCandidateStartID("b"))
+	require.EqualValues(t, 7, m.GetCandidateBootID("b"))
 	require.True(t, m.RecordCampaign("b", testTerm+1, 8, m.local.Last))
 }
 

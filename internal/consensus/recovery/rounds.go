@@ -60,7 +60,7 @@ func getReportedPosition(local Local) raftlog.Position {
 	return local.Last
 }
 
-// ListAwaitedNodes returns the nodes whose silence delays this member's recovery.
+// ListAwaitedNodes returns the nodes whose inactivity delays this member's recovery.
 func (m *Machine) ListAwaitedNodes(local Local) []string {
 	if nodes := m.listUnresponsiveMembers(local); len(nodes) > 0 || m.hasConfiguredMajority() {
 		return nodes
@@ -79,7 +79,7 @@ func (m *Machine) hasHeardFrom(node string) bool {
 }
 
 // hasConfiguredMajority is a condition for starting an unproven history. The membership
-// on a restored disk may be obsolete, and the silent nodes may run as the current one.
+// on a restored disk may be obsolete, and the unresponsive nodes may run as the current one.
 func (m *Machine) hasConfiguredMajority() bool {
 	return 2*len(m.listUnresponsiveConfiguredNodes()) < len(m.options.ListConfiguredNodes())
 }
@@ -142,7 +142,7 @@ func (m *Machine) completeRound(local Local, now clock.Instant) {
 func (m *Machine) isRoundConfirmed(local Local) bool {
 	return !slices.ContainsFunc(m.getNewestMembership(local).Members, func(member Member) bool {
 		previous, hasPrevious := m.round.previousReplies[member.Node]
-		return member.Node != m.options.Node && (!hasPrevious || previous.StartID != m.round.replies[member.Node].StartID) // Guard SECOND_ROUND
+		return member.Node != m.options.Node && (!hasPrevious || previous.BootID != m.round.replies[member.Node].BootID) // Guard SECOND_ROUND
 	})
 }
 

@@ -107,7 +107,7 @@ type Reply struct {
 	IsLeader   bool
 	// IsLeaderless is set if the sender has a store of this group, and knows no leader.
 	IsLeaderless bool
-	StartID      uint64
+	BootID       uint64
 	Proof        Proof
 	// Incarnations include those of the Query.
 	Incarnations Incarnations

@@ -7,9 +7,9 @@ import "github.com/cinderholt/meridian/internal/consensus/raftlog"
 // one term, and a delayed vote for its first campaign may have been forgotten too.
 // So a vote names the start that it is for.
 type campaign struct {
-	term    raftlog.Term
-	startID uint64
-	last    raftlog.Position
+	term   raftlog.Term
+	bootID uint64
+	last   raftlog.Position
 }
 
 // MayCampaign reports whether the member's own log reaches its vote floor.
@@ -27,17 +27,17 @@ func (m *Machine) MaySupport(local Local, candidate raftlog.Position) bool {
 	return !local.hasEmptyLog() && !candidate.IsBehind(m.marker.VoteFloor) // Guard VOTE_FLOOR
 }
 
-// RecordCampaign reports whether startID is the start of node that asked first
+// RecordCampaign reports whether bootID is the start of node that asked first
 // for a vote in its highest term.
-func (m *Machine) RecordCampaign(node string, term raftlog.Term, startID uint64, last raftlog.Position) bool {
+func (m *Machine) RecordCampaign(node string, term raftlog.Term, bootID uint64, last raftlog.Position) bool {
 	if term > m.campaigns[node].term {
-		m.campaigns[node] = campaign{term, startID, last}
+		m.campaigns[node] = campaign{term, bootID, last}
 	}
-	return startID == m.GetCandidateStartID(node)
+	return bootID == m.GetCandidateBootID(node)
 }
 
-// GetCandidateStartID returns the start that a vote for node is for.
-func (m *Machine) GetCandidateStartID(node string) uint64 { return m.campaigns[node].startID }
+// GetCandidateBootID returns the start that a vote for node is for.
+func (m *Machine) GetCandidateBootID(node string) uint64 { return m.campaigns[node].bootID }
 
 // CountBetterCandidates counts the voters that have recently replied with a longer
 // log, or with an equal one and a lower ID. Members that start together campaign in

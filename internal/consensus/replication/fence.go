@@ -44,7 +44,7 @@ func (m *Member) QueryFences(now clock.Instant) {
 		return
 	}
 	m.fences.queriedAt = now
-	query := &peerpb.FenceQuery{StartId: m.recovery.StartID(), SentAt: int64(now)}
+	query := &peerpb.FenceQuery{BootId: m.recovery.BootID(), SentAt: int64(now)}
 	for _, node := range m.listConfiguredNodes() {
 		if node != m.environment.Node().Name {
 			m.sendMessage(node, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_FenceQuery{FenceQuery: query}})
@@ -54,7 +54,7 @@ func (m *Member) QueryFences(now clock.Instant) {
 
 func (m *Member) answerFenceQuery(from string, query *peerpb.FenceQuery) {
 	reply := &peerpb.FenceReply{
-		Query: query, ActivationId: m.recovery.StartID() + m.activationCount,
+		Query: query, ActivationId: m.recovery.BootID() + m.activationCount,
 		HasMarker: m.marker.value.Incarnation != 0, SyncedTerm: m.marker.value.Term, Lineage: m.Membership().Lineage,
 	}
 	m.sendMessage(from, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_FenceReply{FenceReply: reply}})
@@ -69,7 +69,7 @@ func (m *Member) getFencedIntervals() map[string]fencedInterval {
 }
 
 func (m *Member) receiveFenceReply(from string, reply *peerpb.FenceReply) {
-	if reply.Query.GetStartId() != m.recovery.StartID() {
+	if reply.Query.GetBootId() != m.recovery.BootID() {
 		return
 	}
 	intervals, sentAt := m.getFencedIntervals(), clock.Instant(reply.Query.GetSentAt())

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// queryFences returns the fenced nodes after one query, which silent nodes do not answer.
-func (n *testNode) queryFences(silent ...*testNode) []string {
-	for _, node := range silent {
+// queryFences returns the fenced nodes after one query, which unresponsive nodes do not answer.
+func (n *testNode) queryFences(unresponsive ...*testNode) []string {
+	for _, node := range unresponsive {
 		node.isIsolated = true
 	}
 	n.member.QueryFences(n.now)
-	for _, node := range silent {
+	for _, node := range unresponsive {
 		node.isIsolated = false
 	}
 	n.runFor(2 * fenceQueryInterval)
@@ -38,8 +38,8 @@ func TestNodeThatRecoveredBetweenTwoRepliesIsNotFenced(t *testing.T) {
 
 func TestNodesThatWereFencedInTurnDoNotCountTogether(t *testing.T) {
 	_, leader, followers := startGroup(t)
-	for _, silent := range followers {
-		leader.queryFences(silent)
-		require.Len(t, leader.queryFences(silent), 2)
+	for _, unresponsive := range followers {
+		leader.queryFences(unresponsive)
+		require.Len(t, leader.queryFences(unresponsive), 2)
 	}
 }

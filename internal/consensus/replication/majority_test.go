@@ -124,7 +124,7 @@ func TestMembersAbandonAMembershipThatOnlyARemovedNodeHas(t *testing.T) {
 	leader.isIsolated = true
 	followers[0].rebootMember(images[followers[0].name])
 	g.runFor(5 * recovery.MissingMemberTimeout)
-	require.False(t, followers[0].member.recovery.IsActive(), "the silent voter may have the newer membership")
+	require.False(t, followers[0].member.recovery.IsActive(), "the unresponsive voter may have the newer membership")
 
 	leader.rebootMember(images[leader.name])
 	leader.isIsolated = false

@@ -111,12 +111,12 @@ func (m *Member) admitRaftMessage(from string, message *peerpb.RaftMessage) bool
 	candidate := raftlog.NewPosition(message.LogTerm, message.Index)
 	switch raftadapter.MessageType(message.Type) {
 	case raftadapter.MessageVote:
-		return m.recovery.RecordCampaign(from, raftlog.Term(message.Term), message.CandidateStartId, candidate) &&
+		return m.recovery.RecordCampaign(from, raftlog.Term(message.Term), message.CandidateBootId, candidate) &&
 			m.recovery.MaySupport(m.describeLocal(), candidate)
 	case raftadapter.MessagePreVote:
 		return m.recovery.MaySupport(m.describeLocal(), candidate)
 	case raftadapter.MessageVoteResponse:
-		return message.CandidateStartId == m.recovery.StartID()
+		return message.CandidateBootId == m.recovery.BootID()
 	case raftadapter.MessageHandover:
 		return m.recovery.MayCampaign(m.describeLocal())
 	case raftadapter.MessageAppend, raftadapter.MessageHeartbeat, raftadapter.MessageSnapshot:
@@ -168,9 +168,9 @@ func (m *Member) addRecoveryFields(to string, message *peerpb.RaftMessage) {
 	kind := raftadapter.MessageType(message.Type)
 	switch kind {
 	case raftadapter.MessageVote:
-		message.CandidateStartId = m.recovery.StartID()
+		message.CandidateBootId = m.recovery.BootID()
 	case raftadapter.MessageVoteResponse:
-		message.CandidateStartId = m.recovery.GetCandidateStartID(to)
+		message.CandidateBootId = m.recovery.GetCandidateBootID(to)
 		message.IsHistoryUnproven = !m.recovery.IsVoteProven(m.describeLocal(), to)
 	}
 	// A leader thus knows the incarnations that its voters know, and a member that has

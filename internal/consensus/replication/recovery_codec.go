@@ -37,7 +37,7 @@ func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 		LastIndex:    uint64(reply.Last.Index),
 		Membership:   encodeMembership(reply.Membership),
 		IsLeader:     reply.IsLeader,
-		StartId:      reply.StartID,
+		BootId:       reply.BootID,
 		Proof:        peerpb.Proof(reply.Proof),
 		Incarnations: encodeIncarnations(reply.Incarnations),
 		IsLeaderless: reply.IsLeaderless,
@@ -56,7 +56,7 @@ func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 		Membership:   decodeMembership(reply.Membership),
 		IsLeader:     reply.IsLeader,
 		IsLeaderless: reply.IsLeaderless,
-		StartID:      reply.StartId,
+		BootID:       reply.BootId,
 		Proof:        recovery.Proof(reply.Proof),
 		Incarnations: decodeIncarnations(reply.Incarnations),
 		Committed: recovery.CommittedEntry{

@@ -71,6 +71,6 @@ func TestVoteForAnEarlierStartIsDropped(t *testing.T) {
 	candidate, vote := leader.member, &peerpb.RaftMessage{Type: int32(raftadapter.MessageVoteResponse), To: leader.member.getID()}
 	followers[0].member.addRecoveryFields(leader.name, vote)
 	require.True(t, candidate.admitRaftMessage(followers[0].name, vote))
-	vote.CandidateStartId++
+	vote.CandidateBootId++
 	require.False(t, candidate.admitRaftMessage(followers[0].name, vote))
 }

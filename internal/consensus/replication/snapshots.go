@@ -112,7 +112,7 @@ func (m *Member) saveSnapshot() {
 		return
 	}
 	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
-	interval += interval / 100 * int(m.recovery.StartID()%maxJitterPercent)
+	interval += interval / 100 * int(m.recovery.BootID()%maxJitterPercent)
 	if state.unsaved == nil && state.unsavedLogSize > interval {
 		state.unsaved, state.unsavedLogSize = m.captureState(), 0
 	}

@@ -16,8 +16,8 @@ import (
 
 const (
 	testTimeout = time.Minute
-	// silenceDuration is how long a test observes that nothing arrives.
-	silenceDuration = 100 * time.Millisecond
+	// inactivityDuration is how long a test observes that nothing arrives.
+	inactivityDuration = 100 * time.Millisecond
 )
 
 // fixture is a route from site "a" to a listener in site "b".
@@ -94,7 +94,7 @@ func TestOneWayCutHidesDataAndClose(t *testing.T) {
 	require.NoError(t, target.Close())
 	for range 3 { // These writes make the target's kernel reset the proxy's connection.
 		sendText(t, source, "discarded")
-		requireReadError(t, source, silenceDuration, os.ErrDeadlineExceeded)
+		requireReadError(t, source, inactivityDuration, os.ErrDeadlineExceeded)
 	}
 	f.Link("b", "a").Restore()
 	requireText(t, source, "held")
@@ -106,7 +106,7 @@ func TestConnectionAbandonedDuringCutIsDropped(t *testing.T) {
 	f.Link("a", "b").Cut()
 	abandoned := f.dialRoute(t)
 	sendText(t, abandoned, "abandoned")
-	requireReadError(t, abandoned, silenceDuration, os.ErrDeadlineExceeded)
+	requireReadError(t, abandoned, inactivityDuration, os.ErrDeadlineExceeded)
 	require.NoError(t, abandoned.CloseWrite())
 	requireReadError(t, abandoned, testTimeout, io.EOF)
 	f.Link("a", "b").Restore()

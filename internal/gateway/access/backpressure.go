@@ -7,7 +7,7 @@ const (
 	// which is about 100,000 small requests, with a burst of maxLocalBurst of that rate.
 	localCostPerSecond = 12 << 20
 	maxLocalBurst      = 10 * time.Millisecond
-	// maxReadDelay is below the silence after which a client suspects its gateway.
+	// maxReadDelay is below the inactivity after which a client suspects its gateway.
 	maxReadDelay = 100 * time.Millisecond
 )
 

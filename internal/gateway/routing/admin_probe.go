@@ -9,7 +9,7 @@ import (
 )
 
 // attestationProbeDuration is how long the nodes that an operator calls destroyed must
-// stay silent. It lets the transport find a relay around a failed link.
+// stay unresponsive. It lets the transport find a relay around a failed link.
 const attestationProbeDuration = 2500 * time.Millisecond
 
 // needsProbes reports whether request is irreversible, so that the gateway first asks

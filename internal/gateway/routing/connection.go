@@ -15,10 +15,10 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// maxAttachmentsPerGeneration bounds a connection's record of waiting sessions.
+// maxNamespaceSessionsPerGeneration bounds a connection's record of waiting sessions.
 // The waiters of a session that was evicted from it stay eligible after a
 // disconnect, until the session expires.
-const maxAttachmentsPerGeneration = 16384
+const maxNamespaceSessionsPerGeneration = 16384
 
 // Deferred is what ConnectionOptions.Admit returns for a request that the caller
 // will later answer itself or pass to Submission.AddAdmittedRequest.
@@ -68,9 +68,9 @@ type Connection struct {
 	// id is 0 until the first request is submitted.
 	id       protocol.ConnectionID
 	isClosed bool
-	// waiting holds the attachments that have sent a waiting ACQUIRE, in two
+	// waiting holds the namespace sessions that have sent a waiting ACQUIRE, in two
 	// generations. When the first is full, it replaces the second.
-	waiting [2]map[attachment]struct{}
+	waiting [2]map[namespaceSession]struct{}
 	watches map[uint64]*watch
 	// queuedRunCount runs of local requests wait in localWork.
 	queuedRunCount int
@@ -91,7 +91,7 @@ func (c *Connection) prefetchForSubmission() {
 	cpucache.Prefetch(&c.steeringClient)
 }
 
-type attachment struct {
+type namespaceSession struct {
 	namespace string
 	sessionID uint64
 }
@@ -129,18 +129,18 @@ func (r *Router) Disconnect(connection *Connection) {
 	connection.steeringClient.Close()
 	delete(r.connections, connection.id)
 	r.removeWatches(listByKey(connection.watches))
-	attachments := slices.AppendSeq(slices.Collect(maps.Keys(connection.waiting[0])), maps.Keys(connection.waiting[1]))
+	namespaceSessions := slices.AppendSeq(slices.Collect(maps.Keys(connection.waiting[0])), maps.Keys(connection.waiting[1]))
 	clear(connection.waiting[:])
-	slices.SortFunc(attachments, func(a, b attachment) int {
+	slices.SortFunc(namespaceSessions, func(a, b namespaceSession) int {
 		return cmp.Or(cmp.Compare(a.namespace, b.namespace), cmp.Compare(a.sessionID, b.sessionID))
 	})
-	for _, attachment := range slices.Compact(attachments) {
+	for _, namespaceSession := range slices.Compact(namespaceSessions) {
 		item := protocol.AppendItem(nil, &meridianv1.Request{
 			Operation: meridianv1.Operation_OPERATION_DISCONNECT,
-			Namespace: attachment.namespace,
-			SessionId: attachment.sessionID,
+			Namespace: namespaceSession.namespace,
+			SessionId: namespaceSession.sessionID,
 		})
-		r.forward(attachment.namespace, peerpb.BatchKind_BATCH_KIND_WRITE, connection.newSegment(item), len(item), 1)
+		r.forward(namespaceSession.namespace, peerpb.BatchKind_BATCH_KIND_WRITE, connection.newSegment(item), len(item), 1)
 	}
 }
 
@@ -196,22 +196,22 @@ func (c *Connection) sendResponse(requestID uint64, response *meridianv1.Respons
 }
 
 func (c *Connection) updateSession(namespace string, update sessionUpdate) {
-	key := attachment{namespace: namespace, sessionID: update.sessionID}
+	key := namespaceSession{namespace: namespace, sessionID: update.sessionID}
 	if !update.isWaiting {
 		delete(c.waiting[0], key)
 		delete(c.waiting[1], key)
 		return
 	}
-	if c.waiting[0] == nil || len(c.waiting[0]) >= maxAttachmentsPerGeneration {
-		c.waiting[0], c.waiting[1] = map[attachment]struct{}{}, c.waiting[0]
+	if c.waiting[0] == nil || len(c.waiting[0]) >= maxNamespaceSessionsPerGeneration {
+		c.waiting[0], c.waiting[1] = map[namespaceSession]struct{}{}, c.waiting[0]
 	}
 	c.waiting[0][key] = struct{}{}
 }
 
 func (c *Connection) hasWaiters(isAffected func(namespace string) bool) bool {
 	for _, generation := range c.waiting {
-		for attachment := range generation {
-			if isAffected(attachment.namespace) {
+		for namespaceSession := range generation {
+			if isAffected(namespaceSession.namespace) {
 				return true
 			}
 		}

@@ -245,7 +245,7 @@ func (g *group) rejectBatch(batch *batch, describeFailure func(namespace string)
 
 // rejectAllBatches answers every pending request, and later ones, with UNAVAILABLE.
 func (g *group) rejectAllBatches() {
-	g.leader, g.silentLeader, g.isUnreachable = "", "", true
+	g.leader, g.unresponsiveLeader, g.isUnreachable = "", "", true
 	g.rejectPendingRequests()
 }
 

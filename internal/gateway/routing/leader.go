@@ -12,10 +12,10 @@ import (
 const (
 	// leaderQueryInterval applies while the leader answers.
 	leaderQueryInterval = 500 * time.Millisecond
-	// After leaderSilenceTimeout, or with no leader, all replicas are queried
+	// After leaderInactivityTimeout, or with no leader, all replicas are queried
 	// every searchInterval, or every unreachableSearchInterval once the group
 	// is unreachable.
-	leaderSilenceTimeout      = 800 * time.Millisecond
+	leaderInactivityTimeout   = 800 * time.Millisecond
 	searchInterval            = 50 * time.Millisecond
 	unreachableSearchInterval = 250 * time.Millisecond
 )
@@ -29,12 +29,12 @@ type leaderState struct {
 	leader        string
 	term          uint64
 	isUnreachable bool
-	// silentLeader is the last leader of an unreachable group, until it has been
-	// silent for the request timeout. It still gets renewals: two losses of one packet can
-	// cause such a silence, and a rejection would discard the response that follows.
-	silentLeader string
-	heardAt      clock.Instant
-	queriedAt    clock.Instant
+	// unresponsiveLeader is the last leader of an unreachable group, until it has been
+	// unresponsive for the request timeout. It still gets renewals: two losses of one packet can
+	// cause such a period of inactivity, and a rejection would discard the response that follows.
+	unresponsiveLeader string
+	heardAt            clock.Instant
+	queriedAt          clock.Instant
 	// clearedAt is when the leader of term last denied that it leads.
 	clearedAt clock.Instant
 	// linkEpoch is the latest LeaderInfo.link_epoch of term. It arrived at linkEpochAt.
@@ -45,7 +45,7 @@ type leaderState struct {
 // getRecipient returns the replica that gets batches of kind, or "".
 func (g *group) getRecipient(kind peerpb.BatchKind) string {
 	if g.isUnreachable && kind == peerpb.BatchKind_BATCH_KIND_RENEW {
-		return g.silentLeader
+		return g.unresponsiveLeader
 	}
 	return g.leader
 }
@@ -91,8 +91,8 @@ func (g *group) setLeader(leader string, term uint64) {
 	if g.isUnreachable {
 		g.router.environment.Logger().Info("group is reachable", "group", g.name, "leader", leader, "term", term)
 	}
-	hasAllBatches := leader == g.silentLeader && term == g.term
-	g.leader, g.silentLeader, g.term, g.isUnreachable = leader, "", term, false
+	hasAllBatches := leader == g.unresponsiveLeader && term == g.term
+	g.leader, g.unresponsiveLeader, g.term, g.isUnreachable = leader, "", term, false
 	g.router.counters.leaderChangeCount++
 	if !hasAllBatches {
 		g.sendBatches(func(peerpb.BatchKind) bool { return true })
@@ -107,16 +107,16 @@ func (g *group) clearLeader() {
 
 func (g *group) checkLeader() {
 	environment := g.router.environment
-	silence, sinceQuery := g.router.now.Sub(g.heardAt), g.router.now.Sub(g.queriedAt)
+	inactivity, sinceQuery := g.router.now.Sub(g.heardAt), g.router.now.Sub(g.queriedAt)
 	timeout := environment.Config().Timing.UnreachableTimeout
-	// The silence after a pause of this process is its own, so the leader first gets time to answer a query.
-	if !g.isUnreachable && silence >= timeout && g.router.now.Sub(g.router.resumedAt) >= min(leaderSilenceTimeout, timeout/2) {
-		environment.Logger().Warn("group is unreachable or has no leader", "group", g.name, "owner_region", g.region, "silence", silence)
-		g.leader, g.silentLeader, g.isUnreachable = "", g.leader, true
+	// The inactivity after a pause of this process is its own, so the leader first gets time to answer a query.
+	if !g.isUnreachable && inactivity >= timeout && g.router.now.Sub(g.router.resumedAt) >= min(leaderInactivityTimeout, timeout/2) {
+		environment.Logger().Warn("group is unreachable or has no leader", "group", g.name, "owner_region", g.region, "inactivity", inactivity)
+		g.leader, g.unresponsiveLeader, g.isUnreachable = "", g.leader, true
 		g.rejectPendingRequests()
 		g.router.watches.refreshSubscriptions(g.ownsNamespace)
 	}
-	if g.silentLeader != "" && silence >= flowcontrol.RequestTimeout {
+	if g.unresponsiveLeader != "" && inactivity >= flowcontrol.RequestTimeout {
 		g.rejectAllBatches()
 	}
 	switch {
@@ -124,13 +124,13 @@ func (g *group) checkLeader() {
 		if sinceQuery >= unreachableSearchInterval {
 			g.queryReplicas()
 		}
-	case g.leader == "" || silence >= min(leaderSilenceTimeout, timeout/2):
+	case g.leader == "" || inactivity >= min(leaderInactivityTimeout, timeout/2):
 		if sinceQuery >= max(searchInterval, g.flow.GetControlInterval()) {
 			g.queryReplicas()
 		}
 	case sinceQuery >= leaderQueryInterval:
 		g.sendQueries(g.leader)
-		// Without a global quorum, restarted voters may publish an older directory than a group has adopted.
+		// Without a global quorum, restarted voters may publish an older directory than a group has applied.
 		g.router.follower.Query(g.leader, meridianv1.Role_ROLE_REPLICA, g.name)
 	}
 }

@@ -181,8 +181,8 @@ func (r *Router) Receive(envelope *peerpb.Envelope) {
 		r.acceptDirectory(body.Directory)
 	case *peerpb.Envelope_DirectoryConfirmation:
 		r.acceptConfirmation(body.DirectoryConfirmation)
-	case *peerpb.Envelope_AdoptedView:
-		r.acceptView(body.AdoptedView)
+	case *peerpb.Envelope_AppliedView:
+		r.acceptView(body.AppliedView)
 	case *peerpb.Envelope_AdminCall:
 		r.admin.handleCall(body.AdminCall)
 	case *peerpb.Envelope_AdminReply:

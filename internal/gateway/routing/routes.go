@@ -95,7 +95,7 @@ func (r *Router) acceptConfirmation(confirmation *peerpb.DirectoryConfirmation) 
 }
 
 // acceptView lets a region that has restarted in isolation serve every namespace that
-// its groups have adopted, even if no voter within reach knows of them.
+// its groups have applied, even if no voter within reach knows of them.
 func (r *Router) acceptView(view *meridianv1.Directory) {
 	isSameGroup := func(other *meridianv1.Directory) bool { return other.Groups[0].Name == view.Groups[0].Name }
 	isCurrent := func(other *meridianv1.Directory) bool { return isSameGroup(other) && other.Index >= view.Index }

@@ -37,10 +37,10 @@ func TestAbsenceNeedsAConfirmationAfterTheRequest(t *testing.T) {
 	second.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "confirm its absence")
 }
 
-func TestAdoptedViewRoutesUntilTheDirectoryCatchesUp(t *testing.T) {
+func TestAppliedViewRoutesUntilTheDirectoryCatchesUp(t *testing.T) {
 	f := newEmptyFixture(t)
 	client := f.connect()
-	f.receive(&peerpb.Envelope{Body: &peerpb.Envelope_AdoptedView{AdoptedView: f.buildDirectory(map[string]string{"vault": "east"})}})
+	f.receive(&peerpb.Envelope{Body: &peerpb.Envelope_AppliedView{AppliedView: f.buildDirectory(map[string]string{"vault": "east"})}})
 	f.advanceClock(actor.TickInterval)
 	client.send(newAcquire("vault"))
 	require.Equal(t, []string{"east-1"}, listRecipients(f.takeBatches()))

@@ -120,7 +120,7 @@ func TestWindowFollowsTheDeliveryRate(t *testing.T) {
 	require.Empty(t, client.takeResponses(), "a recovered link has the full window")
 }
 
-func TestSilentLeaderStillGetsRenewals(t *testing.T) {
+func TestUnresponsiveLeaderStillGetsRenewals(t *testing.T) {
 	f := newFixture(t)
 	client := f.connect()
 	delete(f.leaders, "west-1")
@@ -142,7 +142,7 @@ func TestSilentLeaderStillGetsRenewals(t *testing.T) {
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "unreachable")
 }
 
-func TestNewLeaderGetsTheRenewalsOfASilentOne(t *testing.T) {
+func TestNewLeaderGetsTheRenewalsOfAnUnresponsiveOne(t *testing.T) {
 	f := newFixture(t)
 	delete(f.leaders, "west-1")
 	f.connect().send(newRenewal("west"))

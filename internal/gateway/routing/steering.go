@@ -36,7 +36,7 @@ func (r *Router) describeRoutes() (routes steering.Routes) {
 			reachability = &routes.Local
 			localCount++
 		}
-		if r.now.Sub(g.heardAt) >= peerdelay.SilenceTimeout {
+		if r.now.Sub(g.heardAt) >= peerdelay.InactivityTimeout {
 			reachability.HasUnresponsiveGroup = true
 		} else if g.term != 0 { // Until the first answer, heardAt is when the group was added.
 			reachability.LeaderCount++

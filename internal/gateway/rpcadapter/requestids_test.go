@@ -12,9 +12,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const startID uint64 = 1 << 50
+const bootID uint64 = 1 << 50
 
-var startTime = time.UnixMicro(int64(startID))
+var startTime = time.UnixMicro(int64(bootID))
 
 func TestRequestIDsAreUniqueAndRiseInEachSession(t *testing.T) {
 	for seed := range uint64(20) {
@@ -25,7 +25,7 @@ func TestRequestIDsAreUniqueAndRiseInEachSession(t *testing.T) {
 			request := &meridianv1.Request{SessionId: random.Uint64N(20)}
 			if request.SessionId > 0 && random.IntN(20) == 0 {
 				// The sessions collide near the boundaries of a few blocks.
-				raisedID := startID + random.Uint64N(4)*idBlockSize - random.Uint64N(30)
+				raisedID := bootID + random.Uint64N(4)*idBlockSize - random.Uint64N(30)
 				ids.raiseLastID(request, raisedID)
 				lastIDs[request.SessionId] = max(lastIDs[request.SessionId], raisedID)
 			}
@@ -40,7 +40,7 @@ func TestRequestIDsAreUniqueAndRiseInEachSession(t *testing.T) {
 
 func TestRaisedSessionDoesNotAffectAnother(t *testing.T) {
 	for lastID, expected := range map[uint64]meridianv1.Status{
-		2 * startID:               meridianv1.Status_STATUS_OK,
+		2 * bootID:                meridianv1.Status_STATUS_OK,
 		protocol.MaxRequestID - 1: meridianv1.Status_STATUS_OK,
 		protocol.MaxRequestID:     meridianv1.Status_STATUS_FAILED_PRECONDITION,
 		math.MaxUint64:            meridianv1.Status_STATUS_FAILED_PRECONDITION,
@@ -52,7 +52,7 @@ func TestRaisedSessionDoesNotAffectAnother(t *testing.T) {
 		for index, other := range []*meridianv1.Request{{SessionId: 2, Namespace: "orders"}, {SessionId: 1, Namespace: "payroll"}} {
 			id, err := c.ids.allocateID(other, startTime)
 			require.NoError(t, err)
-			require.Equal(t, startID+2*uint64(index+1), id)
+			require.Equal(t, bootID+2*uint64(index+1), id)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func TestRaisedIDStateIsBounded(t *testing.T) {
 	ids := newRequestIDAllocator()
 	allocateInBlock := func(blockIndex uint64, now time.Time) (request *meridianv1.Request, err error) {
 		request = &meridianv1.Request{SessionId: blockIndex}
-		ids.raiseLastID(request, startID+blockIndex*idBlockSize)
+		ids.raiseLastID(request, bootID+blockIndex*idBlockSize)
 		request.Id, err = ids.allocateID(request, now)
 		return request, err
 	}

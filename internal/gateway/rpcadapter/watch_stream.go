@@ -102,8 +102,8 @@ func (s *watchStream) awaitResponse(ctx context.Context, responses mailbox, time
 		case <-timeout:
 			return response, nil
 		case <-s.heartbeat.C:
-			silence := clock.Now().Sub(s.sentAt)
-			if s.scheduleHeartbeat(); silence > protocol.MaxWatchLag {
+			inactivity := clock.Now().Sub(s.sentAt)
+			if s.scheduleHeartbeat(); inactivity > protocol.MaxWatchLag {
 				// The process was paused, and the router may not have marked the watch as stale yet.
 				return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE}, nil
 			}

@@ -30,7 +30,7 @@ type Routes struct {
 	LeaderShare float32
 }
 
-// Reachability describes a set of groups over the last peerdelay.SilenceTimeout.
+// Reachability describes a set of groups over the last peerdelay.InactivityTimeout.
 type Reachability struct {
 	// LeaderCount counts the groups whose leader has answered.
 	LeaderCount uint32
@@ -192,7 +192,7 @@ func (b *Balancer) sendReport(name string, report *peerpb.GatewayReport) {
 	b.environment.Send(&peerpb.Envelope{To: name, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_GatewayReport{GatewayReport: report}})
 }
 
-// countReports counts the peers that are not silent, and whose report matches.
+// countReports counts the peers that are not unresponsive, and whose report matches.
 func (b *Balancer) countReports(matches func(name string, report *peerpb.GatewayReport) bool) (count int) {
 	for name, report := range b.meter.ListReports(b.now) {
 		if matches(name, report) {

@@ -140,16 +140,16 @@ func TestGeneralOverloadMovesNobody(t *testing.T) {
 func TestGatewayThatAloneMissesALeaderLosesItsClients(t *testing.T) {
 	for _, isIsolated := range []bool{false, true} {
 		r := newBalancedRegion(t, 3)
-		r.gateways[0].routes.Local, r.gateways[0].isIsolated = silent, isIsolated
+		r.gateways[0].routes.Local, r.gateways[0].isIsolated = unresponsive, isIsolated
 		r.runFor(3 * time.Second)
 		require.Zero(t, r.countHosts()[0])
 	}
 }
 
-func TestGroupThatIsSilentForAllMovesNobody(t *testing.T) {
+func TestGroupThatIsUnresponsiveForAllMovesNobody(t *testing.T) {
 	r := newBalancedRegion(t, 3)
 	for _, g := range r.gateways {
-		g.routes.Local = silent
+		g.routes.Local = unresponsive
 		require.Zero(t, r.runFor(250*time.Millisecond))
 	}
 	require.Zero(t, r.runFor(10*time.Second))
@@ -189,7 +189,7 @@ func TestProxiedClientGetsNoAddress(t *testing.T) {
 
 func TestClientThatCannotReachTheAddressSearchesItsEndpoints(t *testing.T) {
 	r := newBalancedRegion(t, 3)
-	r.instances[0].isStuck, r.gateways[0].routes.Local = true, silent
+	r.instances[0].isStuck, r.gateways[0].routes.Local = true, unresponsive
 	r.runFor(5 * time.Second)
 	require.Len(t, r.instances[0].addresses, 2)
 	require.Zero(t, r.countHosts()[0])
@@ -198,7 +198,7 @@ func TestClientThatCannotReachTheAddressSearchesItsEndpoints(t *testing.T) {
 func TestRedirectsBackOffWhileNoGatewayIsBetter(t *testing.T) {
 	r := newBalancedRegion(t, 3)
 	for _, g := range r.gateways {
-		g.routes.Local, g.isIsolated = silent, true
+		g.routes.Local, g.isIsolated = unresponsive, true
 	}
 	r.runFor(3 * time.Second)
 	require.Zero(t, r.runFor(time.Minute))
@@ -228,7 +228,7 @@ func TestClientWithFailedRedirectsLeavesACutOffGatewayAtOnce(t *testing.T) {
 		for range redirectCount + 1 {
 			cutOff.balancer.moves.sendRedirect(stuck.client, "gateway1:2", r.now)
 		}
-		cutOff.routes.Local = silent
+		cutOff.routes.Local = unresponsive
 		r.runFor(2 * time.Second)
 		require.Zero(t, r.countHosts()[0])
 	}
@@ -236,25 +236,25 @@ func TestClientWithFailedRedirectsLeavesACutOffGatewayAtOnce(t *testing.T) {
 
 func TestRestartedGatewayAttractsNoClientsDuringARemoteOutage(t *testing.T) {
 	r := newBalancedRegion(t, 3)
-	r.gateways[0].routes.Remote, r.gateways[1].routes.Remote, r.gateways[2].routes.Remote = Reachability{}, silent, silent
+	r.gateways[0].routes.Remote, r.gateways[1].routes.Remote, r.gateways[2].routes.Remote = Reachability{}, unresponsive, unresponsive
 	require.Zero(t, r.runFor(10*time.Second))
 }
 
 func TestRemoteGroupMovesClientsOnlyToHalfOfTheGatewaysOrMore(t *testing.T) {
-	for silentCount, isDegraded := range map[int]bool{1: true, 5: true, 6: false, 9: false} {
+	for unresponsiveCount, isDegraded := range map[int]bool{1: true, 5: true, 6: false, 9: false} {
 		r := newBalancedRegion(t, 10)
-		for _, g := range r.gateways[:silentCount] {
-			g.routes.Remote = silent
+		for _, g := range r.gateways[:unresponsiveCount] {
+			g.routes.Remote = unresponsive
 		}
 		r.runFor(3 * time.Second)
-		require.Equal(t, isDegraded, r.gateways[0].balancer.IsDegraded(), "silentCount %d", silentCount)
+		require.Equal(t, isDegraded, r.gateways[0].balancer.IsDegraded(), "unresponsiveCount %d", unresponsiveCount)
 	}
 }
 
 // The other gateways may be stopped, or of a release that sends no reports.
 func TestGatewayWithoutReportsKeepsItsClientsDuringARemoteOutage(t *testing.T) {
 	r := newBalancedRegion(t, 3)
-	r.gateways[0].routes.Remote, r.gateways[0].isIsolated = silent, true
+	r.gateways[0].routes.Remote, r.gateways[0].isIsolated = unresponsive, true
 	require.Zero(t, r.runFor(10*time.Second))
 }
 

@@ -129,7 +129,7 @@ func (b *Balancer) compareReachability(report *peerpb.GatewayReport) int {
 	return cmp.Or(cmp.Compare(report.LocalLeaderCount, b.routes.Local.LeaderCount), cmp.Compare(report.RemoteLeaderCount, b.routes.Remote.LeaderCount))
 }
 
-// isMissingLeader is false for a group that is silent for all gateways.
+// isMissingLeader is false for a group that is unresponsive for all gateways.
 func (b *Balancer) isMissingLeader() bool {
 	local, remote := b.routes.Local, b.routes.Remote
 	if !local.HasUnresponsiveGroup && !remote.HasUnresponsiveGroup {

@@ -123,7 +123,7 @@ func (p *plan) evacuateClients() {
 	hosts := slices.Concat(splitLargeHosts(p.clients.groupByHost(p.now, func(c *Client) bool { return !needsSearch(c) }), p.maxHostLoad))
 	slices.SortStableFunc(hosts, func(a, b *host) int { return cmp.Compare(b.load, a.load) })
 	for _, h := range hosts {
-		if first := h.clients[0]; len(p.targets) == 0 { // The silence may be this gateway's own fault.
+		if first := h.clients[0]; len(p.targets) == 0 { // The inactivity may be this gateway's own fault.
 			guess := unresponsivePeers[(first.hostHash+uint64(first.redirectCount/2))%uint64(len(unresponsivePeers))]
 			p.moves.addMove(h.clients, p.peers[guess].clientAddress)
 			continue

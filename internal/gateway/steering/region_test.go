@@ -13,7 +13,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-var reachable, silent = Reachability{LeaderCount: 1}, Reachability{HasUnresponsiveGroup: true}
+var reachable, unresponsive = Reachability{LeaderCount: 1}, Reachability{HasUnresponsiveGroup: true}
 
 // region runs balancers in steps of 1 ms, with clients that follow their redirects.
 type region struct {

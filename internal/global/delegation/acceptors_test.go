@@ -66,7 +66,7 @@ func TestGroupRemovalWaitsForThePreviousOne(t *testing.T) {
 	f := newFixture(t)
 	for _, name := range []string{"d", "e"} {
 		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: %q region: "a"}`, name))
-		f.surrenderNamespace(name)
+		f.releaseOwnership(name)
 	}
 	f.requireAdminSuccess(`remove_group {name: "e"}`)
 	require.Positive(t, f.callAdmin(`remove_group {name: "d"}`).RetryAfter)
@@ -76,7 +76,7 @@ func TestGroupRemovalWaitsForThePreviousOne(t *testing.T) {
 
 func TestRebuiltVoterIsReinstatedAfterItsAttestationHasServed(t *testing.T) {
 	f := newFixture(t)
-	f.silentNodes = []string{"w2"}
+	f.unresponsiveNodes = []string{"w2"}
 	f.requireAdminSuccess(`attest_destroyed {voter: "w1"}`)
 	f.requireAdminSuccess(`attest_destroyed {voter: "w2"}`)
 	f.restartVoter("w1")
@@ -86,30 +86,30 @@ func TestRebuiltVoterIsReinstatedAfterItsAttestationHasServed(t *testing.T) {
 	require.False(t, quorum.IsNamed(f.state.Directory, quorum.AcceptorID{Node: "w2"}))
 }
 
-func TestLongestDurationFallsAfterPinnedOwnersHaveAdoptedTheShorterOne(t *testing.T) {
+func TestLongestDurationFallsAfterPinnedOwnersHaveAppliedTheShorterOne(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`create_namespace {name: "p" region: "e" policy: POLICY_PINNED}`)
 	f.requireAdminSuccess(`set_duration {duration_ms: 36000}`)
 	f.runFor(time.Second)
-	f.silentNodes = []string{"e"}
+	f.unresponsiveNodes = []string{"e"}
 	f.requireAdminSuccess(`set_duration {duration_ms: 9000}`)
 	f.runFor(2 * time.Minute)
-	f.silentNodes = nil
+	f.unresponsiveNodes = nil
 	f.requireTransitionAfter(4*promiseDuration, func() bool { return f.state.Directory.LongestDurationMs == 9000 })
 
 	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
-	f.surrenderNamespace("a")
+	f.releaseOwnership("a")
 	f.stoppedGroups = []string{"b"}
 	f.requireTakeoverAfterPromise("a")
 }
 
 func TestVoterIsReinstatedAfterAnEntryThatChangesNoPromise(t *testing.T) {
 	f := newFixture(t)
-	f.silentNodes = []string{"a", "b", "c", "d"}
+	f.unresponsiveNodes = []string{"a", "b", "c", "d"}
 	f.requireAdminSuccess(`attest_destroyed {voter: "w1"}`)
 	f.restartVoter("w1")
 	f.runFor(2 * promiseDuration)
-	f.silentNodes = nil
+	f.unresponsiveNodes = nil
 	f.runFor(time.Second)
 	require.False(t, f.state.findVoter("w1").Destroyed)
 }
@@ -121,16 +121,16 @@ func TestLongestDurationOutlastsTheGrantsOfARemovedGroup(t *testing.T) {
 	f.requireAdminSuccess(`set_duration {duration_ms: 36000}`)
 	f.runFor(2 * promiseDuration)
 	longRequest := f.newLeaseRequest(f.findGroup("e"))
-	f.silentNodes = []string{"d", "e"}
+	f.unresponsiveNodes = []string{"d", "e"}
 	f.requireAdminSuccess(`set_duration {duration_ms: 9000}`)
 	f.runFor(2 * time.Minute)
-	for _, node := range f.silentNodes {
+	for _, node := range f.unresponsiveNodes {
 		require.NotEmpty(t, f.replicas[node].Acknowledge(longRequest, f.now))
 	}
-	f.silentNodes = nil
+	f.unresponsiveNodes = nil
 	f.runFor(2 * ReportInterval)
 	f.requireAdminSuccess(`move_namespace {name: "e" region: "a"}`)
-	f.surrenderNamespace("e")
+	f.releaseOwnership("e")
 	f.requireAdminSuccess(`remove_group {name: "e"}`)
 	f.requireTransitionAfter(4*promiseDuration, func() bool { return f.state.Directory.LongestDurationMs == 9000 })
 }
@@ -148,8 +148,8 @@ func TestSuccessorOfAGroupConfirmsNothingForItsPredecessor(t *testing.T) {
 			f := newFixture(t)
 			require.Nil(t, f.commitAction(f.newRegistration("e", 1, 0, 0)))
 			f.requireAdminSuccess(`move_namespace {name: "e" region: "b"}`)
-			f.surrenderNamespace("e")
-			f.silentNodes, f.stoppedGroups = []string{"a"}, []string{"a"}
+			f.releaseOwnership("e")
+			f.unresponsiveNodes, f.stoppedGroups = []string{"a"}, []string{"a"}
 			replaceGroup(f)
 			f.restartReplica("e", f.state.Directory)
 			f.runFor(4 * promiseDuration)
@@ -166,7 +166,7 @@ func TestGroupRemovalWaitsIfTheTermsCouldNeitherChangeNorBeRenewed(t *testing.T)
 	f := newStartingFixture(t, "a", "b")
 	f.runFor(2 * promiseDuration)
 	f.requireAdminSuccess(`move_namespace {name: "b" region: "a" policy: POLICY_ANY_PEER}`)
-	f.surrenderNamespace("b")
+	f.releaseOwnership("b")
 	f.requireAdminSuccess(`set_duration {duration_ms: 4000}`)
 	require.NotNil(t, f.callAdmin(`remove_group {name: "b"}`))
 	f.runFor(promiseDuration + time.Second)

@@ -105,7 +105,7 @@ func TestLastingImbalanceMovesANamespaceWithinItsRegion(t *testing.T) {
 	require.False(t, f.state.HasPendingMove())
 
 	f.runUnderLoad(3*time.Second, unevenRates)
-	f.surrenderNamespace("busy")
+	f.releaseOwnership("busy")
 	f.runUnderLoad(20*testHoldDown, unevenRates)
 	require.False(t, f.state.HasPendingMove())
 	require.Equal(t, []string{"a", "a2", "a2"}, []string{f.findNamespace("a").Group, f.findNamespace("busy").Group, f.findNamespace("busy").HomeGroup})
@@ -117,7 +117,7 @@ func TestAddedGroupTakesNamespacesThatHaveJustMoved(t *testing.T) {
 	runUntilMove := func(rates map[string]uint32) {
 		f.runUnderLoad(minImbalanceDuration+3*time.Second, rates)
 		require.NotNil(t, f.findNamespace("busy").Move)
-		f.surrenderNamespace("busy")
+		f.releaseOwnership("busy")
 	}
 	runUntilMove(unevenRates)
 	f.requireAdminSuccess(`create_namespace {name: "later" group: "a2"}`)
@@ -147,7 +147,7 @@ func TestBalancingKeepsTheHomeOfAFailedOverNamespace(t *testing.T) {
 	require.Equal(t, "a2", f.findNamespace("b").Group)
 	start := &StartMoveCommand{Namespace: "b", Epoch: f.findNamespace("b").Epoch, DestinationGroup: "a", BalancesLoad: true}
 	require.Nil(t, f.commitAction(&Command_StartMove{start}))
-	f.surrenderNamespace("b")
+	f.releaseOwnership("b")
 	require.Equal(t, []string{"a", "b"}, []string{f.findNamespace("b").Group, f.findNamespace("b").HomeGroup})
 }
 

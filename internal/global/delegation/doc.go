@@ -15,7 +15,7 @@
 //     is within the promises of one renewal quorum, and its clients' deadlines are within
 //     its own. A true attestation replaces the confirmations of destroyed acceptors.
 //  2. Planned move (moves.go). The source has frozen its table, sent all of it, and
-//     surrendered it. Voters count the transfer as a promise to the destination's lease, so that
+//     released ownership of it. Voters count the transfer as a promise to the destination's lease, so that
 //     a takeover from the destination outlasts the deadlines that the source gave out.
 //  3. Recovery (recovery.go, registration.go). After either tier may have lost log entries,
 //     each affected group stops serving, and the leader waits for the longest validity.

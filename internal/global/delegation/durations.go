@@ -20,31 +20,31 @@ type durationChange struct {
 	groupCount int
 	// Every directory from index on has this duration.
 	index protocol.DirectoryIndex
-	// adoptedAt is when every owner of a pinned namespace was first known to
-	// have adopted such a directory, or clock.Never.
-	adoptedAt clock.Instant
+	// appliedAt is when every owner of a pinned namespace was first known to
+	// have applied such a directory, or clock.Never.
+	appliedAt clock.Instant
 }
 
 func (d *durationChange) observeDirectory(current *meridianv1.Directory) {
 	if d.milliseconds != current.DurationMs || d.groupCount != len(current.Groups) {
-		*d = durationChange{milliseconds: current.DurationMs, groupCount: len(current.Groups), index: protocol.DirectoryIndex(current.Index), adoptedAt: clock.Never}
+		*d = durationChange{milliseconds: current.DurationMs, groupCount: len(current.Groups), index: protocol.DirectoryIndex(current.Index), appliedAt: clock.Never}
 	}
 }
 
 // planLongestDuration needs two proofs. Grants under a renewed lease have expired
 // once no terms, current or previous, have a longer duration. A pinned lease has no
-// terms, so its owner must adopt the duration, and its last grants must run out.
+// terms, so its owner must apply the duration, and its last grants must run out.
 func (p *planner) planLongestDuration() {
 	current := p.state.Directory
 	if current.LongestDurationMs == current.DurationMs {
 		return
 	}
 	if !slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool {
-		return p.reports.adoptedIndexes[group.Name] < p.duration.index && p.state.isLeaseUsed(LeaseID{group.Name, policyPinned})
+		return p.reports.appliedIndexes[group.Name] < p.duration.index && p.state.isLeaseUsed(LeaseID{group.Name, policyPinned})
 	}) {
-		p.duration.adoptedAt = min(p.duration.adoptedAt, p.now)
+		p.duration.appliedAt = min(p.duration.appliedAt, p.now)
 	}
-	if p.now.Sub(p.duration.adoptedAt) >= p.state.getLongestWait(p.timing.MaxClockDrift) && !p.state.hasLongerTerms() {
+	if p.now.Sub(p.duration.appliedAt) >= p.state.getLongestWait(p.timing.MaxClockDrift) && !p.state.hasLongerTerms() {
 		p.addCommand(&Command_LowerLongestDuration{current.Index})
 	}
 }

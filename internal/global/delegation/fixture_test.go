@@ -56,8 +56,8 @@ type fixture struct {
 	reports        *ReportTable
 	coordinator    *Coordinator
 	wallClockError time.Duration
-	// stoppedGroups do not renew. silentNodes neither acknowledge nor report.
-	stoppedGroups, silentNodes []string
+	// stoppedGroups do not renew. unresponsiveNodes neither acknowledge nor report.
+	stoppedGroups, unresponsiveNodes []string
 }
 
 // newFixture returns five regions whose startup promises have expired.
@@ -157,7 +157,7 @@ func (f *fixture) runFor(duration time.Duration) {
 	for range duration / ReportInterval {
 		f.now = f.now.Add(ReportInterval)
 		for _, node := range f.members {
-			if slices.Contains(f.silentNodes, node) {
+			if slices.Contains(f.unresponsiveNodes, node) {
 				continue
 			}
 			for id, promises := range f.iterateAcceptors(node) {
@@ -235,15 +235,15 @@ func (f *fixture) revokeLease(group string) {
 	require.Nil(f.t, f.commitAction(&Command_Revoke{f.getAnyPeerEpoch(group)}))
 }
 
-func newSurrender(namespace *meridianv1.Namespace) isCommand_Action {
+func newOwnershipRelease(namespace *meridianv1.Namespace) isCommand_Action {
 	return &Command_NamespaceReport{&peerpb.NamespaceReport{
-		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED, Group: namespace.Group, Namespace: namespace.Name, MoveId: namespace.Move.GetId(),
+		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED, Group: namespace.Group, Namespace: namespace.Name, MoveId: namespace.Move.GetId(),
 	}}
 }
 
-func (f *fixture) surrenderNamespace(name string) {
+func (f *fixture) releaseOwnership(name string) {
 	f.t.Helper()
-	require.Nil(f.t, f.commitAction(newSurrender(f.findNamespace(name))))
+	require.Nil(f.t, f.commitAction(newOwnershipRelease(f.findNamespace(name))))
 }
 
 // requireTransitionAfter checks that condition becomes true after delay, give or

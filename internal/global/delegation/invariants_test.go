@@ -75,7 +75,7 @@ func (h *history) drawAction() isCommand_Action {
 	}
 	namespace := cmp.Or(h.findNamespace(selectRandom(h, h.regions)), &meridianv1.Namespace{})
 	batch := &MoveBatchCommand{Starts: []*StartMoveCommand{{Namespace: namespace.Name, Epoch: namespace.Epoch + h.random.Uint64N(2), DestinationGroup: group}}}
-	h.state.AddToBatch(batch, &Command{Action: newSurrender(namespace)})
+	h.state.AddToBatch(batch, &Command{Action: newOwnershipRelease(namespace)})
 	return selectRandom(h, []isCommand_Action{
 		h.drawAdminAction(renewing), h.drawAdminAction(renewing), h.drawAdminAction(renewing), h.drawAdminAction(nil),
 		&Command_Revoke{lease}, &Command_Expire{&ExpireCommand{Lease: lease, Renewing: renewing}}, &Command_RetireTerms{lease},

@@ -152,7 +152,7 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 		return rejectPrecondition("group %q does not own namespace %q", report.GetGroup(), report.GetNamespace())
 	}
 	switch report.Kind {
-	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED:
+	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED:
 		// Guard TRANSFER_MOVE_ID: after an abort, the source serves again.
 		if rejection := checkMovePending(namespace, protocol.MoveID(report.MoveId)); rejection != nil || isDeleting(namespace) {
 			return rejection

@@ -15,9 +15,9 @@ func TestTransfer(t *testing.T) {
 	moveID := f.index
 	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
 	require.NotNil(t, f.callAdmin(`move_namespace {name: "a" region: "c"}`))
-	f.surrenderNamespace("a")
+	f.releaseOwnership("a")
 	f.requireAdminSuccess(`move_namespace {name: "a" policy: POLICY_PINNED}`)
-	f.surrenderNamespace("a")
+	f.releaseOwnership("a")
 
 	namespace := f.findNamespace("a")
 	require.Equal(t, LeaseID{"b", policyPinned}, getOwnerLease(namespace))
@@ -49,7 +49,7 @@ func TestTransferGuards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
-			delayed := newSurrender(f.findNamespace("a"))
+			delayed := newOwnershipRelease(f.findNamespace("a"))
 			interruptMove(f)
 			require.NotNil(t, f.commitAction(delayed))
 			require.Equal(t, "a", f.findNamespace("a").Group)
@@ -77,7 +77,7 @@ func TestTransferDelaysTheTakeoverOfItsDestination(t *testing.T) {
 			f.requireAdminSuccess(`move_namespace {name: "a" region: "b" policy: ` + policy + `}`)
 			f.stoppedGroups = []string{"b"}
 			f.runFor(3 * time.Second)
-			f.surrenderNamespace("a")
+			f.releaseOwnership("a")
 			if policy == "POLICY_PINNED" {
 				f.requireAdminSuccess(`attest_destroyed {region: "b"}`)
 			}
@@ -111,7 +111,7 @@ func TestCopyProgressPostponesTheAbort(t *testing.T) {
 	f.requireTransitionAfter(moveTimeout, func() bool { return f.findNamespace("a").Move == nil })
 }
 
-func TestDeletionEndsOnlyBySurrenderOrExpiry(t *testing.T) {
+func TestDeletionEndsOnlyByOwnershipReleaseOrExpiry(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
 	require.NotNil(t, f.commitAction(&Command_AbortMove{&AbortMoveCommand{Namespace: "a", MoveId: f.index}}))
@@ -134,7 +134,7 @@ func TestFailbackHoldDownDoublesAndResets(t *testing.T) {
 		f.runFor(5 * time.Second)
 		f.stoppedGroups = nil
 		f.requireTransitionAfter(holdDown, func() bool { return f.findNamespace("a").Move != nil })
-		f.surrenderNamespace("a")
+		f.releaseOwnership("a")
 		require.Equal(t, "a", f.findNamespace("a").Group)
 	}
 	f.requireTransitionAfter(stableHoldDownCount*testHoldDown-time.Second, func() bool { return f.findGroup("a").LapseCount == 0 })
@@ -154,7 +154,7 @@ func TestDrainWithoutBatchesMovesAFewNamespacesAtATime(t *testing.T) {
 			for _, namespace := range f.state.Directory.Namespaces {
 				if namespace.Move != nil {
 					require.Equal(t, "a", namespace.HomeGroup)
-					f.surrenderNamespace(namespace.Name)
+					f.releaseOwnership(namespace.Name)
 					count++
 				}
 			}
@@ -187,7 +187,7 @@ func TestDefaultPolicyFollowsTheRegionCount(t *testing.T) {
 	require.Nil(t, f.findNamespace("chosen").Move)
 	require.Nil(t, f.findNamespace("b").Move)
 	tableID := f.findNamespace("a").TableId
-	f.surrenderNamespace("a")
+	f.releaseOwnership("a")
 	require.Equal(t, policyAnyPeer, f.findNamespace("a").Policy)
 	require.Equal(t, tableID, f.findNamespace("a").TableId)
 }

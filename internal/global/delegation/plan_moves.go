@@ -25,7 +25,7 @@ const (
 	// maxBackoffShift caps the doubling of the retry delay and the hold-down.
 	maxBackoffShift = 6
 	// stableHoldDownCount is how many base hold-downs a group must renew for,
-	// after its own hold-down, before its lapse count is reset.
+	// after its own hold-down, before its expiry count is reset.
 	stableHoldDownCount = 10
 )
 
@@ -108,7 +108,7 @@ func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placeme
 	p.pendingMoves.observeKey(key, p.now)
 	attempt := p.moveAttempts[namespace.Name]
 	if attempt.moveID != moveID {
-		attempt = moveAttempt{moveID: moveID, count: attempt.count + 1, obstacle: meridianv1.AbortCause_ABORT_CAUSE_SOURCE_SILENT}
+		attempt = moveAttempt{moveID: moveID, count: attempt.count + 1, obstacle: meridianv1.AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE}
 	}
 	attempt.epoch, attempt.lastPendingAt = protocol.NamespaceEpoch(namespace.Epoch), p.now
 	p.moveAttempts[namespace.Name] = attempt
@@ -153,7 +153,7 @@ func (p *planner) computeHoldDown(group *meridianv1.Group) time.Duration {
 	return computeBackoff(p.timing.FailbackHoldDown, group.LapseCount)
 }
 
-// isStable reports whether the past lapses of group no longer count.
+// isStable reports whether the past expiries of group no longer count.
 func (p *planner) isStable(group *meridianv1.Group) bool {
 	duration := p.computeHoldDown(group) + stableHoldDownCount*p.timing.FailbackHoldDown
 	return !slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool {

@@ -10,11 +10,11 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// outage makes the expiries of a group's leases count as one lapse.
+// outage makes the expiries of a group's leases count as one expiry.
 type outage struct {
 	lapseCount uint32
 	// endsAt is the earliest instant at which a lease that was renewed after
-	// the first expiry can have lapsed again.
+	// the first expiry can have expired again.
 	endsAt clock.Instant
 }
 
@@ -35,7 +35,7 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 	newTarget := func() *LeaseEpoch { return &LeaseEpoch{Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch} }
 	switch {
 	case lease.Revoked && p.hasProofOfExpiry(id, lease):
-		p.addCommand(&Command_Expire{&ExpireCommand{Lease: newTarget(), Renewing: p.renewing, LapseCount: p.countLapse(group)}})
+		p.addCommand(&Command_Expire{&ExpireCommand{Lease: newTarget(), Renewing: p.renewing, LapseCount: p.countExpiry(group)}})
 	case p.state.mayReinstateLease(group, lease) && p.isRenewedDespiteRevocation(id, lease):
 		p.addCommand(&Command_ReinstateLease{newTarget()})
 	case !lease.Revoked && p.havePromisesExpired(group, lease) && p.state.isLeaseUsed(id):
@@ -87,10 +87,10 @@ func (p *planner) hasProofOfExpiry(id LeaseID, lease *meridianv1.Lease) bool {
 
 // havePreviousPromisesExpired reports whether every renewal quorum of the previous
 // terms contains an acceptor that has left the previous epoch and outlasted its
-// promises to it. Guard RETIRE_LAPSED.
+// promises to it. Guard RETIRE_EXPIRED.
 func (p *planner) havePreviousPromisesExpired(id LeaseID, lease *meridianv1.Lease) bool {
 	return quorum.IntersectsEveryQuorum(lease.PreviousTerms, func(sender quorum.AcceptorID) bool {
-		return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousLapsed() || p.isAcceptorAttested(sender)
+		return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousExpired() || p.isAcceptorAttested(sender)
 	})
 }
 
@@ -107,7 +107,7 @@ func (p *planner) isAttestationEffective(destroyed conditionTimer[string], name 
 	return destroyed.hasHeld(name, p.state.getLongestWait(p.timing.MaxClockDrift), p.now)
 }
 
-func (p *planner) countLapse(group *meridianv1.Group) uint32 {
+func (p *planner) countExpiry(group *meridianv1.Group) uint32 {
 	if _, found := p.outages[group.Name]; !found {
 		wait := p.timing.MaxClockDrift.Stretch(clock.FromMilliseconds(p.state.Directory.DurationMs))
 		p.outages[group.Name] = outage{lapseCount: group.LapseCount + 1, endsAt: p.now.Add(wait)}

@@ -71,7 +71,7 @@ func TestPromiseDurations(t *testing.T) {
 		"restart":  {func(f *fixture) { f.restartVoter("b") }, promiseDuration},
 		"snapshot": {func(f *fixture) { f.voters["b"].InstallSnapshot(f.state, f.now) }, promiseDuration},
 		"transfer, then a shorter renewal": {func(f *fixture) {
-			f.surrenderNamespace("c")
+			f.releaseOwnership("c")
 			renewLease(f, false)
 		}, promiseDuration},
 	} {
@@ -97,8 +97,8 @@ func TestTakeoverWaitsForARaisedClockDrift(t *testing.T) {
 	f.runFor(2 * promiseDuration)
 	require.Equal(t, "a", f.findNamespace("a").Group)
 	require.True(t, slices.ContainsFunc(f.voters["w1"].BuildReport(f.now).Promises, func(promise *peerpb.PromiseReport) bool {
-		return promise.Group == "a" && !promise.Lapsed
-	}), "the witness's promise has lapsed")
+		return promise.Group == "a" && !promise.Expired
+	}), "the witness's promise has expired")
 	f.runFor(promiseDuration)
 	require.NotEqual(t, "a", f.findNamespace("a").Group)
 }

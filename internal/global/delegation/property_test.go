@@ -237,7 +237,7 @@ func (h *history) runGroup(name string) {
 		case namespace.Move == nil:
 			h.serveNamespace(namespace)
 		case !isIsolated && (!isDeleting(namespace) || h.holderDeadlines[namespace.Name] <= h.now):
-			h.deliverMessage(func() { h.commitCommand(&Command{Action: newSurrender(namespace)}) })
+			h.deliverMessage(func() { h.commitCommand(&Command{Action: newOwnershipRelease(namespace)}) })
 		}
 	}
 }

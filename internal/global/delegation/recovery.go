@@ -2,20 +2,20 @@ package delegation
 
 // A global log that is new, or whose voters cannot prove that their disks are current,
 // may coexist with grants that it knows nothing about. It recovers in rounds. In each,
-// it publishes a directory and changes nothing until every group has adopted that
-// directory and reported, or is attested as destroyed. A group that has adopted it
+// it publishes a directory and changes nothing until every group has applied that
+// directory and reported, or is attested as destroyed. A group that has applied it
 // accepts no directory of an earlier log or a lost branch. spec/restore.pml is the model.
 //
 // A verifying round follows an election with an unproven history. It also follows the
 // upgrade from format version 1, under which a rollback may have gone unnoticed.
 //
-//   - If a group has adopted an entry that the log lacks, the log starts again with a
+//   - If a group has applied an entry that the log lacks, the log starts again with a
 //     new ID, like one that was just initialized.
 //   - If every group is intact, no lost entry had any effect, and the log continues.
 //     That includes a lost addition of a group: see Coordinator.IsGroupRecorded.
 //   - Otherwise a group may have lost the same entries. A namespace keeps its owner
 //     only if that group is intact and its lease is still running: the expiry of the
-//     lease would have needed an acceptor that now contradicts the log or is silent.
+//     lease would have needed an acceptor that now contradicts the log or is unresponsive.
 //
 // A fencing round follows whenever namespaces have lost their owners. It also awaits the
 // groups that only the configuration file lists. After the last report no unknown grant

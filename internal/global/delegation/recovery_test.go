@@ -106,7 +106,7 @@ func TestReleasedBackupIsRestoredTwiceWithRisingTokens(t *testing.T) {
 				require.GreaterOrEqual(t, f.findNamespace("later").TokenFloor, highest)
 				highest = f.findNamespace("later").TokenLimit
 				f.requireAdminSuccess(`delete_namespace {name: "later"}`)
-				f.surrenderNamespace("later")
+				f.releaseOwnership("later")
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func TestTokenRangesRiseUnderAnyWallClock(t *testing.T) {
 		previous := f.findNamespace("a")
 		f.wallClockError = wallClockError
 		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: "a" region: %q}`, []string{"b", "a"}[i%2]))
-		f.surrenderNamespace("a")
+		f.releaseOwnership("a")
 		moved := f.findNamespace("a")
 		require.GreaterOrEqual(t, moved.TokenFloor, previous.TokenLimit)
 		require.GreaterOrEqual(t, moved.TokenLimit-moved.TokenFloor, int64(minRangeSize))
@@ -198,17 +198,17 @@ func TestOnlyAFencingRoundAwaitsConfiguredGroups(t *testing.T) {
 	}
 }
 
-func TestAddedGroupRegistersOnceAnEarlierGroupHasAdoptedIt(t *testing.T) {
+func TestAddedGroupRegistersOnceAnEarlierGroupHasAppliedIt(t *testing.T) {
 	f := newStartingFixture(t, "a", "b")
 	require.True(t, f.coordinator.IsGroupRecorded(f.state, "a"), "every state of the log lists a founding group")
 	f.config.Nodes = append(f.config.Nodes, config.Node{Name: "z", Region: "z", Group: "z"})
 	f.requireAdminSuccess(`add_group {name: "z" region: "z"}`)
 	f.restartReplica("z", f.state.Directory)
 	f.runAcceptor(getReplicaID("z"), f.replicas["z"])
-	f.silentNodes = []string{"a", "b"}
+	f.unresponsiveNodes = []string{"a", "b"}
 	f.runFor(time.Second)
 	require.False(t, f.coordinator.IsGroupRecorded(f.state, "z"))
-	f.silentNodes = []string{"a"}
+	f.unresponsiveNodes = []string{"a"}
 	f.runFor(time.Second)
 	require.True(t, f.coordinator.IsGroupRecorded(f.state, "z"))
 }
@@ -230,7 +230,7 @@ func TestRapidMovesDoNotOutrunTheWallClock(t *testing.T) {
 	f := newRecoveredFixture(t)
 	for moveIndex := range 100 {
 		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: "a" region: %q}`, []string{"b", "a"}[moveIndex%2]))
-		f.surrenderNamespace("a")
+		f.releaseOwnership("a")
 		f.runFor(ReportInterval)
 	}
 	f.requireTokensWithinLead()
@@ -259,7 +259,7 @@ func TestTokenRangesGrowWithTheWallClock(t *testing.T) {
 
 	f.runFor(time.Second)
 	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
-	f.surrenderNamespace("a")
+	f.releaseOwnership("a")
 	require.Greater(t, getDaysOfTokens(), int64(550), "a new owner needs no time to reach that size")
 }
 

@@ -42,7 +42,7 @@ func isReplacement(registration *peerpb.LogRegistration) bool {
 }
 
 // IsGroupRecorded reports whether the group called name may register. One that was added to
-// a running cluster waits until an earlier group has adopted that addition. If the voters
+// a running cluster waits until an earlier group has applied that addition. If the voters
 // lose the entry, that group contradicts them, so no group can serve unknown to a verifying round.
 func (c *Coordinator) IsGroupRecorded(state *State, name string) bool {
 	isAdded := func(group *meridianv1.Group) bool { return group.GetLogId() == 0 && group.GetStartIndex() != 0 }
@@ -102,7 +102,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 
 // replaceTables gives each namespace of group an empty table and a new epoch. It
 // aborts the group's moves, whose freezes and imports may be lost. A deletion starts
-// again with a new ID, because a surrender of the old table says nothing about the new one.
+// again with a new ID, because an ownership release of the old table says nothing about the new one.
 func (t *transition) replaceTables(group string) *Rejection {
 	for _, namespace := range t.Directory.Namespaces {
 		if namespace.Move.GetDestinationGroup() == group || namespace.Group == group && !isDeleting(namespace) {

@@ -41,6 +41,6 @@ func TestNewHistoryGetsEmptyTablesOnceEveryGrantHasExpired(t *testing.T) {
 	require.Nil(t, f.findNamespace("c").Move)
 	require.Equal(t, directory.FindNamespace(previous, "c").TableId, f.findNamespace("c").TableId)
 	require.True(t, isDeleting(f.findNamespace("deleted")))
-	require.NotNil(t, f.commitAction(newSurrender(directory.FindNamespace(previous, "deleted"))), "the new table may have holders")
+	require.NotNil(t, f.commitAction(newOwnershipRelease(directory.FindNamespace(previous, "deleted"))), "the new table may have holders")
 	require.NotNil(t, f.commitAction(delayed), "it would discard the new history's grants")
 }

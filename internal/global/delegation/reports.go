@@ -28,8 +28,8 @@ type ReportTable struct {
 	// members and roundTrips have, by group, what its leader reported last.
 	roundTrips map[string][]*peerpb.RoundTrip
 	members    map[string]*meridianv1.GroupMembers
-	// adoptedIndexes has, by group, the newest directory that it is known to have adopted.
-	adoptedIndexes map[string]protocol.DirectoryIndex
+	// appliedIndexes has, by group, the newest directory that it is known to have applied.
+	appliedIndexes map[string]protocol.DirectoryIndex
 	// renewingAt has, by group, when any acceptor last reported one of its leases as renewing.
 	renewingAt map[string]clock.Instant
 }
@@ -44,14 +44,14 @@ type receivedReport struct {
 func NewReportTable() *ReportTable {
 	return &ReportTable{
 		reports: map[quorum.AcceptorID]receivedReport{}, roundTrips: map[string][]*peerpb.RoundTrip{},
-		members: map[string]*meridianv1.GroupMembers{}, adoptedIndexes: map[string]protocol.DirectoryIndex{},
+		members: map[string]*meridianv1.GroupMembers{}, appliedIndexes: map[string]protocol.DirectoryIndex{},
 		renewingAt: map[string]clock.Instant{},
 	}
 }
 
 // Record stores the report of sender, and reports whether its promises changed.
 func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorReport, now clock.Instant) (changed bool) {
-	r.adoptedIndexes[sender.Group] = max(r.adoptedIndexes[sender.Group], protocol.DirectoryIndex(report.GetDirectoryIndex()))
+	r.appliedIndexes[sender.Group] = max(r.appliedIndexes[sender.Group], protocol.DirectoryIndex(report.GetDirectoryIndex()))
 	if report.GetMembers() != nil {
 		r.members[sender.Group], r.roundTrips[sender.Group] = report.Members, report.RoundTrips
 	}
@@ -86,11 +86,11 @@ func (r *ReportTable) findPromise(sender quorum.AcceptorID, id LeaseID, epoch pr
 func (r *ReportTable) hasConfirmed(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch) bool {
 	reported := r.findPromise(sender, id, epoch)
 	return reported.GetRevoked() && // Guard CONFIRM_APPLIED.
-		reported.GetLapsed() // Guard CONFIRM_LAPSED.
+		reported.GetExpired() // Guard CONFIRM_EXPIRED.
 }
 
 func (r *ReportTable) isPromiseExpired(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch, now clock.Instant) bool {
-	return r.findPromise(sender, id, epoch).GetLapsed() && now.Sub(r.reports[sender].receivedAt) <= maxExpiryReportAge
+	return r.findPromise(sender, id, epoch).GetExpired() && now.Sub(r.reports[sender].receivedAt) <= maxExpiryReportAge
 }
 
 // getRenewingUntil returns until when the report of sender counts the lease as

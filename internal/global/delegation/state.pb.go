@@ -478,7 +478,7 @@ type Command_Expire struct {
 }
 
 type Command_RetireTerms struct {
-	// Clears previous_terms. The proposer has the proof that they have lapsed.
+	// Clears previous_terms. The proposer has the proof that they have expired.
 	RetireTerms *LeaseEpoch `protobuf:"bytes,5,opt,name=retire_terms,json=retireTerms,proto3,oneof"`
 }
 
@@ -557,7 +557,7 @@ type Command_SetRoundTrips struct {
 }
 
 type Command_ReinstateLease struct {
-	// Ends the revocation of a lease that has not lapsed, by opening its next epoch. From version 3.
+	// Ends the revocation of a lease that has not timed out, by opening its next epoch. From version 3.
 	ReinstateLease *LeaseEpoch `protobuf:"bytes,150,opt,name=reinstate_lease,json=reinstateLease,proto3,oneof"`
 }
 

@@ -83,7 +83,7 @@ func TestRepeatedAdminCallSucceedsWithoutEffect(t *testing.T) {
 	require.Nil(t, f.commitAction(create.Action))
 	require.Nil(t, f.commitAction(create.Action))
 	f.requireAdminSuccess(`delete_namespace {name: "n"}`)
-	f.surrenderNamespace("n")
+	f.releaseOwnership("n")
 	expected := f.state.Directory
 	require.Nil(t, f.commitAction(create.Action))
 	require.Same(t, expected, f.state.Directory)
@@ -100,7 +100,7 @@ func TestTombstonesAreBoundedAndEpochsStillRise(t *testing.T) {
 		require.GreaterOrEqual(t, f.findNamespace(name).TokenFloor, lastLimits[name])
 		lastEpochs[name], lastLimits[name] = f.findNamespace(name).Epoch, f.findNamespace(name).TokenLimit
 		f.requireAdminSuccess(fmt.Sprintf(`delete_namespace {name: %q}`, name))
-		f.surrenderNamespace(name)
+		f.releaseOwnership(name)
 	}
 	require.Len(t, f.state.listTombstones(), maxTombstoneCount)
 }
@@ -115,7 +115,7 @@ func TestCopyOfACreationHasNoEffect(t *testing.T) {
 	require.Equal(t, meridianv1.Status_STATUS_ALREADY_EXISTS, f.callAdmin(`create_namespace {name: "n" region: "a" creation_id: 8}`).Status)
 
 	f.requireAdminSuccess(`delete_namespace {name: "n"}`)
-	f.surrenderNamespace("n")
+	f.releaseOwnership("n")
 	f.requireAdminSuccess(creation)
 	require.Nil(t, f.findNamespace("n"))
 }
@@ -134,7 +134,7 @@ func TestNamespaceLimitExcludesTombstones(t *testing.T) {
 	f := newFullFixture(t)
 	require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, f.callAdmin(`create_namespace {name: "z" region: "a"}`).Status)
 	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
-	f.surrenderNamespace("a")
+	f.releaseOwnership("a")
 	f.requireAdminSuccess(`create_namespace {name: "z" region: "a"}`)
 }
 

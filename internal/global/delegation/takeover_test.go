@@ -41,13 +41,13 @@ func TestReportsThatTheLeaderActsOn(t *testing.T) {
 		age             time.Duration
 		expectsProposal bool
 	}{
-		"four lapses":                    {false, &report{Epoch: 1, Lapsed: true}, 0, true},
-		"three lapses":                   {false, &report{Epoch: 1}, 0, false},
-		"stale lapse":                    {false, &report{Epoch: 1, Lapsed: true}, 2 * time.Second, false},
-		"four confirmations, one stale":  {true, &report{Epoch: 1, Revoked: true, Lapsed: true}, time.Minute, true},
-		"revocation not applied":         {true, &report{Epoch: 1, Lapsed: true}, 0, false},
+		"four expiries":                  {false, &report{Epoch: 1, Expired: true}, 0, true},
+		"three expiries":                 {false, &report{Epoch: 1}, 0, false},
+		"stale expiry":                   {false, &report{Epoch: 1, Expired: true}, 2 * time.Second, false},
+		"four confirmations, one stale":  {true, &report{Epoch: 1, Revoked: true, Expired: true}, time.Minute, true},
+		"revocation not applied":         {true, &report{Epoch: 1, Expired: true}, 0, false},
 		"promise not expired":            {true, &report{Epoch: 1, Revoked: true}, 0, false},
-		"confirmation for another epoch": {true, &report{Epoch: 2, Revoked: true, Lapsed: true}, 0, false},
+		"confirmation for another epoch": {true, &report{Epoch: 2, Revoked: true, Expired: true}, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -61,7 +61,7 @@ func TestReportsThatTheLeaderActsOn(t *testing.T) {
 				}
 			}
 			for _, node := range []string{"b", "c", "d", "w1", "w2"} {
-				recordReport(node, &report{Epoch: 1, Revoked: test.isRevoked, Lapsed: true}, 0)
+				recordReport(node, &report{Epoch: 1, Revoked: test.isRevoked, Expired: true}, 0)
 			}
 			recordReport("e", test.fourth, test.age)
 			require.Equal(t, test.expectsProposal, len(f.planCommands()) > 0)
@@ -103,7 +103,7 @@ func TestAttestationCountsOneDurationAfterTheLeaderSawIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.requireAdminSuccess(`create_namespace {name: "pinned" region: "a" policy: POLICY_PINNED}`)
-			f.stoppedGroups, f.silentNodes = []string{"a"}, []string{"a", "b"}
+			f.stoppedGroups, f.unresponsiveNodes = []string{"a"}, []string{"a", "b"}
 			f.runFor(time.Minute)
 			require.False(t, f.findAnyPeerLease("a").Revoked, "voters a and b may still be renewing the lease")
 			f.requireAdminSuccess(`attest_destroyed {region: "a"}`)
@@ -192,7 +192,7 @@ func TestEachOfTwoRegionsRenewsWithoutTheOther(t *testing.T) {
 	f := newStartingFixture(t, "a", "b")
 	f.members = []string{"a", "b"}
 	f.runFor(2 * promiseDuration)
-	f.silentNodes, f.stoppedGroups = []string{"b"}, []string{"b"}
+	f.unresponsiveNodes, f.stoppedGroups = []string{"b"}, []string{"b"}
 	f.runFor(2 * promiseDuration)
 	require.True(t, f.coordinator.hasRenewalQuorum(f.findGroup("a"), f.state.findLease(getOwnerLease(f.findNamespace("a"))), f.now))
 	require.Equal(t, "b", f.findNamespace("b").Group, "region b may still be renewing by itself")

@@ -4,7 +4,7 @@
 // Every replica and every voter hosts an acceptor, and the terms of a lease say
 // which of them count. An acceptor has no disk of its own. It acts on the directory
 // that its host's consensus log has committed: a replica's acceptor on the one that
-// its group has adopted. So what it confirms is stored by a majority of that group,
+// its group has applied. So what it confirms is stored by a majority of that group,
 // and after a restart one linearizable read of that log, with no message to another
 // region, brings back everything that it has confirmed.
 //

@@ -98,13 +98,13 @@ func (f *fixture) sendReport() *peerpb.PromiseReport {
 func TestPromiseOutlastsTheLeaseByTheDrift(t *testing.T) {
 	f := newFixture()
 	require.True(t, f.renewLease(func(envelope *peerpb.Envelope) { envelope.GetLeaseRequest().Probe = true }))
-	require.True(t, f.sendReport().Lapsed, "a dry run made a promise")
+	require.True(t, f.sendReport().Expired, "a dry run made a promise")
 	require.True(t, f.renewLease())
 	f.changeDirectory(func() { f.getLease().Epoch++ })
 	f.advanceClock(promiseDuration - 1)
-	require.False(t, f.sendReport().Lapsed || f.sendReport().PreviousLapsed)
+	require.False(t, f.sendReport().Expired || f.sendReport().PreviousExpired)
 	f.advanceClock(1)
-	require.True(t, f.sendReport().Lapsed && f.sendReport().PreviousLapsed)
+	require.True(t, f.sendReport().Expired && f.sendReport().PreviousExpired)
 }
 
 func TestOnlyTheOwnerRenewsTheCurrentEpoch(t *testing.T) {
@@ -140,16 +140,16 @@ func TestRevokedLeaseIsAcknowledgedUntilItsPromiseFirstExpires(t *testing.T) {
 	f.revokeLease()
 	for range 3 {
 		f.advanceClock(promiseDuration - 1)
-		require.False(t, f.sendReport().Lapsed)
+		require.False(t, f.sendReport().Expired)
 		require.True(t, f.renewLease())
 	}
 	f.advanceClock(promiseDuration)
-	require.True(t, f.sendReport().Lapsed)
+	require.True(t, f.sendReport().Expired)
 	require.False(t, f.renewLease())
 
 	f.restartAcceptor()
 	f.catchUp(true)
-	require.False(t, f.sendReport().Lapsed, "the start made no promise")
+	require.False(t, f.sendReport().Expired, "the start made no promise")
 	require.False(t, f.renewLease(), "the previous process has confirmed the revocation")
 }
 
@@ -162,7 +162,7 @@ func TestRevokedLeaseIsNotAcknowledgedBeforeTheUpgrade(t *testing.T) {
 	require.False(t, f.renewLease())
 }
 
-func TestReportIsDueAtALapseAndForANewLeader(t *testing.T) {
+func TestReportIsDueAtAnExpiryAndForANewLeader(t *testing.T) {
 	f := newFixture()
 	require.True(t, f.renewLease())
 	f.advanceClock(promiseDuration - 1)

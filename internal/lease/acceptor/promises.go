@@ -185,12 +185,12 @@ func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
 		entry, knowsPromises := p.byLease[id], !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
 		reported := &peerpb.PromiseReport{
 			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
-			Lapsed:          knowsPromises && hasPassed(max(entry.deadline, floor)),
-			PreviousLapsed:  knowsPromises && hasPassed(max(entry.previousDeadline, floor)),
+			Expired:         knowsPromises && hasPassed(max(entry.deadline, floor)),
+			PreviousExpired: knowsPromises && hasPassed(max(entry.previousDeadline, floor)),
 			Renewing:        !hasPassed(entry.renewingUntil),
 			HasValidRenewal: !hasPassed(entry.acknowledgedUntil),
 		}
-		if reported.Revoked && reported.Lapsed && p.isCaughtUp {
+		if reported.Revoked && reported.Expired && p.isCaughtUp {
 			entry.confirmedEpoch = protocol.LeaseEpoch(lease.Epoch)
 			p.byLease[id] = entry
 		}

@@ -23,7 +23,7 @@ func NamesPredecessor(group *meridianv1.Group, terms ...*meridianv1.LeaseTerms) 
 
 // CanReplicaConfirm reports whether the replica of group on node can ever count in a
 // proof that lease has expired. group is nil if it was removed. A removed or replaced
-// replica adopts no more directories, so only an attestation can stand for it.
+// replica applies no more directories, so only an attestation can stand for it.
 func CanReplicaConfirm(lease *meridianv1.Lease, group *meridianv1.Group, node string) bool {
 	return group.GetDestroyed() || slices.Contains(group.GetMembers().GetNodes(), node) && !NamesPredecessor(group, lease.Terms, lease.PreviousTerms)
 }

@@ -47,7 +47,7 @@ type observation struct {
 	directoryErr error
 	// statuses has no entry for a role that did not answer.
 	statuses map[nodeRole]*meridianv1.NodeStatus
-	// age is the time since the nodes were queried, which is long if one of them is silent.
+	// age is the time since the nodes were queried, which is long if one of them is unresponsive.
 	age time.Duration
 	// identityNames is indexed by an identity's ID in hexadecimal.
 	identityNames map[string]string

@@ -35,7 +35,7 @@ type Waiter struct {
 	Label     string `json:"label"`
 }
 
-// Session is the JSON form of a session's attachment to a namespace.
+// Session is the JSON form of a namespace session.
 type Session struct {
 	SessionID    string `json:"session_id"`
 	Label        string `json:"label"`

@@ -9,7 +9,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxTransferMilliseconds is longer than a healthy global group takes to answer a surrender.
+// maxTransferMilliseconds is longer than a healthy global group takes to answer an ownership release.
 const maxTransferMilliseconds = 2000
 
 func (b *builder) addNamespaces() {
@@ -103,11 +103,11 @@ func (n Namespace) DescribeState() string {
 	predicate := "is serving"
 	switch n.State {
 	case StateActivating:
-		predicate = "is not yet adopted by group " + n.Group
+		predicate = "is not yet applied by group " + n.Group
 	case StateMoving:
 		predicate = "is moving to group " + n.DestinationGroup
 	case StateFrozen:
-		predicate = fmt.Sprintf("does not serve: group %s has surrendered it for a move to group %s, and has not learned the outcome", n.Group, n.DestinationGroup)
+		predicate = fmt.Sprintf("does not serve: group %s has released ownership of it for a move to group %s, and has not learned the outcome", n.Group, n.DestinationGroup)
 	case StateDeleting:
 		predicate = "is being deleted"
 	case StateNoOwner:
@@ -115,7 +115,7 @@ func (n Namespace) DescribeState() string {
 	case StateRecovering:
 		predicate = "has no owner until the cluster, which is starting or recovering, has outlasted any earlier grants"
 	case StateNoLease:
-		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has lapsed", n.Group, n.Policy)
+		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has timed out", n.Group, n.Policy)
 	case StateUnregistered:
 		predicate = fmt.Sprintf("belongs to an earlier log of group %s, which was initialized again", n.Group)
 	case StateNoLeader:

@@ -118,11 +118,11 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 		expectedState    NamespaceState // Of namespace b.
 		expectedWarnings []string
 	}{
-		"healthy":       {func(*fakeCluster) {}, StateServing, nil},
-		"failed node":   {func(c *fakeCluster) { c.disconnectNodes("b2") }, StateServing, []string{"node_unreachable b2"}},
-		"failed region": {func(c *fakeCluster) { c.disconnectNodes("b") }, StateUnreachable, []string{"region_unreachable b"}},
-		"lapsed lease":  {func(c *fakeCluster) { c.getReplica("b1").Leases = nil }, StateNoLease, []string{"lease_lapsed b/any-peer"}},
-		"one abort":     {func(c *fakeCluster) { c.directory.Namespaces[1].LastAbort = &meridianv1.MoveAbort{Count: 1} }, StateServing, nil},
+		"healthy":         {func(*fakeCluster) {}, StateServing, nil},
+		"failed node":     {func(c *fakeCluster) { c.disconnectNodes("b2") }, StateServing, []string{"node_unreachable b2"}},
+		"failed region":   {func(c *fakeCluster) { c.disconnectNodes("b") }, StateUnreachable, []string{"region_unreachable b"}},
+		"timed-out lease": {func(c *fakeCluster) { c.getReplica("b1").Leases = nil }, StateNoLease, []string{"lease_lapsed b/any-peer"}},
+		"one abort":       {func(c *fakeCluster) { c.directory.Namespaces[1].LastAbort = &meridianv1.MoveAbort{Count: 1} }, StateServing, nil},
 		"repeated aborts": {func(c *fakeCluster) {
 			c.directory.Namespaces[1].LastAbort = &meridianv1.MoveAbort{Count: 2, DestinationGroup: "a"}
 		}, StateServing, []string{"moves_aborted b->a"}},

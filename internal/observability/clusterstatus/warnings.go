@@ -94,17 +94,17 @@ func (b *builder) checkRecovery() {
 	b.addWarning(severity, "global_recovery", "global", cause+"; "+progress, action)
 }
 
-// listBlockingReplicas returns the silent replicas of those groups that have a leader, but lack several.
+// listBlockingReplicas returns the unresponsive replicas of those groups that have a leader, but lack several.
 func (b *builder) listBlockingReplicas(groups []string) (replicas []string) {
 	for _, group := range groups {
-		var silent []string
+		var unresponsive []string
 		for _, target := range listTargets(b.gateway) {
 			if target.group == group && b.statuses[target] == nil {
-				silent = append(silent, target.node)
+				unresponsive = append(unresponsive, target.node)
 			}
 		}
-		if len(silent) > 1 && b.leaders[group] != nil {
-			replicas = append(replicas, silent...)
+		if len(unresponsive) > 1 && b.leaders[group] != nil {
+			replicas = append(replicas, unresponsive...)
 		}
 	}
 	return replicas
@@ -122,7 +122,7 @@ func (b *builder) checkLinks() {
 				fmt.Sprintf("region %s has no route to the leader of group %s", link.FromRegion, link.ToGroup), action)
 		} else if link.Relay != "" {
 			b.addWarning(SeverityWarning, "link_relayed", strings.Join(ends, "<->"),
-				fmt.Sprintf("the link from %s to %s is silent, so node %s relays its traffic", link.FromRegion, link.ToRegion, link.Relay), action)
+				fmt.Sprintf("the link from %s to %s is unresponsive, so node %s relays its traffic", link.FromRegion, link.ToRegion, link.Relay), action)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (b *builder) reportUnresponsiveNode(node, region, action string) {
 		"check its network links and servers, and compare with `meridian status` from another region; if it is destroyed, "+attestationAdvice)
 }
 
-// checkGateways leaves a silent node that has other roles to checkMembers.
+// checkGateways leaves an unresponsive node that has other roles to checkMembers.
 func (b *builder) checkGateways() {
 	for _, node := range b.gateway.GetTopology() {
 		status := b.getGatewayStatus(node.Node)

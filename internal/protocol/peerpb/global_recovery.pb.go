@@ -205,9 +205,9 @@ func (x *DirectoryConfirmation) GetDirectory() *v1.Directory {
 type RecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group *v1.RecoveryGroup      `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	// The round that the group has adopted, with what it knows of the log that it has left.
+	// The round that the group has applied, with what it knows of the log that it has left.
 	Recovery *v1.Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// Set instead of recovery: the group has adopted entries that this directory lacks.
+	// Set instead of recovery: the group has applied entries that this directory lacks.
 	Contradicted *DirectoryPosition `protobuf:"bytes,3,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
 	// The nodes that can serve no other history of the group. The global log does not store it.
 	FencedNodes []string `protobuf:"bytes,120,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`

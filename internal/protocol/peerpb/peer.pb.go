@@ -188,7 +188,7 @@ const (
 	// The owner has committed the freeze for move_id. The destination has the
 	// whole table on disk or, for a deletion, no holder is left. The owner serves
 	// the namespace again only if the global log aborts the move.
-	NamespaceReportKind_NAMESPACE_REPORT_KIND_SURRENDERED NamespaceReportKind = 1
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED NamespaceReportKind = 1
 	// A sixteenth of the token range of epoch is used.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED NamespaceReportKind = 2
 	// The owner still serves, and its first copy for move_id has made progress.
@@ -202,14 +202,14 @@ const (
 var (
 	NamespaceReportKind_name = map[int32]string{
 		0:   "NAMESPACE_REPORT_KIND_UNSPECIFIED",
-		1:   "NAMESPACE_REPORT_KIND_SURRENDERED",
+		1:   "NAMESPACE_REPORT_KIND_RELEASED",
 		2:   "NAMESPACE_REPORT_KIND_EPOCH_NEEDED",
 		3:   "NAMESPACE_REPORT_KIND_COPYING",
 		150: "NAMESPACE_REPORT_KIND_STALLED",
 	}
 	NamespaceReportKind_value = map[string]int32{
 		"NAMESPACE_REPORT_KIND_UNSPECIFIED":  0,
-		"NAMESPACE_REPORT_KIND_SURRENDERED":  1,
+		"NAMESPACE_REPORT_KIND_RELEASED":     1,
 		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED": 2,
 		"NAMESPACE_REPORT_KIND_COPYING":      3,
 		"NAMESPACE_REPORT_KIND_STALLED":      150,
@@ -284,7 +284,7 @@ type Envelope struct {
 	//	*Envelope_RecoveryReport
 	//	*Envelope_WallClockQuery
 	//	*Envelope_WallClockReply
-	//	*Envelope_AdoptedView
+	//	*Envelope_AppliedView
 	//	*Envelope_GatewayReport
 	//	*Envelope_PlacementReport
 	//	*Envelope_LoadReport
@@ -592,10 +592,10 @@ func (x *Envelope) GetWallClockReply() *WallClockReply {
 	return nil
 }
 
-func (x *Envelope) GetAdoptedView() *v1.Directory {
+func (x *Envelope) GetAppliedView() *v1.Directory {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_AdoptedView); ok {
-			return x.AdoptedView
+		if x, ok := x.Body.(*Envelope_AppliedView); ok {
+			return x.AppliedView
 		}
 	}
 	return nil
@@ -743,9 +743,9 @@ type Envelope_WallClockReply struct {
 	WallClockReply *WallClockReply `protobuf:"bytes,44,opt,name=wall_clock_reply,json=wallClockReply,proto3,oneof"`
 }
 
-type Envelope_AdoptedView struct {
-	// From a replica to a gateway whose directory is older: the part that the group has adopted.
-	AdoptedView *v1.Directory `protobuf:"bytes,45,opt,name=adopted_view,json=adoptedView,proto3,oneof"`
+type Envelope_AppliedView struct {
+	// From a replica to a gateway whose directory is older: the part that the group has applied.
+	AppliedView *v1.Directory `protobuf:"bytes,45,opt,name=applied_view,json=appliedView,proto3,oneof"`
 }
 
 type Envelope_GatewayReport struct {
@@ -815,7 +815,7 @@ func (*Envelope_WallClockQuery) isEnvelope_Body() {}
 
 func (*Envelope_WallClockReply) isEnvelope_Body() {}
 
-func (*Envelope_AdoptedView) isEnvelope_Body() {}
+func (*Envelope_AppliedView) isEnvelope_Body() {}
 
 func (*Envelope_GatewayReport) isEnvelope_Body() {}
 
@@ -1337,7 +1337,7 @@ type LeaderInfo struct {
 	// The other fields are set by a leader. See flowcontrol.Demand for these two.
 	IsShared         bool   `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	BulkGatewayCount uint32 `protobuf:"varint,6,opt,name=bulk_gateway_count,json=bulkGatewayCount,proto3" json:"bulk_gateway_count,omitempty"`
-	// Rises after a long silence of the gateway. Write batches of an earlier epoch are discarded.
+	// Rises after a long period of inactivity of the gateway. Write batches of an earlier epoch are discarded.
 	LinkEpoch int64 `protobuf:"fixed64,7,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	// See flowcontrol.Demand.
 	IsUncontended bool `protobuf:"varint,100,opt,name=is_uncontended,json=isUncontended,proto3" json:"is_uncontended,omitempty"`
@@ -1899,9 +1899,9 @@ type PromiseReport struct {
 	// The acceptor has applied the revocation of epoch.
 	Revoked bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// Every promise of the acceptor to this lease has expired.
-	Lapsed bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Expired bool `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Every promise that the acceptor made before it applied epoch has expired.
-	PreviousLapsed bool `protobuf:"varint,6,opt,name=previous_lapsed,json=previousLapsed,proto3" json:"previous_lapsed,omitempty"`
+	PreviousExpired bool `protobuf:"varint,6,opt,name=previous_expired,json=previousExpired,proto3" json:"previous_expired,omitempty"`
 	// The acceptor has recently acknowledged a renewal.
 	Renewing bool `protobuf:"varint,7,opt,name=renewing,proto3" json:"renewing,omitempty"`
 	// A renewal that this process has acknowledged may still be valid.
@@ -1968,16 +1968,16 @@ func (x *PromiseReport) GetRevoked() bool {
 	return false
 }
 
-func (x *PromiseReport) GetLapsed() bool {
+func (x *PromiseReport) GetExpired() bool {
 	if x != nil {
-		return x.Lapsed
+		return x.Expired
 	}
 	return false
 }
 
-func (x *PromiseReport) GetPreviousLapsed() bool {
+func (x *PromiseReport) GetPreviousExpired() bool {
 	if x != nil {
-		return x.PreviousLapsed
+		return x.PreviousExpired
 	}
 	return false
 }
@@ -2652,7 +2652,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0frecovery_report\x18* \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
 	"\x10wall_clock_query\x18+ \x01(\v2\x1d.meridian.peer.WallClockQueryH\x00R\x0ewallClockQuery\x12I\n" +
 	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x12;\n" +
-	"\fadopted_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vadoptedView\x12E\n" +
+	"\fapplied_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vappliedView\x12E\n" +
 	"\x0egateway_report\x18P \x01(\v2\x1c.meridian.peer.GatewayReportH\x00R\rgatewayReport\x12K\n" +
 	"\x10placement_report\x18Q \x01(\v2\x1e.meridian.peer.PlacementReportH\x00R\x0fplacementReport\x12<\n" +
 	"\vload_report\x18p \x01(\v2\x19.meridian.peer.LoadReportH\x00R\n" +
@@ -2747,14 +2747,14 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\x8b\x02\n" +
+	"durationMs\"\x8f\x02\n" +
 	"\rPromiseReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x16\n" +
-	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\x12'\n" +
-	"\x0fprevious_lapsed\x18\x06 \x01(\bR\x0epreviousLapsed\x12\x1a\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x18\n" +
+	"\aexpired\x18\x05 \x01(\bR\aexpired\x12)\n" +
+	"\x10previous_expired\x18\x06 \x01(\bR\x0fpreviousExpired\x12\x1a\n" +
 	"\brenewing\x18\a \x01(\bR\brenewing\x12*\n" +
 	"\x11has_valid_renewal\x18x \x01(\bR\x0fhasValidRenewal\"z\n" +
 	"\n" +
@@ -2821,10 +2821,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xd2\x01\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xcf\x01\n" +
 	"\x13NamespaceReportKind\x12%\n" +
-	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12%\n" +
-	"!NAMESPACE_REPORT_KIND_SURRENDERED\x10\x01\x12&\n" +
+	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
+	"\x1eNAMESPACE_REPORT_KIND_RELEASED\x10\x01\x12&\n" +
 	"\"NAMESPACE_REPORT_KIND_EPOCH_NEEDED\x10\x02\x12!\n" +
 	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03\x12\"\n" +
 	"\x1dNAMESPACE_REPORT_KIND_STALLED\x10\x96\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
@@ -2918,7 +2918,7 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	32, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
 	33, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
 	34, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	30, // 24: meridian.peer.Envelope.adopted_view:type_name -> meridian.v1.Directory
+	30, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
 	35, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
 	36, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
 	20, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
@@ -2984,7 +2984,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_RecoveryReport)(nil),
 		(*Envelope_WallClockQuery)(nil),
 		(*Envelope_WallClockReply)(nil),
-		(*Envelope_AdoptedView)(nil),
+		(*Envelope_AppliedView)(nil),
 		(*Envelope_GatewayReport)(nil),
 		(*Envelope_PlacementReport)(nil),
 		(*Envelope_LoadReport)(nil),

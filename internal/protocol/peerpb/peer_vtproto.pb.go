@@ -247,16 +247,16 @@ func (m *Envelope_WallClockReply) CloneVT() isEnvelope_Body {
 	return r
 }
 
-func (m *Envelope_AdoptedView) CloneVT() isEnvelope_Body {
+func (m *Envelope_AppliedView) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_AdoptedView)(nil)
+		return (*Envelope_AppliedView)(nil)
 	}
-	r := new(Envelope_AdoptedView)
-	if rhs := m.AdoptedView; rhs != nil {
+	r := new(Envelope_AppliedView)
+	if rhs := m.AppliedView; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
-			r.AdoptedView = vtpb.CloneVT()
+			r.AppliedView = vtpb.CloneVT()
 		} else {
-			r.AdoptedView = proto.Clone(rhs).(*v1.Directory)
+			r.AppliedView = proto.Clone(rhs).(*v1.Directory)
 		}
 	}
 	return r
@@ -685,8 +685,8 @@ func (m *PromiseReport) CloneVT() *PromiseReport {
 	r.Policy = m.Policy
 	r.Epoch = m.Epoch
 	r.Revoked = m.Revoked
-	r.Lapsed = m.Lapsed
-	r.PreviousLapsed = m.PreviousLapsed
+	r.Expired = m.Expired
+	r.PreviousExpired = m.PreviousExpired
 	r.Renewing = m.Renewing
 	r.HasValidRenewal = m.HasValidRenewal
 	if len(m.unknownFields) > 0 {
@@ -1473,8 +1473,8 @@ func (this *Envelope_WallClockReply) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_AdoptedView) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_AdoptedView)
+func (this *Envelope_AppliedView) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_AppliedView)
 	if !ok {
 		return false
 	}
@@ -1484,7 +1484,7 @@ func (this *Envelope_AdoptedView) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.AdoptedView, that.AdoptedView; p != q {
+	if p, q := this.AppliedView, that.AppliedView; p != q {
 		if p == nil {
 			p = &v1.Directory{}
 		}
@@ -2202,10 +2202,10 @@ func (this *PromiseReport) EqualVT(that *PromiseReport) bool {
 	if this.Revoked != that.Revoked {
 		return false
 	}
-	if this.Lapsed != that.Lapsed {
+	if this.Expired != that.Expired {
 		return false
 	}
-	if this.PreviousLapsed != that.PreviousLapsed {
+	if this.PreviousExpired != that.PreviousExpired {
 		return false
 	}
 	if this.Renewing != that.Renewing {
@@ -3140,15 +3140,15 @@ func (m *Envelope_WallClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_AdoptedView) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_AppliedView) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_AdoptedView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_AppliedView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.AdoptedView != nil {
-		if vtmsg, ok := interface{}(m.AdoptedView).(interface {
+	if m.AppliedView != nil {
+		if vtmsg, ok := interface{}(m.AppliedView).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -3158,7 +3158,7 @@ func (m *Envelope_AdoptedView) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.AdoptedView)
+			encoded, err := proto.Marshal(m.AppliedView)
 			if err != nil {
 				return 0, err
 			}
@@ -4399,9 +4399,9 @@ func (m *PromiseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.PreviousLapsed {
+	if m.PreviousExpired {
 		i--
-		if m.PreviousLapsed {
+		if m.PreviousExpired {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4409,9 +4409,9 @@ func (m *PromiseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Lapsed {
+	if m.Expired {
 		i--
-		if m.Lapsed {
+		if m.Expired {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5343,19 +5343,19 @@ func (m *Envelope_WallClockReply) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Envelope_AdoptedView) SizeVT() (n int) {
+func (m *Envelope_AppliedView) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.AdoptedView != nil {
-		if size, ok := interface{}(m.AdoptedView).(interface {
+	if m.AppliedView != nil {
+		if size, ok := interface{}(m.AppliedView).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.AdoptedView)
+			l = proto.Size(m.AppliedView)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
@@ -5851,10 +5851,10 @@ func (m *PromiseReport) SizeVT() (n int) {
 	if m.Revoked {
 		n += 2
 	}
-	if m.Lapsed {
+	if m.Expired {
 		n += 2
 	}
-	if m.PreviousLapsed {
+	if m.PreviousExpired {
 		n += 2
 	}
 	if m.Renewing {
@@ -7127,7 +7127,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 45:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedView", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedView", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7154,15 +7154,15 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_AdoptedView); ok {
-				if unmarshal, ok := interface{}(oneof.AdoptedView).(interface {
+			if oneof, ok := m.Body.(*Envelope_AppliedView); ok {
+				if unmarshal, ok := interface{}(oneof.AppliedView).(interface {
 					UnmarshalVT([]byte) error
 				}); ok {
 					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 						return err
 					}
 				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptedView); err != nil {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AppliedView); err != nil {
 						return err
 					}
 				}
@@ -7179,7 +7179,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Body = &Envelope_AdoptedView{AdoptedView: v}
+				m.Body = &Envelope_AppliedView{AppliedView: v}
 			}
 			iNdEx = postIndex
 		case 80:
@@ -9859,7 +9859,7 @@ func (m *PromiseReport) UnmarshalVT(dAtA []byte) error {
 			m.Revoked = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9876,10 +9876,10 @@ func (m *PromiseReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lapsed = bool(v != 0)
+			m.Expired = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousExpired", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9896,7 +9896,7 @@ func (m *PromiseReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.PreviousLapsed = bool(v != 0)
+			m.PreviousExpired = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Renewing", wireType)
@@ -12283,7 +12283,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 45:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedView", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedView", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12310,15 +12310,15 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_AdoptedView); ok {
-				if unmarshal, ok := interface{}(oneof.AdoptedView).(interface {
+			if oneof, ok := m.Body.(*Envelope_AppliedView); ok {
+				if unmarshal, ok := interface{}(oneof.AppliedView).(interface {
 					UnmarshalVTUnsafe([]byte) error
 				}); ok {
 					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 						return err
 					}
 				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AdoptedView); err != nil {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AppliedView); err != nil {
 						return err
 					}
 				}
@@ -12335,7 +12335,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Body = &Envelope_AdoptedView{AdoptedView: v}
+				m.Body = &Envelope_AppliedView{AppliedView: v}
 			}
 			iNdEx = postIndex
 		case 80:
@@ -15049,7 +15049,7 @@ func (m *PromiseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Revoked = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -15066,10 +15066,10 @@ func (m *PromiseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lapsed = bool(v != 0)
+			m.Expired = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousExpired", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -15086,7 +15086,7 @@ func (m *PromiseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.PreviousLapsed = bool(v != 0)
+			m.PreviousExpired = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Renewing", wireType)

@@ -281,7 +281,7 @@ type RaftMessage struct {
 	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
 	Snapshot   *RaftSnapshot          `protobuf:"bytes,12,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// In a vote request and its response: the start of the candidate that asked.
-	CandidateStartId uint64 `protobuf:"fixed64,13,opt,name=candidate_start_id,json=candidateStartId,proto3" json:"candidate_start_id,omitempty"`
+	CandidateBootId uint64 `protobuf:"fixed64,13,opt,name=candidate_boot_id,json=candidateBootId,proto3" json:"candidate_boot_id,omitempty"`
 	// The incarnation of the sender, and that of the recipient as the sender knows it.
 	FromIncarnation uint64 `protobuf:"varint,14,opt,name=from_incarnation,json=fromIncarnation,proto3" json:"from_incarnation,omitempty"`
 	ToIncarnation   uint64 `protobuf:"varint,15,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
@@ -409,9 +409,9 @@ func (x *RaftMessage) GetSnapshot() *RaftSnapshot {
 	return nil
 }
 
-func (x *RaftMessage) GetCandidateStartId() uint64 {
+func (x *RaftMessage) GetCandidateBootId() uint64 {
 	if x != nil {
-		return x.CandidateStartId
+		return x.CandidateBootId
 	}
 	return 0
 }
@@ -786,7 +786,7 @@ type RecoveryReply struct {
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsLeader   bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// A random value that identifies this start of the sender.
-	StartId uint64 `protobuf:"fixed64,7,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	BootId uint64 `protobuf:"fixed64,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The newest entry that the sender has applied, or has heard of in such a reply.
 	Committed    *CommittedEntry `protobuf:"bytes,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	Incarnations []*Incarnation  `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
@@ -869,9 +869,9 @@ func (x *RecoveryReply) GetIsLeader() bool {
 	return false
 }
 
-func (x *RecoveryReply) GetStartId() uint64 {
+func (x *RecoveryReply) GetBootId() uint64 {
 	if x != nil {
-		return x.StartId
+		return x.BootId
 	}
 	return 0
 }
@@ -1339,7 +1339,7 @@ func (x *Member) GetRejoinTerm() uint64 {
 type FenceQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the start of the sender, whose clock sent_at is from.
-	StartId       uint64 `protobuf:"fixed64,1,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	BootId        uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SentAt        int64  `protobuf:"varint,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1375,9 +1375,9 @@ func (*FenceQuery) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *FenceQuery) GetStartId() uint64 {
+func (x *FenceQuery) GetBootId() uint64 {
 	if x != nil {
-		return x.StartId
+		return x.BootId
 	}
 	return 0
 }
@@ -1483,7 +1483,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"fenceQuery\x12<\n" +
 	"\vfence_reply\x18y \x01(\v2\x19.meridian.peer.FenceReplyH\x00R\n" +
 	"fenceReplyB\x06\n" +
-	"\x04body\"\xf4\x04\n" +
+	"\x04body\"\xf2\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1498,8 +1498,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x127\n" +
-	"\bsnapshot\x18\f \x01(\v2\x1b.meridian.peer.RaftSnapshotR\bsnapshot\x12,\n" +
-	"\x12candidate_start_id\x18\r \x01(\x06R\x10candidateStartId\x12)\n" +
+	"\bsnapshot\x18\f \x01(\v2\x1b.meridian.peer.RaftSnapshotR\bsnapshot\x12*\n" +
+	"\x11candidate_boot_id\x18\r \x01(\x06R\x0fcandidateBootId\x12)\n" +
 	"\x10from_incarnation\x18\x0e \x01(\x04R\x0ffromIncarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x0f \x01(\x04R\rtoIncarnation\x12>\n" +
 	"\fincarnations\x18\x10 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12.\n" +
@@ -1528,7 +1528,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xbc\x03\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xba\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1538,8 +1538,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x19.meridian.peer.MembershipR\n" +
 	"membership\x12\x1b\n" +
-	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
-	"\bstart_id\x18\a \x01(\x06R\astartId\x12;\n" +
+	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x17\n" +
+	"\aboot_id\x18\a \x01(\x06R\x06bootId\x12;\n" +
 	"\tcommitted\x18\b \x01(\v2\x1d.meridian.peer.CommittedEntryR\tcommitted\x12>\n" +
 	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
 	"\x05proof\x18\n" +
@@ -1585,10 +1585,10 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12*\n" +
 	"\x11rejoin_request_id\x18\x04 \x01(\x04R\x0frejoinRequestId\x12\x1f\n" +
 	"\vrejoin_term\x18\x05 \x01(\x04R\n" +
-	"rejoinTerm\"@\n" +
+	"rejoinTerm\">\n" +
 	"\n" +
-	"FenceQuery\x12\x19\n" +
-	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12\x17\n" +
+	"FenceQuery\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xbc\x01\n" +
 	"\n" +
 	"FenceReply\x12/\n" +

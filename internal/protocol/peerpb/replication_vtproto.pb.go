@@ -130,7 +130,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.Snapshot = m.Snapshot.CloneVT()
-	r.CandidateStartId = m.CandidateStartId
+	r.CandidateBootId = m.CandidateBootId
 	r.FromIncarnation = m.FromIncarnation
 	r.ToIncarnation = m.ToIncarnation
 	r.IsHistoryUnproven = m.IsHistoryUnproven
@@ -299,7 +299,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.LastIndex = m.LastIndex
 	r.Membership = m.Membership.CloneVT()
 	r.IsLeader = m.IsLeader
-	r.StartId = m.StartId
+	r.BootId = m.BootId
 	r.Committed = m.Committed.CloneVT()
 	r.Proof = m.Proof
 	r.IsLeaderless = m.IsLeaderless
@@ -451,7 +451,7 @@ func (m *FenceQuery) CloneVT() *FenceQuery {
 		return (*FenceQuery)(nil)
 	}
 	r := new(FenceQuery)
-	r.StartId = m.StartId
+	r.BootId = m.BootId
 	r.SentAt = m.SentAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -772,7 +772,7 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if !this.Snapshot.EqualVT(that.Snapshot) {
 		return false
 	}
-	if this.CandidateStartId != that.CandidateStartId {
+	if this.CandidateBootId != that.CandidateBootId {
 		return false
 	}
 	if this.FromIncarnation != that.FromIncarnation {
@@ -989,7 +989,7 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 	if this.IsLeader != that.IsLeader {
 		return false
 	}
-	if this.StartId != that.StartId {
+	if this.BootId != that.BootId {
 		return false
 	}
 	if !this.Committed.EqualVT(that.Committed) {
@@ -1235,7 +1235,7 @@ func (this *FenceQuery) EqualVT(that *FenceQuery) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.StartId != that.StartId {
+	if this.BootId != that.BootId {
 		return false
 	}
 	if this.SentAt != that.SentAt {
@@ -1600,9 +1600,9 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.CandidateStartId != 0 {
+	if m.CandidateBootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateStartId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateBootId))
 		i--
 		dAtA[i] = 0x69
 	}
@@ -2030,9 +2030,9 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.StartId != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -2460,9 +2460,9 @@ func (m *FenceQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.StartId != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2715,7 +2715,7 @@ func (m *RaftMessage) SizeVT() (n int) {
 		l = m.Snapshot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CandidateStartId != 0 {
+	if m.CandidateBootId != 0 {
 		n += 9
 	}
 	if m.FromIncarnation != 0 {
@@ -2877,7 +2877,7 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	if m.IsLeader {
 		n += 2
 	}
-	if m.StartId != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if m.Committed != nil {
@@ -3053,7 +3053,7 @@ func (m *FenceQuery) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.StartId != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if m.SentAt != 0 {
@@ -3807,13 +3807,13 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CandidateStartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateBootId", wireType)
 			}
-			m.CandidateStartId = 0
+			m.CandidateBootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CandidateStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CandidateBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 14:
 			if wireType != 0 {
@@ -4756,13 +4756,13 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 			m.IsLeader = bool(v != 0)
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.StartId = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
@@ -5763,13 +5763,13 @@ func (m *FenceQuery) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.StartId = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -6677,13 +6677,13 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CandidateStartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateBootId", wireType)
 			}
-			m.CandidateStartId = 0
+			m.CandidateBootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CandidateStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CandidateBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 14:
 			if wireType != 0 {
@@ -7620,13 +7620,13 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsLeader = bool(v != 0)
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.StartId = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
@@ -8635,13 +8635,13 @@ func (m *FenceQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.StartId = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {

@@ -137,12 +137,12 @@ func (s *set) getGracePeriod(now clock.Instant) time.Duration {
 	return min(2*delays[(len(delays)-1)/4], maxGracePeriod)
 }
 
-func (s *set) listUnresponsiveMembers(now clock.Instant) (silent []*member) {
+func (s *set) listUnresponsiveMembers(now clock.Instant) (unresponsive []*member) {
 	timeout := removalTimeout + s.getGracePeriod(now)
 	for _, m := range s.members {
 		if now.Sub(m.pollDueAt) > timeout {
-			silent = append(silent, m)
+			unresponsive = append(unresponsive, m)
 		}
 	}
-	return silent
+	return unresponsive
 }

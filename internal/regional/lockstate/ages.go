@@ -75,8 +75,8 @@ func (t *Table) getListedAge(index sessionSlot, isLeader bool, now clock.Instant
 	return age, record.id != 0 && !record.hasEnded
 }
 
-// AdoptLeaderAges takes the leader's answer to a query that this follower sent at askedAt.
-func (s *State) AdoptLeaderAges(page []*peerpb.SessionAges, askedAt, now clock.Instant) {
+// ApplyLeaderAges takes the leader's answer to a query that this follower sent at askedAt.
+func (s *State) ApplyLeaderAges(page []*peerpb.SessionAges, askedAt, now clock.Instant) {
 	s.visitAges(page, now, func(table *Table, index sessionSlot, renewedAt clock.Instant) {
 		table.liveness[index].lowerRecord(renewedAt, askedAt)
 	})

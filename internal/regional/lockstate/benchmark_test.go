@@ -67,7 +67,7 @@ func BenchmarkApplyOverNamespaces(b *testing.B) {
 	}
 	newReplica := func() *fixture {
 		f := newFixture(b)
-		f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: BuildView(current, "local")}})
+		f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: BuildView(current, "local")}})
 		return f
 	}
 	leader, random := newReplica(), rand.New(rand.NewPCG(1, 4))

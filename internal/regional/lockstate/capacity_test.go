@@ -85,7 +85,7 @@ func TestShareCoversAllNamespacesFromVersion3(t *testing.T) {
 			view.Namespaces = append(view.Namespaces, namespace)
 		}
 		view.Index++
-		f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: view}})
+		f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
 		f.acquireUntilRejected(1)
 		var items []byte
 		for index, namespace := range slices.Repeat(view.Namespaces, 2) {
@@ -113,7 +113,7 @@ func TestSizeBoundsTheSnapshotAndSurvivesARestore(t *testing.T) {
 		require.Equal(t, f.state.capacity, restored.capacity, "seed %d", seed)
 		require.Equal(t, f.getTable().sizesByIdentity.flush(), restored.tables[0].sizesByIdentity.flush(), "seed %d", seed)
 
-		f.adopt(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 2})
+		f.applyView(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 2})
 		require.Zero(t, f.state.capacity.size)
 	}
 }

@@ -18,7 +18,7 @@ type command struct {
 	identity protocol.IdentityID
 	request  *meridianv1.Request
 	response meridianv1.Response
-	// maxTTLMilliseconds is the adopted delegation duration.
+	// maxTTLMilliseconds is the applied delegation duration.
 	maxTTLMilliseconds uint32
 	// version is the format version of the state.
 	version uint32
@@ -100,11 +100,11 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 		return 0
 	}
 	record := t.sessions.get(index)
-	isSameAttachment := record.incarnation == request.Incarnation || isAttaching && record.nonce == request.Attach.Nonce
+	isSameNamespaceSession := record.incarnation == request.Incarnation || isAttaching && record.nonce == request.Attach.Nonce
 	switch {
 	case record.identity != c.identity:
 		c.reject(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", request.SessionId)
-	case !isSameAttachment || record.hasEnded || record.isRevoked && request.Operation != meridianv1.Operation_OPERATION_CLOSE_SESSION:
+	case !isSameNamespaceSession || record.hasEnded || record.isRevoked && request.Operation != meridianv1.Operation_OPERATION_CLOSE_SESSION:
 		c.rejectExpired()
 	default:
 		return index

@@ -124,7 +124,7 @@ func TestExhaustedSequenceRejectsUntilTheNextEpoch(t *testing.T) {
 	require.True(t, f.getTable().NeedsEpoch())
 	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.acquire(1, "b").Status)
 
-	f.adopt(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 1})
+	f.applyView(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 1})
 	require.Greater(t, f.acquire(1, "b").Token, int64(protocol.GetTokenFloor(2)))
 	require.Equal(t, token, f.getLock("a").Token)
 }

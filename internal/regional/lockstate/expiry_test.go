@@ -117,9 +117,9 @@ func TestForcedReleaseWaitsOutTheHolder(t *testing.T) {
 	require.False(t, f.getLock("a").Held)
 }
 
-func TestRepeatedElectionsExpireOnlyTheSilentSession(t *testing.T) {
+func TestRepeatedElectionsExpireOnlyTheUnresponsiveSession(t *testing.T) {
 	f := newFixture(t)
-	f.acquire(1, "silent")
+	f.acquire(1, "unresponsive")
 	incarnation := f.acquire(2, "renewed").Incarnation
 	follower := f.newFollower()
 	for range 9 {
@@ -128,7 +128,7 @@ func TestRepeatedElectionsExpireOnlyTheSilentSession(t *testing.T) {
 		require.Equal(t, []uint64{1}, f.read(buildRenewal(2, incarnation)).Renewals)
 		f.apply(f.advanceClock(3 * time.Second)...)
 	}
-	require.False(t, f.getLock("silent").Held)
+	require.False(t, f.getLock("unresponsive").Held)
 	require.True(t, f.getLock("renewed").Held)
 }
 

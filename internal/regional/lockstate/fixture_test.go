@@ -52,7 +52,7 @@ func newFixture(t testing.TB) *fixture {
 		GetGatewayID: func(string) GatewayID { return 1 },
 	}
 	f.setLease(12_000)
-	f.adopt(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
+	f.applyView(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
 	return f
 }
 
@@ -85,9 +85,9 @@ func (f *fixture) apply(commands ...*statepb.Command) {
 	require.NoError(f.t, f.state.Apply(f.context, entry))
 }
 
-func (f *fixture) adopt(index uint64, namespace *meridianv1.Namespace) {
+func (f *fixture) applyView(index uint64, namespace *meridianv1.Namespace) {
 	namespace.Name, namespace.Policy = testNamespace, meridianv1.Policy_POLICY_ANY_PEER
-	f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: BuildView(&meridianv1.Directory{
+	f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: BuildView(&meridianv1.Directory{
 		Index: index, DurationMs: 15_000, Groups: []*meridianv1.Group{{Name: "local"}}, Namespaces: []*meridianv1.Namespace{namespace},
 	}, "local")}})
 }

@@ -1,10 +1,10 @@
 package lockstate
 
 // The source of a move freezes its table, sends the last changes, and then logs
-// one of two commands. Surrender gives the table up: only the global log can end
+// one of two commands. An ownership release is final: only the global log can end
 // the freeze after it. Unfreeze gives the move up, and serves again. The first to
 // be applied wins, whichever leaders proposed them. Before format version 3, and
-// for a deletion, the freeze is as final as a surrender.
+// for a deletion, the freeze is as final as an ownership release.
 
 import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -26,7 +26,7 @@ type freezeState struct {
 // IsFrozen reports whether the table has stopped changing for its pending move.
 func (t *rules) IsFrozen() bool { return t.frozenMoveID != 0 }
 
-// MayUnfreeze reports whether the table is frozen, but not surrendered.
+// MayUnfreeze reports whether the table is frozen, but not released.
 func (t *Table) MayUnfreeze() bool { return t.mayUnfreeze }
 
 // HasAbandonedMove reports whether the table was unfrozen during its pending move.
@@ -50,15 +50,15 @@ func (s *State) freezeTable(step *statepb.MoveStep) {
 	}
 }
 
-// surrenderTable has no effect after an unfreeze. Guard SURRENDER_FROZEN.
-func (s *State) surrenderTable(step *statepb.MoveStep) {
+// releaseTableOwnership has no effect after an unfreeze. Guard OWNERSHIP_RELEASE_FROZEN.
+func (s *State) releaseTableOwnership(step *statepb.MoveStep) {
 	if table := s.findMovingTable(step); table != nil {
 		table.mayUnfreeze = false
 	}
 }
 
 func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
-	if table := s.findMovingTable(step); table != nil && table.mayUnfreeze { // Guard SURRENDER_FINAL.
+	if table := s.findMovingTable(step); table != nil && table.mayUnfreeze { // Guard OWNERSHIP_RELEASE_FINAL.
 		table.endFreeze(now)
 		table.abandonedMoveID = protocol.MoveID(step.MoveId)
 		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()

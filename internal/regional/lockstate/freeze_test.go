@@ -14,7 +14,7 @@ func TestFirstOutcomeOfAFreezeWins(t *testing.T) {
 	step := &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
 	commands := map[string]*statepb.Command{
 		"freeze":         {Kind: &statepb.Command_Freeze{Freeze: step}},
-		"surrender":      {Kind: &statepb.Command_Surrender{Surrender: step}},
+		"release":        {Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: step}},
 		"unfreeze":       {Kind: &statepb.Command_Unfreeze{Unfreeze: step}},
 		"stale-unfreeze": {Kind: &statepb.Command_Unfreeze{Unfreeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 4}}},
 	}
@@ -23,15 +23,15 @@ func TestFirstOutcomeOfAFreezeWins(t *testing.T) {
 		version               uint32
 		expectsFrozen         bool
 	}{
-		{"freeze unfreeze surrender freeze", "remote", LatestVersion, false},
-		{"freeze surrender unfreeze", "remote", LatestVersion, true},
-		{"freeze surrender freeze unfreeze", "remote", LatestVersion, true},
+		{"freeze unfreeze release freeze", "remote", LatestVersion, false},
+		{"freeze release unfreeze", "remote", LatestVersion, true},
+		{"freeze release freeze unfreeze", "remote", LatestVersion, true},
 		{"freeze stale-unfreeze", "remote", LatestVersion, true},
 		{"freeze unfreeze", "", LatestVersion, true},
 		{"freeze unfreeze", "remote", unfreezeVersion - 1, true},
 	} {
 		f := newFixture(t)
-		f.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: test.destinationGroup}})
+		f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: test.destinationGroup}})
 		f.state.version = test.version
 		for name := range strings.FieldsSeq(test.log) {
 			require.NoError(t, f.state.applyCommand(&Context{}, commands[name]))
@@ -46,7 +46,7 @@ func TestFirstOutcomeOfAFreezeWins(t *testing.T) {
 func TestUnfreezeResumesReclaiming(t *testing.T) {
 	f, step := newFixture(t), &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
 	f.acquire(1, "lock")
-	f.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: "remote"}})
+	f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: "remote"}})
 	f.getTable().endSession(f.getTable().findSession(1))
 	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: step}})
 	f.reclaim(10)

@@ -128,14 +128,14 @@ func (t *Table) getCertainValidity(index sessionSlot, now clock.Instant) time.Du
 	return max(t.getTTL(index)-now.Sub(known.sharedAt), 0)
 }
 
-// getSilenceTime returns when a session's waiters stop being eligible, unless it is renewed.
-func (t *Table) getSilenceTime(index sessionSlot) clock.Instant {
+// getInactivityTime returns when a session's waiters stop being eligible, unless it is renewed.
+func (t *Table) getInactivityTime(index sessionSlot) clock.Instant {
 	known := &t.liveness[index]
 	return min(known.heardAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
 }
 
 // appendTimeoutCommands appends the commands that expire the sessions whose TTL
-// has run out, and disconnect waiters that have been silent for half of theirs or
+// has run out, and disconnect waiters that have been unresponsive for half of theirs or
 // have not answered a probe. The leader must propose them: the expiring sessions
 // are no longer renewed.
 //
@@ -147,7 +147,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	}
 	t.setScanTime(clock.Never)
 	earliestCheckTime := clock.Never
-	var expiredLeaders, expired, silent, stale []sessionSlot
+	var expiredLeaders, expired, unresponsive, stale []sessionSlot
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
 			earliestCheckTime = min(earliestCheckTime, checkTime)
@@ -162,7 +162,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			t.scheduleIdleCheck(index, context)
 		case context.Now < t.getExpiryTime(index, context.Drift):
 			if t.checkUnexpiredSession(index, context) && (record.waiterCount > 0 || record.firstTentativeToken != 0) && !record.isDisconnected {
-				silent = append(silent, index)
+				unresponsive = append(unresponsive, index)
 			}
 			if version >= tentativeGrantVersion && t.checkBecameStale(index, context.Now) {
 				stale = append(stale, index)
@@ -179,8 +179,8 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	if len(stale) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(stale)}})
 	}
-	if len(silent) > 0 {
-		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(silent)}})
+	if len(unresponsive) > 0 {
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(unresponsive)}})
 	}
 	if len(expired) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}})
@@ -189,7 +189,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 }
 
 // checkUnexpiredSession sends the probes that are due, and schedules the next check.
-func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSilent bool) {
+func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isUnresponsive bool) {
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
 		nextCheckTime = probeTime
@@ -202,12 +202,12 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isSi
 		known := &t.liveness[index]
 		known.withdrawalTime = cmp.Or(known.withdrawalTime, context.Now.Add(withdrawalTimeout))
 	}
-	silenceTime := t.getSilenceTime(index)
-	if context.Now < silenceTime {
-		nextCheckTime = min(nextCheckTime, silenceTime)
+	inactivityTime := t.getInactivityTime(index)
+	if context.Now < inactivityTime {
+		nextCheckTime = min(nextCheckTime, inactivityTime)
 	}
 	t.scheduleRoundedCheck(index, nextCheckTime, context.Now)
-	return context.Now >= silenceTime
+	return context.Now >= inactivityTime
 }
 
 // scheduleRoundedCheck uses the last regular scan before checkTime, unless that has passed.

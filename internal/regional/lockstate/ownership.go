@@ -19,7 +19,7 @@ type tableImport struct {
 	progress *peerpb.ImportReply
 }
 
-// BuildView returns the part of full that the group called groupName adopts.
+// BuildView returns the part of full that the group called groupName applies.
 // Lease epochs and namespaces come from one directory, so the group never
 // renews an epoch for namespaces that it lost before that epoch.
 func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directory {
@@ -40,7 +40,7 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 	return view
 }
 
-// Group returns the group's entry in the adopted directory, or nil.
+// Group returns the group's entry in the applied directory, or nil.
 func (s *State) Group() *meridianv1.Group {
 	if len(s.view.Groups) == 0 {
 		return nil
@@ -59,7 +59,7 @@ func (s *State) setView(view *meridianv1.Directory) error {
 	return s.view.UnmarshalVT(protocol.Marshal(view))
 }
 
-func (s *State) adoptDirectory(view *meridianv1.Directory, now clock.Instant) error {
+func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) error {
 	previous := s.view
 	if view.GetLogId() == previous.LogId && view.GetIndex() <= previous.Index {
 		return nil

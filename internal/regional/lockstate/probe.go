@@ -1,6 +1,6 @@
 package lockstate
 
-// A probe asks a waiter to send its acquisition again. One that stays silent is
+// A probe asks a waiter to send its acquisition again. One that stays unresponsive is
 // disconnected: it is skipped, and queues again if it is alive. The leader probes
 //   - the waiter that gets a tentative grant (tentative.go), if possible beforehand (probe_early.go);
 //   - the waiters behind it, so that the dead ones time out together, and a busy queue
@@ -50,7 +50,7 @@ func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 }
 
 // canProbe also accepts a session that has no route, as after a move. Its gateway has asked
-// for a renewal, which answers the probe, so a client that stays silent is not alive.
+// for a renewal, which answers the probe, so a client that stays unresponsive is not alive.
 func (t *Table) canProbe(waiterIndex waiterSlot) bool {
 	return t.liveness[t.waiters.get(waiterIndex).session].probeDeadline == 0 && t.isEligible(waiterIndex)
 }

@@ -42,7 +42,7 @@ func TestLostEarlyProbeLeavesItsNotificationUndelivered(t *testing.T) {
 	require.Equal(t, 2, f.resyncCount)
 }
 
-func TestSilentWaitersTimeOutFromTheEarlyProbe(t *testing.T) {
+func TestUnresponsiveWaitersTimeOutFromTheEarlyProbe(t *testing.T) {
 	f, release := receiveRelease(t)
 	f.advanceClock(probeTimeout / 2)
 	f.write(release)

@@ -94,7 +94,7 @@ func TestRestartedLeaderKeepsTheExpiryOfManySessions(t *testing.T) {
 	require.Len(t, restarted.requireSessionAge(9*time.Second), sessionCount)
 }
 
-func TestRestartedFollowerAdoptsOnlyAgesThatCoverItsRecords(t *testing.T) {
+func TestRestartedFollowerAppliesOnlyAgesThatCoverItsRecords(t *testing.T) {
 	for isRenewed, expectedAge := range map[bool]time.Duration{false: 6 * time.Second, true: 0} {
 		leader := newFixture(t)
 		incarnation := leader.acquire(1, "a").Incarnation
@@ -106,7 +106,7 @@ func TestRestartedFollowerAdoptsOnlyAgesThatCoverItsRecords(t *testing.T) {
 			if isRenewed { // The renewal overtakes the page.
 				leader.shareRequest(buildRenewal(1, incarnation), leader, restarted)
 			}
-			restarted.state.AdoptLeaderAges(page, leader.context.Now, leader.context.Now)
+			restarted.state.ApplyLeaderAges(page, leader.context.Now, leader.context.Now)
 		})
 		successor.catchUpWith(leader)
 		successor.startTerm(3, restarted)
@@ -122,7 +122,7 @@ func TestLeaderAgesCoverARenewalThatIsNotAnsweredYet(t *testing.T) {
 	leader.shareRequest(buildRenewal(1, incarnation), leader, follower)
 	leader.advanceClock(time.Second)
 	leader.visitAgePages(true, func(page []*peerpb.SessionAges) {
-		follower.state.AdoptLeaderAges(page, leader.context.Now, leader.context.Now)
+		follower.state.ApplyLeaderAges(page, leader.context.Now, leader.context.Now)
 	})
 	successor.catchUpWith(leader)
 	successor.startTerm(3, follower)

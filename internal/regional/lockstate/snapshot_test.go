@@ -114,7 +114,7 @@ func TestMoveDeliversTheFrozenTable(t *testing.T) {
 			require.NoError(t, err)
 		}
 
-		source.adopt(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5}})
+		source.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5}})
 		source.applyRandomCommands(random, 200)
 		base := source.getTable().Capture()
 		importChanges(base, &TableCapture{}, 0)
@@ -126,7 +126,7 @@ func TestMoveDeliversTheFrozenTable(t *testing.T) {
 		require.Equal(t, dumpTable(t, source.getTable()), dumpTable(t, destination.state.imports[testNamespace].table), "seed %d", seed)
 
 		destination.advanceClock(time.Hour)
-		destination.adopt(6, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 5, Imported: true})
+		destination.applyView(6, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 5, Imported: true})
 		require.Equal(t, source.getTable().LockCount(), destination.getTable().LockCount())
 		require.Empty(t, destination.advanceClock(testTTL/2-1), "imported sessions get a full TTL")
 	}
@@ -135,7 +135,7 @@ func TestMoveDeliversTheFrozenTable(t *testing.T) {
 func TestTakeoverDiscardsTheTable(t *testing.T) {
 	f := newFixture(t)
 	token := f.acquire(1, "a").Token
-	f.adopt(9, &meridianv1.Namespace{Group: "local", Epoch: 3, TableId: 9})
+	f.applyView(9, &meridianv1.Namespace{Group: "local", Epoch: 3, TableId: 9})
 	require.Greater(t, f.acquire(2, "a").Token, token)
 }
 

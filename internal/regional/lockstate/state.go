@@ -16,7 +16,7 @@ import (
 // State is the state of one replica. It is not safe for concurrent use.
 type State struct {
 	version uint32
-	// view is the adopted directory: this group, its namespaces, and the
+	// view is the applied directory: this group, its namespaces, and the
 	// namespaces that are moving to it.
 	view *meridianv1.Directory
 	// tables is in the order of view.Namespaces.
@@ -54,7 +54,7 @@ func New() *State {
 	}
 }
 
-// View returns the adopted directory.
+// View returns the applied directory.
 func (s *State) View() *meridianv1.Directory { return s.view }
 
 // LogID returns the identity of the group's log, or 0 before it has one.
@@ -109,8 +109,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	switch kind := command.Kind.(type) {
 	case *statepb.Command_Batch:
 		s.counters.Writes += s.executeBatch(context, kind.Batch, true)
-	case *statepb.Command_Adopt:
-		return s.adoptDirectory(kind.Adopt, context.Now)
+	case *statepb.Command_ApplyView:
+		return s.applyDirectory(kind.ApplyView, context.Now)
 	case *statepb.Command_Expire:
 		s.applyToSessions(kind.Expire, func(table *Table, index sessionSlot) {
 			s.counters.ExpiredSessions++
@@ -126,8 +126,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_Freeze:
 		s.freezeTable(kind.Freeze)
-	case *statepb.Command_Surrender:
-		s.surrenderTable(kind.Surrender)
+	case *statepb.Command_OwnershipRelease:
+		s.releaseTableOwnership(kind.OwnershipRelease)
 	case *statepb.Command_Unfreeze:
 		s.unfreezeTable(kind.Unfreeze, context.Now)
 	case *statepb.Command_ImportChunk:
@@ -140,7 +140,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.historyID = kind.StartHistory
 	case *statepb.Command_TermEvent:
 		s.applyTermEvent(kind.TermEvent)
-	case *statepb.Command_ReportSilence:
+	case *statepb.Command_ReportInactivity:
 	default:
 		return fmt.Errorf("log entry has an unknown command: %v", command)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// session is the attachment of a client's session to one namespace.
+// session is the state of a client's session in one namespace.
 type session struct {
 	id, nonce, incarnation uint64
 	identity               protocol.IdentityID

@@ -47,7 +47,7 @@ func newTable() *Table {
 	return t
 }
 
-// Namespace returns the table's entry in the adopted directory.
+// Namespace returns the table's entry in the applied directory.
 func (t *Table) Namespace() *meridianv1.Namespace { return t.namespace }
 
 // Size returns the bytes that the table counts against its group's capacity.

@@ -1,14 +1,14 @@
 package lockstate
 
 // A grant to a frozen or dead waiter would block its lock for a TTL. So the leader logs
-// that a waiting session is stale once it has been silent for a moment, and a grant to a
+// that a waiting session is stale once it has been unresponsive for a moment, and a grant to a
 // stale session is tentative: the session holds the lock, but its client is not given the
 // token. It is asked to send the acquisition again. Any command of the session makes its
 // grants final. If the session is disconnected first, they are withdrawn.
 //
 // A withdrawal needs no expiry wait, because no client relies on a tentative grant:
 //
-//   - No event has its token. Guard TENTATIVE_SILENT.
+//   - No event has its token. Guard TENTATIVE_UNRESPONSIVE.
 //   - A command makes the grants final before it is answered. Guard COMMAND_FINALIZES.
 //   - Tokens rise, and a stale session gets no final grant, so the tentative grants are exactly
 //     those from firstTentativeToken on. Guard WITHDRAW_TENTATIVE.

@@ -30,7 +30,7 @@ func newTentativeGrant(t *testing.T, lastSessionID uint64) *fixture {
 	return f
 }
 
-func TestSilentWaitersDelayAHandoverByOneProbeTimeout(t *testing.T) {
+func TestUnresponsiveWaitersDelayAHandoverByOneProbeTimeout(t *testing.T) {
 	f := newTentativeGrant(t, 5)
 	require.Equal(t, 4, f.resyncCount)
 	require.Equal(t, statusRetry, f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Name: "a"}).Status)

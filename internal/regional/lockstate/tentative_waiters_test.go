@@ -70,7 +70,7 @@ func TestListingMeetsAWaiterOnceIfItBecomesTentative(t *testing.T) {
 }
 
 // A table that is loaded from a move or a snapshot has no routes.
-func TestSilentWaitersWithoutRoutesTimeOutTogether(t *testing.T) {
+func TestUnresponsiveWaitersWithoutRoutesTimeOutTogether(t *testing.T) {
 	f := newFixture(t)
 	for sessionID := range uint64(32) {
 		f.repeatAcquire(1 + sessionID)

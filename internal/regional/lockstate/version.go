@@ -23,7 +23,7 @@ const (
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
 	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the
-	// token ranges of an adopted directory.
+	// token ranges of an applied directory.
 	GlobalLogIDVersion = 3
 	singleUseVersion   = 2
 	// valueSequenceVersion adds both fields named value_sequence.

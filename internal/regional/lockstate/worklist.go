@@ -13,7 +13,7 @@ import (
 
 // worklist finds the tables that have background work, so that the cost of a tick
 // or of a reclaim command does not grow with the number of namespaces. It is derived
-// from the tables, which update it, and is rebuilt for each adopted directory.
+// from the tables, which update it, and is rebuilt for each applied directory.
 type worklist struct {
 	view *meridianv1.Directory
 	// scans has every table, ordered by nextScanTime.

@@ -17,14 +17,14 @@ const testTick = 20 * time.Millisecond
 
 func getNumberedNamespace(index int) string { return fmt.Sprintf("namespace-%02d", index) }
 
-func (f *fixture) adoptNumberedNamespaces(count int) {
+func (f *fixture) applyNumberedNamespaces(count int) {
 	view := &meridianv1.Directory{Index: f.state.view.Index + 1, DurationMs: 15_000, Groups: []*meridianv1.Group{{Name: "local"}}}
 	for index := range count {
 		view.Namespaces = append(view.Namespaces, &meridianv1.Namespace{
 			Name: getNumberedNamespace(index), Group: "local", Epoch: 1, TableId: 1, Policy: meridianv1.Policy_POLICY_ANY_PEER,
 		})
 	}
-	f.apply(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: view}})
+	f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
 }
 
 // Each session takes one lock in a random namespace, and is never renewed.
@@ -34,7 +34,7 @@ func TestSessionsOfManyNamespacesExpireOnTimeAndAreReclaimed(t *testing.T) {
 	expiryTimes := map[uint64]clock.Instant{}
 	for step := uint64(1); step <= sessionCount || len(expiryTimes) > 0; step++ {
 		if step%100 == 1 {
-			f.adoptNumberedNamespaces(namespaceCount)
+			f.applyNumberedNamespaces(namespaceCount)
 		}
 		if step <= sessionCount {
 			request, ttlMs := buildAcquire(step, false, fmt.Sprint(step)), 1000+random.Uint32N(3000)

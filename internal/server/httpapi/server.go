@@ -28,7 +28,7 @@ const (
 	// request, and each write of a response.
 	transferTimeout = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
-	// A silent connection is probed after probeInterval, and closed after
+	// An unresponsive connection is probed after probeInterval, and closed after
 	// probeCount more, which ends its waits and watches.
 	probeInterval = 5 * time.Second
 	probeCount    = 2

@@ -7,16 +7,16 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 )
 
-// This file decides which node of a third region carries the messages of a
-// silent link. It has no sockets and reads no clock, so package transport and the
+// This file decides which node of a third region carries the messages of an
+// unresponsive link. It has no sockets and reads no clock, so package transport and the
 // simulator both run it. The type parameter N is the caller's handle for a node.
 //
-// A silent link searches in rounds. Each round probes the peer through one
+// An unresponsive link searches in rounds. Each round probes the peer through one
 // candidate in each third region. The reply returns through the same candidate,
 // so the first reply identifies the fastest path that works in both directions.
 
-// SilenceTimeout is how long a ping or dial is unanswered before its link is silent.
-const SilenceTimeout = time.Second
+// InactivityTimeout is how long a ping or dial is unanswered before its link is unresponsive.
+const InactivityTimeout = time.Second
 
 const (
 	probeInterval = 400 * time.Millisecond
@@ -108,7 +108,7 @@ func (s *Search[N]) Relay() N { return s.relay }
 
 func (s *Search[N]) hasRelay() bool { return !s.lastReplyAt.IsZero() }
 
-// SelectProbes returns the relays that a silent link to another region must probe now.
+// SelectProbes returns the relays that an unresponsive link to another region must probe now.
 func (s *Search[N]) SelectProbes(candidates Candidates[N], destinationRegion string, now time.Time) []N {
 	if s.hasRelay() && now.Sub(s.lastReplyAt) >= replyTimeout {
 		*s = Search[N]{}
@@ -126,7 +126,7 @@ func (s *Search[N]) SelectProbes(candidates Candidates[N], destinationRegion str
 	return candidates.selectRound(destinationRegion, s.roundCount)
 }
 
-// HandleReply adopts or confirms relay, through which a probe of a silent link returned.
+// HandleReply adopts or confirms relay, through which a probe of an unresponsive link returned.
 func (s *Search[N]) HandleReply(relay N, now time.Time) (isAdopted bool) {
 	if isAdopted = !s.hasRelay(); isAdopted {
 		*s = Search[N]{relay: relay}

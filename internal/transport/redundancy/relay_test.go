@@ -49,7 +49,7 @@ func TestSearchStartsWithAWitnessIfThereIsNoThirdRegion(t *testing.T) {
 	require.Equal(t, []string{"wv"}, search.SelectProbes(listTestCandidates("av", "bv", "wv"), "b", time.Unix(1, 0)))
 }
 
-func TestFirstRelayToReplyIsUsedUntilItIsSilent(t *testing.T) {
+func TestFirstRelayToReplyIsUsedUntilItIsUnresponsive(t *testing.T) {
 	candidates, now := listTestCandidates("av", "bv", "cv", "dv"), time.Unix(1, 0)
 	var search Search[string]
 	require.True(t, search.HandleReply("dv", now))

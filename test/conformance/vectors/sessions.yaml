@@ -1,4 +1,4 @@
-# Acquisitions, retries, attachments, deadlines, waiting and releases.
+# Acquisitions, retries, namespace sessions, deadlines, waiting and releases.
 # With a TTL of an hour, a client renews only when a rule asks for it.
 prefixes:
   sent:
@@ -102,7 +102,7 @@ vectors:
       - &accept {respond: {validity_ms: 60000}}
       - *quiet
 
-  - name: A confirmed attachment sends its incarnation instead of attach
+  - name: A confirmed namespace session sends its incarnation instead of attach
     prefix: held
     steps:
       - &acquire_other {call: {operation: acquire, target: session, paths: ["${ns}/b"]}, as: other}
@@ -119,7 +119,7 @@ vectors:
       - &release {call: {operation: release, target: lock}, as: release}
       - *lost
       - *quiet
-  - name: A higher incarnation ends the attachment
+  - name: A higher incarnation ends the namespace session
     prefix: held
     steps:
       - *acquire_other
@@ -184,14 +184,14 @@ vectors:
       - *succeeds
       - *get_remaining
       - {result: {durationMs: from 60001 to 119500}}
-  - name: A renewal of 0 ends the attachment
+  - name: A renewal of 0 ends the namespace session
     prefix: queued
     steps:
       - &resync {event: {event: EVENT_RESYNC}}
       - *renewal
       - {respond: {renewals: [0], validity_ms: 60000}}
       - *restarted
-  - name: A renewal with sessions_lost ends the attachment
+  - name: A renewal with sessions_lost ends the namespace session
     prefix: queued
     steps:
       - *resync
@@ -226,7 +226,7 @@ vectors:
     steps:
       - {event: {<<: *grant_event, incarnation: 6}}
       - *still_waiting
-  - name: A grant event of a higher incarnation ends the attachment
+  - name: A grant event of a higher incarnation ends the namespace session
     prefix: queued
     steps:
       - {event: {<<: *grant_event, incarnation: 8}}

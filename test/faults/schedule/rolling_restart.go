@@ -40,7 +40,7 @@ func RunPlannedRestart(ctx context.Context, config Config) error {
 	})
 }
 
-// WaitUntilUpgraded waits until the global log has the latest format, which it adopts
+// WaitUntilUpgraded waits until the global log has the latest format, which it applies
 // after every group, and has no verification or change of terms in progress.
 func WaitUntilUpgraded(ctx context.Context, cluster *devcluster.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)

@@ -32,7 +32,7 @@ type caller interface {
 	// the interface cannot set one, as the session's label.
 	acquireLock(ctx context.Context, path, value string, wait bool) (grant, error)
 	getLock(ctx context.Context, path string) (*client.LockState, error)
-	// mayRestart reports whether one acquisition can use several attachments.
+	// mayRestart reports whether one acquisition can use several namespace sessions.
 	mayRestart() bool
 	close()
 }

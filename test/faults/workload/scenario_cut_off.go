@@ -8,7 +8,7 @@ import (
 	"github.com/cinderholt/meridian/test/history"
 )
 
-// cutOffHolder silences a holder that has a waiter, and times its loss notice.
+// cutOffHolder cuts off a holder that has a waiter, and times its loss notice.
 func (s *scenario) cutOffHolder(ctx context.Context) error {
 	return s.runWithProxiedHolder(ctx, func(proxied *proxiedClient, holder *session, c contention) error {
 		// Reading an expired grant's validity ends its context, which would hide

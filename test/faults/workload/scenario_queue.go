@@ -35,7 +35,7 @@ func (s *scenario) raceCancelWithGrant(ctx context.Context) error {
 	return err
 }
 
-// expireWaiter silences a waiter until its session expires, and delivers its
+// expireWaiter cuts off a waiter until its session expires, and delivers its
 // delayed messages while another session holds the lock. In half of the runs the
 // waiter's turn comes at about the time of its expiry.
 func (s *scenario) expireWaiter(ctx context.Context) error {

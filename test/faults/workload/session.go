@@ -17,8 +17,8 @@ type session struct {
 	ttl   time.Duration
 	state *client.Session
 	// sentinel is a private lock that is held for as long as possible. A grant
-	// ends with its attachment, so a sentinel that is still valid after a call
-	// proves that the client did not restart the call on a new attachment.
+	// ends with its namespace session, so a sentinel that is still valid after a call
+	// proves that the client did not restart the call on a new namespace session.
 	sentinel *holding
 }
 

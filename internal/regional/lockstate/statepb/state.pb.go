@@ -142,7 +142,7 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Batch
-	//	*Command_Adopt
+	//	*Command_ApplyView
 	//	*Command_Expire
 	//	*Command_Disconnect
 	//	*Command_Reclaim
@@ -151,9 +151,9 @@ type Command struct {
 	//	*Command_TermEvent
 	//	*Command_SetLogId
 	//	*Command_StartHistory
-	//	*Command_Surrender
+	//	*Command_OwnershipRelease
 	//	*Command_Unfreeze
-	//	*Command_ReportSilence
+	//	*Command_ReportInactivity
 	//	*Command_SetStale
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -206,10 +206,10 @@ func (x *Command) GetBatch() *peerpb.Batch {
 	return nil
 }
 
-func (x *Command) GetAdopt() *v1.Directory {
+func (x *Command) GetApplyView() *v1.Directory {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Adopt); ok {
-			return x.Adopt
+		if x, ok := x.Kind.(*Command_ApplyView); ok {
+			return x.ApplyView
 		}
 	}
 	return nil
@@ -287,10 +287,10 @@ func (x *Command) GetStartHistory() uint64 {
 	return 0
 }
 
-func (x *Command) GetSurrender() *MoveStep {
+func (x *Command) GetOwnershipRelease() *MoveStep {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Surrender); ok {
-			return x.Surrender
+		if x, ok := x.Kind.(*Command_OwnershipRelease); ok {
+			return x.OwnershipRelease
 		}
 	}
 	return nil
@@ -305,10 +305,10 @@ func (x *Command) GetUnfreeze() *MoveStep {
 	return nil
 }
 
-func (x *Command) GetReportSilence() []byte {
+func (x *Command) GetReportInactivity() []byte {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_ReportSilence); ok {
-			return x.ReportSilence
+		if x, ok := x.Kind.(*Command_ReportInactivity); ok {
+			return x.ReportInactivity
 		}
 	}
 	return nil
@@ -331,9 +331,9 @@ type Command_Batch struct {
 	Batch *peerpb.Batch `protobuf:"bytes,1,opt,name=batch,proto3,oneof"`
 }
 
-type Command_Adopt struct {
+type Command_ApplyView struct {
 	// The part of one directory that concerns this group.
-	Adopt *v1.Directory `protobuf:"bytes,2,opt,name=adopt,proto3,oneof"`
+	ApplyView *v1.Directory `protobuf:"bytes,2,opt,name=apply_view,json=applyView,proto3,oneof"`
 }
 
 type Command_Expire struct {
@@ -342,7 +342,7 @@ type Command_Expire struct {
 }
 
 type Command_Disconnect struct {
-	// Marks silent sessions as disconnected.
+	// Marks unresponsive sessions as disconnected.
 	Disconnect *SessionList `protobuf:"bytes,4,opt,name=disconnect,proto3,oneof"`
 }
 
@@ -375,18 +375,18 @@ type Command_StartHistory struct {
 	StartHistory uint64 `protobuf:"fixed64,10,opt,name=start_history,json=startHistory,proto3,oneof"`
 }
 
-type Command_Surrender struct {
+type Command_OwnershipRelease struct {
 	// The two ends of a freeze. From version 3.
-	Surrender *MoveStep `protobuf:"bytes,20,opt,name=surrender,proto3,oneof"`
+	OwnershipRelease *MoveStep `protobuf:"bytes,20,opt,name=ownership_release,json=ownershipRelease,proto3,oneof"`
 }
 
 type Command_Unfreeze struct {
 	Unfreeze *MoveStep `protobuf:"bytes,21,opt,name=unfreeze,proto3,oneof"`
 }
 
-type Command_ReportSilence struct {
+type Command_ReportInactivity struct {
 	// Only in logs of version 3. It has no effect.
-	ReportSilence []byte `protobuf:"bytes,60,opt,name=report_silence,json=reportSilence,proto3,oneof"`
+	ReportInactivity []byte `protobuf:"bytes,60,opt,name=report_inactivity,json=reportInactivity,proto3,oneof"`
 }
 
 type Command_SetStale struct {
@@ -396,7 +396,7 @@ type Command_SetStale struct {
 
 func (*Command_Batch) isCommand_Kind() {}
 
-func (*Command_Adopt) isCommand_Kind() {}
+func (*Command_ApplyView) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
 
@@ -414,11 +414,11 @@ func (*Command_SetLogId) isCommand_Kind() {}
 
 func (*Command_StartHistory) isCommand_Kind() {}
 
-func (*Command_Surrender) isCommand_Kind() {}
+func (*Command_OwnershipRelease) isCommand_Kind() {}
 
 func (*Command_Unfreeze) isCommand_Kind() {}
 
-func (*Command_ReportSilence) isCommand_Kind() {}
+func (*Command_ReportInactivity) isCommand_Kind() {}
 
 func (*Command_SetStale) isCommand_Kind() {}
 
@@ -728,7 +728,7 @@ type TableStart struct {
 	FrozenMoveId uint64                 `protobuf:"varint,2,opt,name=frozen_move_id,json=frozenMoveId,proto3" json:"frozen_move_id,omitempty"`
 	// Set for a table that is being imported.
 	ImportProgress *peerpb.ImportReply `protobuf:"bytes,3,opt,name=import_progress,json=importProgress,proto3" json:"import_progress,omitempty"`
-	// The table is frozen, but not surrendered. From version 3.
+	// The table is frozen, but not released. From version 3.
 	MayUnfreeze bool `protobuf:"varint,20,opt,name=may_unfreeze,json=mayUnfreeze,proto3" json:"may_unfreeze,omitempty"`
 	// The last move during which the table was unfrozen. From version 3.
 	AbandonedMoveId uint64 `protobuf:"varint,21,opt,name=abandoned_move_id,json=abandonedMoveId,proto3" json:"abandoned_move_id,omitempty"`
@@ -1244,10 +1244,11 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xec\x05\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x8a\x06\n" +
 	"\aCommand\x12,\n" +
-	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x12.\n" +
-	"\x05adopt\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\x05adopt\x129\n" +
+	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
+	"\n" +
+	"apply_view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\tapplyView\x129\n" +
 	"\x06expire\x18\x03 \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\x06expire\x12A\n" +
 	"\n" +
 	"disconnect\x18\x04 \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\n" +
@@ -1260,10 +1261,10 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"set_log_id\x18\t \x01(\x06H\x00R\bsetLogId\x12%\n" +
 	"\rstart_history\x18\n" +
-	" \x01(\x06H\x00R\fstartHistory\x12<\n" +
-	"\tsurrender\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\tsurrender\x12:\n" +
-	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12'\n" +
-	"\x0ereport_silence\x18< \x01(\fH\x00R\rreportSilence\x12>\n" +
+	" \x01(\x06H\x00R\fstartHistory\x12K\n" +
+	"\x11ownership_release\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\x10ownershipRelease\x12:\n" +
+	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12-\n" +
+	"\x11report_inactivity\x18< \x01(\fH\x00R\x10reportInactivity\x12>\n" +
 	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStaleB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
@@ -1385,13 +1386,13 @@ var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	2,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
 	12, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	13, // 2: meridian.lockstate.Command.adopt:type_name -> meridian.v1.Directory
+	13, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
 	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
 	4,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
 	14, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	4,  // 8: meridian.lockstate.Command.surrender:type_name -> meridian.lockstate.MoveStep
+	4,  // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
 	4,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
 	3,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
 	6,  // 11: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
@@ -1416,7 +1417,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 	}
 	file_internal_regional_lockstate_statepb_state_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Batch)(nil),
-		(*Command_Adopt)(nil),
+		(*Command_ApplyView)(nil),
 		(*Command_Expire)(nil),
 		(*Command_Disconnect)(nil),
 		(*Command_Reclaim)(nil),
@@ -1425,9 +1426,9 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_TermEvent)(nil),
 		(*Command_SetLogId)(nil),
 		(*Command_StartHistory)(nil),
-		(*Command_Surrender)(nil),
+		(*Command_OwnershipRelease)(nil),
 		(*Command_Unfreeze)(nil),
-		(*Command_ReportSilence)(nil),
+		(*Command_ReportInactivity)(nil),
 		(*Command_SetStale)(nil),
 	}
 	type x struct{}

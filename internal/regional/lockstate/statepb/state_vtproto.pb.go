@@ -82,16 +82,16 @@ func (m *Command_Batch) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_Adopt) CloneVT() isCommand_Kind {
+func (m *Command_ApplyView) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_Adopt)(nil)
+		return (*Command_ApplyView)(nil)
 	}
-	r := new(Command_Adopt)
-	if rhs := m.Adopt; rhs != nil {
+	r := new(Command_ApplyView)
+	if rhs := m.ApplyView; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
-			r.Adopt = vtpb.CloneVT()
+			r.ApplyView = vtpb.CloneVT()
 		} else {
-			r.Adopt = proto.Clone(rhs).(*v1.Directory)
+			r.ApplyView = proto.Clone(rhs).(*v1.Directory)
 		}
 	}
 	return r
@@ -175,12 +175,12 @@ func (m *Command_StartHistory) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_Surrender) CloneVT() isCommand_Kind {
+func (m *Command_OwnershipRelease) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_Surrender)(nil)
+		return (*Command_OwnershipRelease)(nil)
 	}
-	r := new(Command_Surrender)
-	r.Surrender = m.Surrender.CloneVT()
+	r := new(Command_OwnershipRelease)
+	r.OwnershipRelease = m.OwnershipRelease.CloneVT()
 	return r
 }
 
@@ -193,15 +193,15 @@ func (m *Command_Unfreeze) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_ReportSilence) CloneVT() isCommand_Kind {
+func (m *Command_ReportInactivity) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_ReportSilence)(nil)
+		return (*Command_ReportInactivity)(nil)
 	}
-	r := new(Command_ReportSilence)
-	if rhs := m.ReportSilence; rhs != nil {
+	r := new(Command_ReportInactivity)
+	if rhs := m.ReportInactivity; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.ReportSilence = tmpBytes
+		r.ReportInactivity = tmpBytes
 	}
 	return r
 }
@@ -568,8 +568,8 @@ func (this *Command_Batch) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_Adopt) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_Adopt)
+func (this *Command_ApplyView) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ApplyView)
 	if !ok {
 		return false
 	}
@@ -579,7 +579,7 @@ func (this *Command_Adopt) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Adopt, that.Adopt; p != q {
+	if p, q := this.ApplyView, that.ApplyView; p != q {
 		if p == nil {
 			p = &v1.Directory{}
 		}
@@ -771,8 +771,8 @@ func (this *Command_StartHistory) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_Surrender) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_Surrender)
+func (this *Command_OwnershipRelease) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_OwnershipRelease)
 	if !ok {
 		return false
 	}
@@ -782,7 +782,7 @@ func (this *Command_Surrender) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Surrender, that.Surrender; p != q {
+	if p, q := this.OwnershipRelease, that.OwnershipRelease; p != q {
 		if p == nil {
 			p = &MoveStep{}
 		}
@@ -821,8 +821,8 @@ func (this *Command_Unfreeze) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_ReportSilence) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_ReportSilence)
+func (this *Command_ReportInactivity) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ReportInactivity)
 	if !ok {
 		return false
 	}
@@ -832,7 +832,7 @@ func (this *Command_ReportSilence) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if string(this.ReportSilence) != string(that.ReportSilence) {
+	if string(this.ReportInactivity) != string(that.ReportInactivity) {
 		return false
 	}
 	return true
@@ -1350,15 +1350,15 @@ func (m *Command_Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_Adopt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ApplyView) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Adopt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ApplyView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Adopt != nil {
-		if vtmsg, ok := interface{}(m.Adopt).(interface {
+	if m.ApplyView != nil {
+		if vtmsg, ok := interface{}(m.ApplyView).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1368,7 +1368,7 @@ func (m *Command_Adopt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Adopt)
+			encoded, err := proto.Marshal(m.ApplyView)
 			if err != nil {
 				return 0, err
 			}
@@ -1539,15 +1539,15 @@ func (m *Command_StartHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x51
 	return len(dAtA) - i, nil
 }
-func (m *Command_Surrender) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_OwnershipRelease) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Surrender) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_OwnershipRelease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Surrender != nil {
-		size, err := m.Surrender.MarshalToSizedBufferVT(dAtA[:i])
+	if m.OwnershipRelease != nil {
+		size, err := m.OwnershipRelease.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1593,16 +1593,16 @@ func (m *Command_Unfreeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_ReportSilence) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ReportInactivity) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_ReportSilence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ReportInactivity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.ReportSilence)
-	copy(dAtA[i:], m.ReportSilence)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportSilence)))
+	i -= len(m.ReportInactivity)
+	copy(dAtA[i:], m.ReportInactivity)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportInactivity)))
 	i--
 	dAtA[i] = 0x3
 	i--
@@ -2459,19 +2459,19 @@ func (m *Command_Batch) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_Adopt) SizeVT() (n int) {
+func (m *Command_ApplyView) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Adopt != nil {
-		if size, ok := interface{}(m.Adopt).(interface {
+	if m.ApplyView != nil {
+		if size, ok := interface{}(m.ApplyView).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Adopt)
+			l = proto.Size(m.ApplyView)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
@@ -2577,14 +2577,14 @@ func (m *Command_StartHistory) SizeVT() (n int) {
 	n += 9
 	return n
 }
-func (m *Command_Surrender) SizeVT() (n int) {
+func (m *Command_OwnershipRelease) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Surrender != nil {
-		l = m.Surrender.SizeVT()
+	if m.OwnershipRelease != nil {
+		l = m.OwnershipRelease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2605,13 +2605,13 @@ func (m *Command_Unfreeze) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ReportSilence) SizeVT() (n int) {
+func (m *Command_ReportInactivity) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.ReportSilence)
+	l = len(m.ReportInactivity)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -3142,7 +3142,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adopt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyView", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3169,15 +3169,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Adopt); ok {
-				if unmarshal, ok := interface{}(oneof.Adopt).(interface {
+			if oneof, ok := m.Kind.(*Command_ApplyView); ok {
+				if unmarshal, ok := interface{}(oneof.ApplyView).(interface {
 					UnmarshalVT([]byte) error
 				}); ok {
 					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 						return err
 					}
 				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Adopt); err != nil {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ApplyView); err != nil {
 						return err
 					}
 				}
@@ -3194,7 +3194,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Kind = &Command_Adopt{Adopt: v}
+				m.Kind = &Command_ApplyView{ApplyView: v}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -3441,7 +3441,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.Kind = &Command_StartHistory{StartHistory: v}
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Surrender", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3468,8 +3468,8 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Surrender); ok {
-				if err := oneof.Surrender.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_OwnershipRelease); ok {
+				if err := oneof.OwnershipRelease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
@@ -3477,7 +3477,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_Surrender{Surrender: v}
+				m.Kind = &Command_OwnershipRelease{OwnershipRelease: v}
 			}
 			iNdEx = postIndex
 		case 21:
@@ -3523,7 +3523,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportSilence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportInactivity", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3552,7 +3552,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			v := make([]byte, postIndex-iNdEx)
 			copy(v, dAtA[iNdEx:postIndex])
-			m.Kind = &Command_ReportSilence{ReportSilence: v}
+			m.Kind = &Command_ReportInactivity{ReportInactivity: v}
 			iNdEx = postIndex
 		case 61:
 			if wireType != 2 {
@@ -5790,7 +5790,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adopt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyView", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5817,15 +5817,15 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Adopt); ok {
-				if unmarshal, ok := interface{}(oneof.Adopt).(interface {
+			if oneof, ok := m.Kind.(*Command_ApplyView); ok {
+				if unmarshal, ok := interface{}(oneof.ApplyView).(interface {
 					UnmarshalVTUnsafe([]byte) error
 				}); ok {
 					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 						return err
 					}
 				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Adopt); err != nil {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ApplyView); err != nil {
 						return err
 					}
 				}
@@ -5842,7 +5842,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Kind = &Command_Adopt{Adopt: v}
+				m.Kind = &Command_ApplyView{ApplyView: v}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -6089,7 +6089,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Kind = &Command_StartHistory{StartHistory: v}
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Surrender", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6116,8 +6116,8 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_Surrender); ok {
-				if err := oneof.Surrender.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_OwnershipRelease); ok {
+				if err := oneof.OwnershipRelease.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
@@ -6125,7 +6125,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_Surrender{Surrender: v}
+				m.Kind = &Command_OwnershipRelease{OwnershipRelease: v}
 			}
 			iNdEx = postIndex
 		case 21:
@@ -6171,7 +6171,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportSilence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportInactivity", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -6199,7 +6199,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			v := dAtA[iNdEx:postIndex]
-			m.Kind = &Command_ReportSilence{ReportSilence: v}
+			m.Kind = &Command_ReportInactivity{ReportInactivity: v}
 			iNdEx = postIndex
 		case 61:
 			if wireType != 2 {

@@ -947,7 +947,7 @@ export type NamespaceStatus = Message<"meridian.v1.NamespaceStatus"> & {
   waiterCount: bigint;
 
   /**
-   * How long the leader has been reporting its surrender of the namespace. It cannot
+   * How long the leader has been reporting its ownership release. It cannot
    * serve until it learns whether the global group has completed or aborted the move.
    *
    * @generated from field: uint32 surrendered_ms = 20;
@@ -1007,7 +1007,7 @@ export type RouteStatus = Message<"meridian.v1.RouteStatus"> & {
   roundTripUs: number;
 
   /**
-   * The node of a third region that carries the traffic while the direct link is silent.
+   * The node of a third region that carries the traffic while the direct link is unresponsive.
    *
    * @generated from field: string relay = 140;
    */

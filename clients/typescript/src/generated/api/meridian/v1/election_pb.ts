@@ -72,7 +72,7 @@ export type ElectionSetPoll = Message<"meridian.v1.ElectionSetPoll"> & {
   elections: string[];
 
   /**
-   * The attachment that campaigns, or 0 while there is none.
+   * The namespace session that campaigns, or 0 while there is none.
    *
    * @generated from field: fixed64 session_id = 8;
    */

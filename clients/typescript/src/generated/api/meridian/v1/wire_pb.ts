@@ -158,7 +158,7 @@ export type Request = Message<"meridian.v1.Request"> & {
   name: string;
 
   /**
-   * Random and non-zero; chosen by the client for each attachment.
+   * Random and non-zero; chosen by the client for each namespace session.
    *
    * @generated from field: fixed64 session_id = 5;
    */
@@ -254,7 +254,7 @@ export type Request = Message<"meridian.v1.Request"> & {
 
   /**
    * ACQUIRE and CANCEL, for senders that cannot order their commands by id. The
-   * attachment records acquire_id as used when it is queued, granted or canceled.
+   * namespace session records acquire_id as used when it is queued, granted or canceled.
    * An ACQUIRE with a used ID acts as with existing_only. The record has the
    * 1,024 most recently recorded ranges of consecutive IDs. Such a CANCEL also
    * increments notification_count.
@@ -318,7 +318,7 @@ export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_wire, 4);
 
 /**
- * Attach creates a session's attachment to a namespace if it does not exist.
+ * Attach creates a namespace session if it does not exist.
  *
  * @generated from message meridian.v1.Attach
  */
@@ -379,7 +379,7 @@ export type Response = Message<"meridian.v1.Response"> & {
   incarnation: bigint;
 
   /**
-   * The attachment, or the validated token, cannot expire earlier than this
+   * The namespace session, or the validated token, cannot expire earlier than this
    * long after the request was sent.
    *
    * @generated from field: uint32 validity_ms = 5;
@@ -402,7 +402,7 @@ export type Response = Message<"meridian.v1.Response"> & {
   acquireId: bigint;
 
   /**
-   * Counts the changes that the server has made to the attachment's waiters.
+   * Counts the changes that the server has made to the namespace session's waiters.
    * A client that sees a gap sends all of its waiting acquisitions again.
    *
    * @generated from field: uint64 notification_count = 9;
@@ -915,7 +915,7 @@ export enum Operation {
   OPEN_SESSION = 5,
 
   /**
-   * Ends the attachment and releases its locks without an expiry wait.
+   * Ends the namespace session and releases its locks without an expiry wait.
    *
    * @generated from enum value: OPERATION_CLOSE_SESSION = 6;
    */
@@ -1039,7 +1039,7 @@ export enum Operation {
   SELECT_STREAM = 18,
 
   /**
-   * Sent only to an agent: once process has exited, close the attachment that
+   * Sent only to an agent: once process has exited, close the namespace session that
    * namespace, session_id and attach name. Without process, withdraws that.
    *
    * @generated from enum value: OPERATION_BIND_SESSION = 19;
@@ -1110,7 +1110,7 @@ export enum Status {
   NOT_HELD = 3,
 
   /**
-   * The attachment has ended, or will not be renewed again.
+   * The namespace session has ended, or will not be renewed again.
    *
    * @generated from enum value: STATUS_SESSION_EXPIRED = 4;
    */
@@ -1188,7 +1188,7 @@ export enum Event {
   GRANTED = 1,
 
   /**
-   * Events may have been lost. Renew every attachment that has waiters now.
+   * Events may have been lost. Renew every namespace session that has waiters now.
    *
    * @generated from enum value: EVENT_RESYNC = 2;
    */

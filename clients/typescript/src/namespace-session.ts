@@ -5,20 +5,20 @@ import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { MeridianError } from "./errors.js";
 import { Operation, type RequestFields, type Response, Status } from "./wire.js";
 
-/** An attachment ends this long before its deadline, to absorb the clock's resolution and timer latency. */
+/** A namespace session ends this long before its deadline, to absorb the clock's resolution and timer latency. */
 const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
 /** Timers stop while the system is suspended, so none is set for longer than this. */
 const MAX_TIMER_DELAY_MS = 250;
 const RENEWALS_PER_TTL = 5;
 const ALIGNED_TIMES_PER_INTERVAL = 20;
 const MIN_RENEWAL_INTERVAL_MS = 50;
-/** Shared by the process, so that attachments with one TTL renew in one request. */
+/** Shared by the process, so that namespace sessions with one TTL renew in one request. */
 const RENEWAL_PHASE = Math.random();
 const STATUSES_WITH_VALIDITY = [Status.OK, Status.QUEUED, Status.LOCKED, Status.NOT_HELD];
 
 /** A grant or an unfinished command. */
 export interface Dependent {
-  handleAttachmentEnd(cause: MeridianError): void;
+  handleNamespaceSessionEnd(cause: MeridianError): void;
   /** Runs before CLOSE_SESSION is sent. */
   handleSessionClose?(cause: MeridianError): void;
 }
@@ -29,8 +29,8 @@ export interface Waiter {
   acceptGrant(token: bigint): void;
 }
 
-/** The session's settings, and the callbacks of the attachment's owner. */
-export interface AttachmentOptions {
+/** The session's settings, and the callbacks of the namespace session's owner. */
+export interface NamespaceSessionOptions {
   namespace: string;
   ttlMs: number;
   label: string;
@@ -40,10 +40,10 @@ export interface AttachmentOptions {
 }
 
 /** A session's state in one namespace. It implements the deadline rules of docs/design/protocol.md. */
-export class Attachment {
+export class NamespaceSession {
   static #lastCommandOfProcessAt = 0;
   readonly id = randomBytes(8).readBigUInt64BE() || 1n;
-  /** 0 until a response confirms the attachment. */
+  /** 0 until a response confirms the namespace session. */
   incarnation = 0n;
   endCause: MeridianError | undefined;
   /** Until this instant, new acquisitions get this rejection locally, so that they do not delay renewals. */
@@ -66,7 +66,7 @@ export class Attachment {
 
   constructor(
     private readonly channel: Channel,
-    readonly options: AttachmentOptions,
+    readonly options: NamespaceSessionOptions,
   ) {
     this.#scheduleMaintenance();
   }
@@ -75,14 +75,14 @@ export class Attachment {
     return this.#endsAt <= readClock();
   }
 
-  /** Reads the clock, and ends the attachment if no time is left. Returns 0 if it has ended. */
+  /** Reads the clock, and ends the namespace session if no time is left. Returns 0 if it has ended. */
   checkDeadline(): number {
     const remainingMs = this.#endsAt - readClock();
     if (remainingMs <= 0) this.#expire("the session was not renewed before its deadline");
     return this.endCause ? 0 : remainingMs;
   }
 
-  /** Returns an unsent session command. handlers receive a response only if the attachment is valid after it. */
+  /** Returns an unsent session command. handlers receive a response only if the namespace session is valid after it. */
   createCall(handlers: CallHandlers): Call {
     let sentIncarnation = 0n;
     const call = new Call(this.channel, {
@@ -106,7 +106,7 @@ export class Attachment {
     return call;
   }
 
-  /** Applies this attachment's element of Response.renewals. */
+  /** Applies this namespace session's element of Response.renewals. */
   handleRenewal(renewal: bigint, sentAt: number, validityMs: number): void {
     if (renewal === 0n) this.#expire("the session has expired or was revoked");
     if (this.checkDeadline() === 0) return;
@@ -121,7 +121,7 @@ export class Attachment {
     if (this.checkDeadline() === 0 || this.#hasEarlierIncarnation(event)) return;
     const waiter = this.waiters.get(event.acquireId);
     if (this.incarnation === 0n) {
-      // An event carries no validity, and the attachment has none yet. A response has both.
+      // An event carries no validity, and the namespace session has none yet. A response has both.
       waiter?.transmit();
     } else if (this.#checkIncarnation(event)) {
       if (event.token === 0n) waiter?.transmit();
@@ -137,7 +137,7 @@ export class Attachment {
     this.#scheduleMaintenance();
   }
 
-  /** Tells a host agent to close the attachment once this process has exited, or no longer to if it has ended. */
+  /** Tells a host agent to close the namespace session once this process has exited, or no longer to if it has ended. */
   sendBinding(): void {
     const { namespace, ttlMs, releaseOnExit } = this.options;
     if (!releaseOnExit || !this.channel.processName || this.#endsAt === Infinity) return;
@@ -145,14 +145,14 @@ export class Attachment {
     this.channel.sendRequest({ operation: Operation.BIND_SESSION, namespace, sessionId: this.id, ...binding });
   }
 
-  /** Ends the attachment without telling the server: the application may rely on the deadline while it stops. */
+  /** Ends the namespace session without telling the server: the application may rely on the deadline while it stops. */
   end(cause: MeridianError): void {
     if (this.endCause) return;
     this.endCause = cause;
     this.sendBinding();
     clearTimeout(this.#timer);
     this.options.onEnd();
-    for (const dependent of this.dependents) dependent.handleAttachmentEnd(cause);
+    for (const dependent of this.dependents) dependent.handleNamespaceSessionEnd(cause);
   }
 
   #expire(detail: string): void {
@@ -162,7 +162,7 @@ export class Attachment {
   #addressRequest(request: RequestFields): RequestFields {
     const { namespace, ttlMs, label } = this.options;
     const now = readClock();
-    Attachment.#lastCommandOfProcessAt = now;
+    NamespaceSession.#lastCommandOfProcessAt = now;
     if (this.#endsAt === Infinity) {
       this.#endsAt = now + ttlMs - EXPIRY_MARGIN_MS;
       this.sendBinding();
@@ -216,7 +216,7 @@ export class Attachment {
   #getRenewalDelay(now: number): number {
     const intervalMs = this.options.ttlMs / RENEWALS_PER_TTL;
     let periodicMs = intervalMs - ((now + RENEWAL_PHASE * intervalMs) % intervalMs);
-    if (now - Attachment.#lastCommandOfProcessAt >= intervalMs) {
+    if (now - NamespaceSession.#lastCommandOfProcessAt >= intervalMs) {
       const stepMs = intervalMs / ALIGNED_TIMES_PER_INTERVAL;
       periodicMs += stepMs - ((Date.now() + periodicMs) % stepMs);
     }
@@ -231,7 +231,7 @@ export class Attachment {
 
   #runMaintenance(): void {
     const now = readClock();
-    // An idle attachment is not renewed. It ends while its next command would still have time to be answered.
+    // An idle namespace session is not renewed. It ends while its next command would still have time to be answered.
     const isIdle = this.dependents.size === 0;
     if (isIdle && now - this.#extendedAt >= this.options.ttlMs / RENEWALS_PER_TTL) this.#expire("the session was idle");
     if (this.checkDeadline() === 0) return;

@@ -1,6 +1,6 @@
 package regional
 
-// This file decides which directories a group adopts, and is the group's side of
+// This file decides which directories a group applies, and is the group's side of
 // the recovery of the global log (delegation/recovery.go).
 
 import (
@@ -13,32 +13,32 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
-// adoptionState is a leader's progress in following the global log.
-type adoptionState struct {
+// viewState is a leader's progress in following the global log.
+type viewState struct {
 	// queued is the position of the view after the last queued command.
 	queued     directory.Position
 	reportedAt clock.Instant
 }
 
-// adoptDirectory logs this group's part of the newest directory. One that does not
+// applyDirectory logs this group's part of the newest directory. One that does not
 // descend from the view needs a confirmation that is newer than the view.
-func (r *Replica) adoptDirectory() {
-	newest, adoption := r.directory.Current(), &r.leadership.adoption
+func (r *Replica) applyDirectory() {
+	newest, view := r.directory.Current(), &r.leadership.view
 	switch {
-	case newest == nil || directory.GetPosition(newest) == adoption.queued:
+	case newest == nil || directory.GetPosition(newest) == view.queued:
 		return
 	case newest.Version > 0 && r.state.Version() < lockstate.GlobalLogIDVersion:
 		return // A replica of an earlier release would ignore the log ID and the token ranges.
-	case directory.Includes(newest, adoption.queued):
+	case directory.Includes(newest, view.queued):
 	case !r.directory.IsConfirmedSince(r.leadership.startedAt): // Guard CONFIRMED_SWITCH.
 		r.directory.RequestConfirmation()
 		return
-	case r.contradictsDirectory(newest): // Guard ADOPT_DESCENDANT.
+	case r.contradictsDirectory(newest): // Guard APPLY_DESCENDANT.
 		r.sendRecoveryReport(&peerpb.RecoveryReport{Contradicted: directory.GetPosition(newest).ToMessage()})
 		return
 	}
-	adoption.queued = directory.GetPosition(newest)
-	r.queueCommand(&statepb.Command{Kind: &statepb.Command_Adopt{Adopt: lockstate.BuildView(newest, r.group)}})
+	view.queued = directory.GetPosition(newest)
+	r.queueCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: lockstate.BuildView(newest, r.group)}})
 }
 
 // discardEarlierMoves forgets the moves of a log that the group has left, because the
@@ -50,13 +50,13 @@ func (r *Replica) discardEarlierMoves() {
 }
 
 // contradictsDirectory reports whether current, a confirmed directory, is missing
-// part of this group's history: an adopted entry, or a whole later log.
+// part of this group's history: an applied entry, or a whole later log.
 func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
-	queued, group := r.leadership.adoption.queued, directory.FindGroup(current, r.group)
+	queued, group := r.leadership.view.queued, directory.FindGroup(current, r.group)
 	if current.LogId == queued.LogID {
 		return directory.Lacks(current, queued)
 	}
-	// A group registers in a log only after it has adopted that log.
+	// A group registers in a log only after it has applied that log.
 	hasLeftCurrent := group.GetLogId() == r.state.LogID()
 	// Rolled-back voters await each group. Otherwise it is the group that has returned to an
 	// earlier log, and it may follow current unless that would register it without its tables.
@@ -66,7 +66,7 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed
 }
 
-// reportRecovery tells the global leader that the group has adopted a round of recovery.
+// reportRecovery tells the global leader that the group has applied a round of recovery.
 func (r *Replica) reportRecovery() {
 	recovery := r.state.View().Recovery
 	if awaited := directory.FindRecoveryGroup(recovery, r.group); awaited != nil && !awaited.Reported && r.mayReportRecovery() {
@@ -75,11 +75,11 @@ func (r *Replica) reportRecovery() {
 }
 
 func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
-	adoption, now := &r.leadership.adoption, r.environment.Now()
-	if now.Sub(adoption.reportedAt) < reportInterval {
+	view, now := &r.leadership.view, r.environment.Now()
+	if now.Sub(view.reportedAt) < reportInterval {
 		return
 	}
-	adoption.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
+	view.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered()}
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {
@@ -96,19 +96,19 @@ func (r *Replica) answerDirectoryQuery(envelope *peerpb.Envelope) {
 	knownIndex := max(envelope.GetDirectoryQuery().GetKnownIndex(), r.directory.Current().GetIndex())
 	if view := r.state.View(); envelope.FromRole == meridianv1.Role_ROLE_GATEWAY && view.Index > knownIndex {
 		r.environment.Send(&peerpb.Envelope{
-			To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_AdoptedView{AdoptedView: view},
+			To: envelope.From, ToRole: envelope.FromRole, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_AppliedView{AppliedView: view},
 		})
 	}
 }
 
 // isForAnotherLog reports whether envelope refers to a global log that the group has
-// not adopted, or is about to leave.
+// not applied, or is about to leave.
 func (r *Replica) isForAnotherLog(envelope *peerpb.Envelope) bool {
 	return directory.IsLogScoped(envelope) &&
-		(envelope.GlobalLogId != r.state.View().LogId || r.leadership != nil && envelope.GlobalLogId != r.leadership.adoption.queued.LogID)
+		(envelope.GlobalLogId != r.state.View().LogId || r.leadership != nil && envelope.GlobalLogId != r.leadership.view.queued.LogID)
 }
 
-// logScopedEnvironment names the adopted global log in each message that refers to it.
+// logScopedEnvironment names the applied global log in each message that refers to it.
 type logScopedEnvironment struct {
 	actor.Environment
 	replica *Replica

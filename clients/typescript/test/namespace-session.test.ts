@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import os from "node:os";
 import { test, type TestContext } from "node:test";
 import { create } from "@bufbuild/protobuf";
-import { Attachment } from "../src/attachment.js";
+import { NamespaceSession } from "../src/namespace-session.js";
 import { Channel } from "../src/channel.js";
 import { readClock } from "../src/clock.js";
 import { runCleanup } from "../src/cleanup.js";
@@ -31,17 +31,17 @@ class FakeChannel extends Channel {
   }
 }
 
-async function createGrant(context: TestContext): Promise<{ attachment: Attachment; grant: Grant }> {
+async function createGrant(context: TestContext): Promise<{ namespaceSession: NamespaceSession; grant: Grant }> {
   const callbacks = { onRenewalDue: context.mock.fn(), onEnd: context.mock.fn() };
-  const attachment = new Attachment(new FakeChannel({ endpoints: [] }), {
+  const namespaceSession = new NamespaceSession(new FakeChannel({ endpoints: [] }), {
     namespace: "orders",
     ttlMs: TTL_MS,
     label: "",
     ...callbacks,
   });
-  context.after(() => attachment.end(new MeridianError("CLOSED", "")));
-  await runCleanup(attachment, {}); // Any command confirms the attachment.
-  return { attachment, grant: new Grant(attachment, { namespace: "orders", name: "matcher" }, 1n) };
+  context.after(() => namespaceSession.end(new MeridianError("CLOSED", "")));
+  await runCleanup(namespaceSession, {}); // Any command confirms the namespace session.
+  return { namespaceSession, grant: new Grant(namespaceSession, { namespace: "orders", name: "matcher" }, 1n) };
 }
 
 function createSession(channel: Channel): Session {
@@ -66,26 +66,29 @@ await test("a suspend ends a grant before any timer runs", LINUX_ONLY, async (co
 });
 
 await test("a renewal that is read after the deadline revives nothing", LINUX_ONLY, async (context) => {
-  const { attachment, grant } = await createGrant(context);
+  const { namespaceSession, grant } = await createGrant(context);
   const sentAt = readClock() + TTL_MS / 2;
   simulateSuspend(context);
-  attachment.handleRenewal(1n, sentAt, TTL_MS);
+  namespaceSession.handleRenewal(1n, sentAt, TTL_MS);
   assert(!grant.isValid());
 });
 
 await test("an event that is read after the deadline grants nothing", LINUX_ONLY, async (context) => {
-  const { attachment } = await createGrant(context);
-  attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is late") });
+  const { namespaceSession } = await createGrant(context);
+  namespaceSession.waiters.set(7n, {
+    transmit: context.mock.fn(),
+    acceptGrant: () => assert.fail("the grant is late"),
+  });
   simulateSuspend(context);
-  attachment.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION, acquireId: 7n, token: 2n }));
+  namespaceSession.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION, acquireId: 7n, token: 2n }));
 });
 
-await test("a rejected command does not keep an idle attachment", LINUX_ONLY, async (context) => {
+await test("a rejected command does not keep an idle namespace session", LINUX_ONLY, async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const [channel, onEnd] = [new FakeChannel({ endpoints: [] }), context.mock.fn()];
   const options = { namespace: "orders", ttlMs: TTL_MS, label: "", onRenewalDue: context.mock.fn(), onEnd };
-  const attachment = new Attachment(channel, options);
-  await runCleanup(attachment, {});
+  const namespaceSession = new NamespaceSession(channel, options);
+  await runCleanup(namespaceSession, {});
   simulateSuspend(context, TTL_MS / 2);
   context.mock.method(channel, "sendRequest", (...[, handler]: Parameters<Channel["sendRequest"]>) => {
     handler?.(create(ResponseSchema, { status: Status.PERMISSION_DENIED }), readClock());
@@ -96,7 +99,7 @@ await test("a rejected command does not keep an idle attachment", LINUX_ONLY, as
     handleResponse: context.mock.fn(),
     handleUnavailable: context.mock.fn(),
   };
-  attachment.createCall(handlers).transmit();
+  namespaceSession.createCall(handlers).transmit();
   context.mock.timers.tick(1000);
   assert.equal(onEnd.mock.callCount(), 1);
 });
@@ -109,11 +112,14 @@ await test("a step of the wall clock does not end a grant", async (context) => {
 });
 
 await test("an event of an earlier incarnation is ignored, and one of a later incarnation ends the grant", async (context) => {
-  const { attachment, grant } = await createGrant(context);
-  attachment.waiters.set(7n, { transmit: context.mock.fn(), acceptGrant: () => assert.fail("the grant is stale") });
-  attachment.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION - 1n, acquireId: 7n }));
+  const { namespaceSession, grant } = await createGrant(context);
+  namespaceSession.waiters.set(7n, {
+    transmit: context.mock.fn(),
+    acceptGrant: () => assert.fail("the grant is stale"),
+  });
+  namespaceSession.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION - 1n, acquireId: 7n }));
   assert(grant.isValid());
-  attachment.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION + 1n, acquireId: 7n }));
+  namespaceSession.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION + 1n, acquireId: 7n }));
   assert(!grant.isValid());
 });
 

@@ -16,8 +16,8 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
-// adoptingNode runs a group of one replica, and stands in for the voter on its node.
-type adoptingNode struct {
+// viewTestNode runs a group of one replica, and stands in for the voter on its node.
+type viewTestNode struct {
 	upgradingNode
 	replica *Replica
 	// confirmed is the result of the voter's linearizable reads.
@@ -26,7 +26,7 @@ type adoptingNode struct {
 	reportedMembers *meridianv1.GroupMembers
 }
 
-func (n *adoptingNode) Send(envelope *peerpb.Envelope) {
+func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 	if report := envelope.GetRecoveryReport(); report != nil {
 		n.lastReport = report
 	}
@@ -39,15 +39,15 @@ func (n *adoptingNode) Send(envelope *peerpb.Envelope) {
 	}
 }
 
-func (n *adoptingNode) pushDirectory(pushed *meridianv1.Directory) {
+func (n *viewTestNode) pushDirectory(pushed *meridianv1.Directory) {
 	n.replica.Receive(&peerpb.Envelope{Body: &peerpb.Envelope_Directory{Directory: pushed}})
 	n.requireSettledVersion(lockstate.LatestVersion)
 }
 
-// startAdoptingNode returns a replica that serves a pinned namespace, and its directory.
-func startAdoptingNode(t *testing.T) (*adoptingNode, *meridianv1.Directory) {
+// startViewTestNode returns a replica that serves a pinned namespace, and its directory.
+func startViewTestNode(t *testing.T) (*viewTestNode, *meridianv1.Directory) {
 	group := newUpgradingGroup(t, config.Node{Name: "a", Group: "east", Voter: true, DataDirectory: "/data"})
-	n := &adoptingNode{upgradingNode: group.addNode("a")}
+	n := &viewTestNode{upgradingNode: group.addNode("a")}
 	fs := vfs.NewMemory()
 	require.NoError(t, Initialize(fs, &n.config, n.Node()))
 	replica, err := Open(n, n.Node().Group, fs, replication.Tuning{})
@@ -67,7 +67,7 @@ func startAdoptingNode(t *testing.T) (*adoptingNode, *meridianv1.Directory) {
 }
 
 func TestGroupLeavesItsLogOnlyForAConfirmedOneAndReportsWhatItKnew(t *testing.T) {
-	n, serving := startAdoptingNode(t)
+	n, serving := startViewTestNode(t)
 	next := &meridianv1.Directory{
 		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Namespaces: serving.Namespaces,
 		Recovery: &meridianv1.Recovery{Id: 2, Groups: []*meridianv1.RecoveryGroup{{Name: "east"}}},
@@ -92,7 +92,7 @@ func TestGroupContradictsALogThatLacksItsHistory(t *testing.T) {
 		"rolled back": func(d *meridianv1.Directory) { d.Index = 4; directory.AdvancePosition(d, 11, 9) },
 		"earlier log": func(d *meridianv1.Directory) { d.LogId = 7 },
 	} {
-		n, serving := startAdoptingNode(t)
+		n, serving := startViewTestNode(t)
 		n.confirmed = serving.CloneVT()
 		edit(n.confirmed)
 		n.pushDirectory(n.confirmed)

@@ -84,12 +84,12 @@ func TestResponseAfterPauseDoesNotReviveGrant(t *testing.T) {
 	h.ErrorIs(waiter.err, errPending)
 }
 
-func TestEndedAttachmentLosesGrantsAndRestartsWaiters(t *testing.T) {
+func TestEndedNamespaceSessionLosesGrantsAndRestartsWaiters(t *testing.T) {
 	proclaimValue := func(h *harness, grant attempt) *meridianv1.Request {
 		grant.Proclaim(&Proclamation{}, nil)
 		return h.expectRequest(meridianv1.Operation_OPERATION_PROCLAIM)
 	}
-	for name, endAttachment := range map[string]func(h *harness, grant, waiter attempt){
+	for name, endNamespaceSession := range map[string]func(h *harness, grant, waiter attempt){
 		"deadline":        func(h *harness, _, _ attempt) { h.advanceTime(testTTL) },
 		"expired renewal": func(h *harness, _, _ attempt) { h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 0) },
 		"expired command": func(h *harness, grant, _ attempt) {
@@ -107,7 +107,7 @@ func TestEndedAttachmentLosesGrantsAndRestartsWaiters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			grant, waiter := h.acquireGrant(), h.queueWaiter()
-			endAttachment(h, grant, waiter)
+			endNamespaceSession(h, grant, waiter)
 			h.ErrorIs(grant.observeEnd().err, ErrLockLost)
 			restart := h.expectRequest(operationAcquire)
 			h.NotEqual(waiter.request.SessionId, restart.SessionId)
@@ -122,7 +122,7 @@ func TestEndedAttachmentLosesGrantsAndRestartsWaiters(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedAttachmentEndsOneTTLAfterFirstSend(t *testing.T) {
+func TestUnconfirmedNamespaceSessionEndsOneTTLAfterFirstSend(t *testing.T) {
 	h := newHarness(t)
 	waiter := h.requestLock()
 	h.advanceTime(testTTL - 3*expiryMargin)
@@ -223,7 +223,7 @@ func TestUnansweredRenewalsAreDropped(t *testing.T) {
 	h.LessOrEqual(len(h.core.renewals), protocol.RenewalsPerTTL)
 }
 
-func TestIdleAttachmentIsDroppedWithoutRenewal(t *testing.T) {
+func TestIdleNamespaceSessionIsDroppedWithoutRenewal(t *testing.T) {
 	h := newHarness(t)
 	h.answerRequest(h.requestLock().request, meridianv1.Status_STATUS_LOCKED)
 	h.advanceTime(2 * testTTL / protocol.RenewalsPerTTL)
@@ -232,7 +232,7 @@ func TestIdleAttachmentIsDroppedWithoutRenewal(t *testing.T) {
 	h.NotNil(h.requestLock().request.Attach)
 }
 
-func TestReusedAttachmentIsRenewedAgain(t *testing.T) {
+func TestReusedNamespaceSessionIsRenewedAgain(t *testing.T) {
 	h := newHarness(t)
 	first := h.requestLock().request
 	h.answerRequest(first, meridianv1.Status_STATUS_LOCKED)
@@ -262,8 +262,8 @@ func TestDelayedAnswersFromAnEarlierIncarnationEndNoGrant(t *testing.T) {
 	h.ErrorIs(end.err, errPending)
 }
 
-// A grant to an attachment that ends before the response would block its lock for a TTL.
-func TestRejectedCommandsDoNotKeepAnAttachmentUntilItsDeadline(t *testing.T) {
+// A grant to a namespace session that ends before the response would block its lock for a TTL.
+func TestRejectedCommandsDoNotKeepANamespaceSessionUntilItsDeadline(t *testing.T) {
 	for _, firstStatus := range []meridianv1.Status{meridianv1.Status_STATUS_LOCKED, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED} {
 		h := newHarness(t)
 		first := h.requestLock().request

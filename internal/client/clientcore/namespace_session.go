@@ -7,18 +7,18 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// expiryMargin is how long before its deadline an attachment is due to end, to
+// expiryMargin is how long before its deadline a namespace session is due to end, to
 // absorb timer latency. It may end up to twice as early, so that nearby deadlines
-// share one pass over the attachments.
+// share one pass over the namespace sessions.
 const expiryMargin = 10 * time.Millisecond
 
-// attachment is a session's state in one namespace.
-type attachment struct {
+// namespaceSession is a session's state in one namespace.
+type namespaceSession struct {
 	session   *Session
-	shard     *attachmentShard
+	shard     *namespaceSessionShard
 	namespace string
 	id        uint64
-	// attach is sent until a response confirms the attachment with an incarnation.
+	// attach is sent until a response confirms the namespace session with an incarnation.
 	attach      *meridianv1.Attach
 	incarnation uint64
 	// binding is the original attach, unless the session outlives its process.
@@ -45,41 +45,41 @@ type attachment struct {
 	isEnded bool
 }
 
-// sessionCommand is an operation that belongs to an attachment.
+// sessionCommand is an operation that belongs to a namespace session.
 type sessionCommand interface {
-	// handleAttachmentEnd must remove the call from the attachment's lists.
-	handleAttachmentEnd(cause error)
+	// handleNamespaceSessionEnd must remove the call from the namespace session's lists.
+	handleNamespaceSessionEnd(cause error)
 }
 
-func (a *attachment) isConfirmed() bool { return a.incarnation != 0 }
+func (a *namespaceSession) isConfirmed() bool { return a.incarnation != 0 }
 
 // isIdle reports that a neither holds nor awaits a lock, and so needs no renewal.
-func (a *attachment) isIdle() bool { return a.commands.length+a.grants.length == 0 }
+func (a *namespaceSession) isIdle() bool { return a.commands.length+a.grants.length == 0 }
 
-func (c *Core) newAttachment(session *Session, namespace string) *attachment {
-	a := &attachment{
+func (c *Core) newNamespaceSession(session *Session, namespace string) *namespaceSession {
+	a := &namespaceSession{
 		session:    session,
 		namespace:  namespace,
 		attach:     &meridianv1.Attach{Nonce: c.random.Uint64(), TtlMs: clock.ToMilliseconds(session.ttl), Label: session.label},
 		deadline:   clock.Never,
 		renewAt:    clock.Never,
 		extendedAt: c.now,
-		commands:   callList{linkIndex: attachmentLink},
-		grants:     callList{linkIndex: attachmentLink},
+		commands:   callList{linkIndex: namespaceSessionLink},
+		grants:     callList{linkIndex: namespaceSessionLink},
 	}
 	if !session.OutlivesProcess {
 		a.binding = a.attach
 	}
-	for a.id == 0 || c.attachmentsByID[a.id] != nil {
+	for a.id == 0 || c.namespaceSessionsByID[a.id] != nil {
 		a.id = c.random.Uint64()
 	}
 	c.addToShard(a)
-	c.attachmentsByID[a.id] = a
+	c.namespaceSessionsByID[a.id] = a
 	return a
 }
 
 // addressRequest sets the session fields of a command that is being sent.
-func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
+func (c *Core) addressRequest(request *meridianv1.Request, a *namespaceSession) {
 	request.SessionId, request.Incarnation, request.Attach = a.id, a.incarnation, a.attach
 	c.lastCommandAt = c.now
 	if a.deadline == clock.Never {
@@ -89,10 +89,10 @@ func (c *Core) addressRequest(request *meridianv1.Request, a *attachment) {
 	}
 }
 
-// updateAttachment applies the response to a session command to its attachment.
-// It returns false if it has disposed of call, by a retry or by ending the attachment.
-func (c *Core) updateAttachment(call *call, response *meridianv1.Response) bool {
-	a := call.attachment
+// updateNamespaceSession applies the response to a session command to its namespace session.
+// It returns false if it has disposed of call, by a retry or by ending the namespace session.
+func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response) bool {
+	a := call.namespaceSession
 	isExpired := response.Status == meridianv1.Status_STATUS_SESSION_EXPIRED
 	switch {
 	case call.id <= a.lastUnconfirmedID && (isExpired || response.Incarnation != 0 && response.Incarnation < a.incarnation):
@@ -100,14 +100,14 @@ func (c *Core) updateAttachment(call *call, response *meridianv1.Response) bool 
 		c.transmit(call)
 		return false
 	case isExpired:
-		c.endAttachment(a, errSessionExpired)
+		c.endNamespaceSession(a, errSessionExpired)
 	case a.isConfirmed() && response.Incarnation != 0 && response.Incarnation != a.incarnation:
-		c.endAttachment(a, errIncarnationChanged)
+		c.endNamespaceSession(a, errIncarnationChanged)
 	case !hasValidity(response.Status) || a.closure != nil:
 	case a.isConfirmed():
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
 	case response.Incarnation == 0:
-		c.endAttachment(a, errIncarnationChanged)
+		c.endNamespaceSession(a, errIncarnationChanged)
 	default:
 		// The provisional deadline ignored the delegation lease, so it is dropped.
 		a.incarnation, a.attach, a.deadline, a.lastUnconfirmedID = response.Incarnation, nil, 0, c.lastRequestID
@@ -123,25 +123,25 @@ func hasValidity(status meridianv1.Status) bool {
 }
 
 // extendDeadline counts validityMs from sentAt, and ends a if no time is left.
-func (c *Core) extendDeadline(a *attachment, sentAt clock.Instant, validityMs uint32) {
+func (c *Core) extendDeadline(a *namespaceSession, sentAt clock.Instant, validityMs uint32) {
 	a.extendedAt = max(a.extendedAt, sentAt)
 	a.deadline = max(a.deadline, sentAt.Add(min(clock.FromMilliseconds(validityMs), a.session.ttl)))
 	if a.deadline <= c.now.Add(expiryMargin) {
-		c.endAttachment(a, errDeadlinePassed)
+		c.endNamespaceSession(a, errDeadlinePassed)
 	}
 }
 
-// endAttachment ends a's grants with cause, and restarts its acquisitions on a
-// new attachment. The server is not told: the application may rely on the old
+// endNamespaceSession ends a's grants with cause, and restarts its acquisitions on a
+// new namespace session. The server is not told: the application may rely on the old
 // deadline while it stops.
-func (c *Core) endAttachment(a *attachment, cause error) {
+func (c *Core) endNamespaceSession(a *namespaceSession, cause error) {
 	a.isEnded = true
 	c.sendBinding(a)
-	delete(c.attachmentsByID, a.id)
-	a.session.removeAttachment(a.namespace)
+	delete(c.namespaceSessionsByID, a.id)
+	a.session.removeNamespaceSession(a.namespace)
 	for _, list := range []*callList{&a.grants, &a.commands} {
 		for list.head != nil {
-			list.head.operation.(sessionCommand).handleAttachmentEnd(cause)
+			list.head.operation.(sessionCommand).handleNamespaceSessionEnd(cause)
 		}
 	}
 }
