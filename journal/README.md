@@ -38,6 +38,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Watches](watches.md)
 - [Election sets](election-sets.md)
 - [Election sets with bad instances](bad-electors.md)
+- [Planning only what has changed, and waves of crashes](incremental-planner.md)
 
 ## Gateways and the network
 

@@ -90,7 +90,7 @@ virtual CPUs waited 52 s for the host, against about 20 s in the other two.
 - On three saturated cores, the most moves were then 4, and 7 with the polling change below. [Leader changes](#leader-changes-during-a-redeploy) can cause that.
 - 79 kills leave about 7,600 elections with neither leader nor standby, so each needs a plan, a poll and an acquire. That takes about 100 ms, and was not profiled.
 - During a redeploy the p99 of plain acquires doubles. The likely cause is that probation keeps some handover pending at all times, so a pass runs about 20 times a
-  second, and takes 2.6 ms on a stand-in table. An incremental pass was not built.
+  second, and takes 2.6 ms on a stand-in table. [An incremental pass](incremental-planner.md) came later.
 - Letting only the members that await a pass poll every 20 ms saved 5% of the polls, and delayed the replacement of a frozen successor. It was reverted.
 
 The simulator found two faults of liveness. A late poll restarted a probation step, so a distant member never passed a long one. And three dead processes of one

@@ -50,3 +50,13 @@ not overtake an earlier tick's backlog. The full wave's last regrant was 115 ms 
 
 A new leader gave every session a full TTL, so the remaining locks were regranted up to 12.7 s late.
 [Expiry across leader changes](expiry-across-terms.md) has the fix.
+
+## The first reclaim
+
+At the whole peak on 999 machines, where a local acquire took 28 ms at the median, the slowest regrant was 256 ms late. By reading, one tick's expiries took
+three commits: the expiry, a reclaim of 512 records, and a larger one. Quiet clients renew together, so a tick can have 3,000 locks. The entry that expires
+sessions now also reclaims up to 4,096 records.
+
+The gain is two commits by construction, but **was not measured** where commits are slow. On 12 loopback cores it is below the noise of the ticks' phases:
+the median regrant was 61, 55 and 55 ms late, against 61, 52 and 33 with 578a659. Other traffic's p99 was 37, 9 and 14 ms, against 17, 11 and 11.
+A replica's peak RSS was 324 to 347 MiB, against 273 to 289, for a cause that was not examined.
