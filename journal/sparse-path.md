@@ -49,7 +49,8 @@ The Go client and the agent do the same.
 | Small, 120,000 operations/s, the gateway's part alone | 8.7; 33.6; 4.3 | 6.5; 20.8; 4.0 | |
 
 A prototype of the client's part then lowered the last median to 5.9 ms, and the load process from 5.15 to 4.75 cores. That process has 8,000 clients; a
-process with one busy client has no misses to save. A lone client pays a few hundred prefetch instructions per operation.
+process with one busy client has no misses to save.
+A lone blocking client had medians of 0.29, 0.44 and 0.42 ms before and 0.42, 0.46 and 0.44 after. In 21 further runs of each, evenly over the gateways, both averaged 0.41 ms.
 
 The cipher state is reachable only by reflection on private fields of `crypto/tls`. That part gains 6 to 9% at the median, and nothing certain at p99.
 A renamed field is skipped, and fails `TestFootprintsMatchTheStandardLibrary`.
