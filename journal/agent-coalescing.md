@@ -49,7 +49,7 @@ are discarded at the change, so no handshake waits for a write interval.
 
 ## Half of the CPU, and what the interval costs
 
-The method above was repeated for 4 s per run, with a [generator that no longer occupies its processor](sparse-path.md#the-generator-caused-most-of-the-tail).
+The method above was repeated for 4 s per run, with a [generator that no longer occupies its processor](sparse-path.md#the-generator-delayed-its-own-requests).
 The commit "Trace the stages of sparse requests, with scheduling variants" has the variants.
 
 | Design | CPU per operation, µs | p50, ms | p99, ms |
@@ -60,10 +60,10 @@ The commit "Trace the stages of sparse requests, with scheduling variants" has t
 | For up to 8 ms | 35, 35, 27 | 25.8, 26.5, 25.1 | 38.0, 35.1, 32.6 |
 | 4 ms, and the goroutine that reads a response also reads the next requests | 30, 60, 38 | 22.2, 23.2, 22.4 | 26.5, 28.0, 26.9 |
 
-The unchanged agent thus uses 50 to 54% of the old one's CPU. The earlier series probably charged it for sharing a core with that generator.
+The unchanged agent thus uses 50 to 54% of the old one's CPU while answers take 20 ms. In the fleet it was about 80%, so the goal is missed there. The earlier series probably charged it for sharing a core with that generator.
 The last design saves a goroutine switch per write, and gains nothing measurable: over half of the time is in system calls, two of which serve each operation's Unix socket.
 
 On two cores, `GOMAXPROCS=1` instead of 4 gave 43, 49 and 24 µs against 49, 57 and 35. That is under 1% of a core at this load, and would limit a pipelined client to one core, so it is not the default.
 
-No interval can bring the fleet's p99 from about 50 ms to 30. The agent adds 3 ms at the median and 3 to 4 ms at p99, and halving that doubles the gateways' packets.
+By these figures, no interval brings the fleet's p99 from about 38 ms to 30. The agent adds 3 ms at the median and 3 to 4 ms at p99, and halving that doubles the gateways' packets.
 Three idle round trips and a sync take 8 ms there. The rest follows the leader's and the gateways' hosts ([steering](steering.md#what-remains)).

@@ -19,7 +19,7 @@ scheduling variants" has that code and the rejected designs below. Tracing costs
 
 The hosts of the full layout withheld up to 19% of the CPU time, and less than 2% in only two of ten runs. Differences below 10% in one run mean little.
 
-## The generator caused most of the tail
+## The generator delayed its own requests
 
 A pacer slept in `nanosleep` on a locked thread. Such a thread keeps its Go processor until the runtime's monitor takes it, and the writer goroutines
 that the pacer had just woken were queued on that processor. Pacers now park on a timerfd. **This gain is the generator's, not the product's.** The peers run with the same generator.
@@ -106,3 +106,26 @@ would gain 3.2 ms. Halving the number of collections needs about half again as m
 
 Saturated servers spend about 25 µs per operation, which bounds 12 cores at 480,000 operations/s. Client packets alone take 8 to 9 µs of that in the kernel.
 `hot-peak` offers 450,000 during a burst, so a p99 of 5 ms needs fewer packets per operation, or more cores.
+
+## Against 0.4.0
+
+cc2e0cc8 and 578a659 alternated in the full layout, each with its own generator. No run of `hot-peak` had a failed request, a lost grant, an election or a violation.
+
+| | 578a659 | cc2e0cc8 | ZooKeeper |
+|---|---|---|---|
+| `hot-peak`: p99, ms | 83, 50, 120 | 22.6, 10.6, 10.7 | |
+| Its p50, ms | 5.8, 10.0, 4.0 | 8.6, 4.4, 4.2 | |
+| Its generator's lag at p99, ms | 76, 36, 110 | 2.9, 1.8, 1.6 | |
+| CPU time withheld meanwhile, % | 2.1, 8.7, 0.1 | 7.4, 0.5, 0.4 | |
+| Sparse with p99 <= 10 ms, thousand operations/s | 200, 259, 259 | 168, 238, 259 | 38, 44, 44 |
+| At 100,000: p50; p99, ms | 2.4, 4.4, 2.0; 6.1, 9.1, 5.2 | 2.7, 2.6, 2.5; 6.5, 6.8, 6.5 | |
+| At 200,000, first try | 3.3, 10.4, 2.6; 7.1, 22.4, 6.9 | 4.7, 4.0, 3.2; 10.3, 8.7, 6.1 | |
+| At 400,000, first try | 38, 27, 17; 67, 49, 32 | not reached, 17, 10; not reached, 39, 24 | |
+| CPU time withheld meanwhile, % | 5.6, 6.2, 0.3 | 1.9, 0.6, 0.1 | |
+
+**Both targets are missed, and the sparse rate has not risen.** Its ratio is 5.5 instead of 5.0 only because ZooKeeper was slower.
+The servers' CPU per operation is 3 to 6% lower in the quiet third pair, and the latency is lower near saturation.
+
+**Below saturation, that pair's median is 0.5 to 0.7 ms higher.** The cause was not isolated. The new pacers sleep for at least 100 µs instead of 50, and wake through Go's network poller, which
+gives a typical lag of 0.2 ms. The leader also now [waits for its own sync](light-load.md) before it proposes an entry; that cost nothing in the small layout, whose sync is only a sleep.
+Gains within one run thus overstated what the whole build gains against the release.
