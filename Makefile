@@ -13,7 +13,7 @@ UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go lis
 RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
 
 .NOTPARALLEL:
-.PHONY: build lint generate pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
+.PHONY: build lint generate release bench-build bench-compare bench-scenarios check-faults simulate mutation
 .PHONY: test test-unit test-spec test-cluster test-bench test-rehearsal test-race
 
 build:
@@ -78,14 +78,6 @@ bench-build:
 # BENCH_FLAGS takes the flags of `meridian-bench compare`.
 bench-compare: build bench-build
 	bin/meridian-bench compare $(BENCH_FLAGS)
-
-# Go optimizes the server with default.pgo. Record it again before a release.
-pgo-profile: bench-build
-	directory=$$(mktemp -d) && go build -trimpath -pgo=off -o $$directory/meridian ./cmd/meridian && \
-	for name in throughput sparse; do \
-		bin/meridian-bench compare --meridian-binary $$directory/meridian --systems meridian --measurements $$name \
-			--rate 70000 --repeats 1 --duration 6s --profile --output-dir $$directory/$$name $(BENCH_FLAGS) || exit; \
-	done && go tool pprof -proto $$directory/*/*.pprof > cmd/meridian/default.pgo && rm -r $$directory
 
 # SCENARIOS takes names from `meridian-bench scenario --help`, and BENCH_FLAGS its flags.
 SCENARIOS ?= all

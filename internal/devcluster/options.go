@@ -67,13 +67,12 @@ type ProcessOptions struct {
 
 // BuildBinary compiles the meridian command into outputDirectory and returns
 // its path. The working directory must be in a module that provides it.
-// It omits profile-guided optimization, which would compile every dependency again.
 func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...string) (string, error) {
 	path, err := filepath.Abs(filepath.Join(outputDirectory, "meridian"))
 	if err != nil {
 		return "", err
 	}
-	arguments := slices.Concat([]string{"build", "-pgo=off", "-o", path}, buildFlags, []string{"github.com/cinderholt/meridian/cmd/meridian"})
+	arguments := slices.Concat([]string{"build", "-o", path}, buildFlags, []string{"github.com/cinderholt/meridian/cmd/meridian"})
 	if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
 	}
