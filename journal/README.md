@@ -97,6 +97,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The paths other than acquire and release](other-paths.md)
 - [The figures before they became one table](figures-before-one-table.md)
 - [Several groups per server, and placement by load](several-groups-per-server.md)
+- [The CPU of a pipelined operation](pipelined-throughput.md)
 - [Growing to ten times the peak under load](growth-under-load.md)
 - [Loopback figures against 578a659](loopback-comparison.md)
 
@@ -106,6 +107,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Bugs that the simulator found](simulator-findings.md)
 - [Checking availability during faults, and safety under operator mistakes](simulated-outages-and-mistakes.md)
 - [The history checker](history-checker.md)
+- [One mutual exclusion checker, and one benchmark harness](one-checker-and-harness.md)
 - [An independent check of the promises](independent-check.md)
 - [Safety review of the servers and the client core](safety-review.md)
 - [The dev cluster and its WAN emulator](dev-cluster.md)
