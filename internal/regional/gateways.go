@@ -6,7 +6,7 @@ package regional
 // it for a TTL. That is safe, but avoidable. A leader discards a write batch if
 //   - the gateway has reported that it no longer waits for that batch, or
 //   - the batch was sent before a period of inactivity in which the gateway may have given up. Such a
-//     inactivity starts a new link epoch, and the gateway then sends again the batches that
+//     period starts a new link epoch, and the gateway then sends again the batches that
 //     it still waits for.
 
 import (

@@ -53,7 +53,7 @@ func recordMessages[Message any](stream *connect.ServerStreamForClient[Message])
 		for stream.Receive() {
 			fmt.Fprintln(output, protojson.MarshalOptions{}.Format(any(stream.Msg()).(proto.Message)))
 		}
-		fmt.Fprintln(output, stream.Err())
+		fmt.Fprintf(output, "{\"code\": %q}\n", fmt.Sprint(stream.Err()))
 	}()
 	return output
 }
@@ -75,6 +75,7 @@ func (g watchGroup) waitForToken(token int64) {
 	waitUntil(g.t, func(t *assert.CollectT) {
 		for name, output := range g.outputs {
 			require.Contains(t, output.String(), fmt.Sprint(token), name)
+			require.NotContains(t, output.String(), `"code"`, "%s has ended", name)
 			require.NotRegexp(t, staleLinePattern, getLastLine(output), name)
 		}
 	})

@@ -50,14 +50,23 @@ func (s *simulation) runRandomMistakes() {
 	s.finishMistakes()
 }
 
-// saveBackupAndImage counts an image as part of the preceding init if a group has no leader yet.
+// saveBackupAndImage counts an image as part of the preceding init if a group has never had a leader.
 // That group's log has no ID, so a restore of the image initializes the group again.
 func (o *carelessOperator) saveBackupAndImage() {
 	followsInit := o.firstCurrentImage == len(o.images)
 	o.backups, o.images = append(o.backups, o.directory), append(o.images, o.saveClusterImage())
-	if followsInit && slices.ContainsFunc(o.groups, func(g *group) bool { return g.findLeader() == nil }) {
+	if followsInit && slices.ContainsFunc(o.groups, lacksLog) {
 		o.firstCurrentImage = len(o.images)
 	}
+}
+
+func lacksLog(g *group) bool {
+	for r := range g.iterateRoles {
+		if r.member.Membership().Lineage != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // changeCluster makes the backups and images outdated.

@@ -42,13 +42,10 @@ func runMatcher(books []string) error {
 		return err
 	}
 	defer connection.Close()
-	return connection.RunElector(ctx, client.ElectorConfig{
-		Set: "us-east/books", Elections: books, Label: *instanceName, TTL: 3 * time.Second, Prepare: loadBook,
-	})
+	return connection.RunElector(ctx, client.ElectorConfig{Set: "us-east/books", Elections: books, Label: *instanceName, TTL: 3 * time.Second, Prepare: loadBook})
 }
 
-// loadBook stands for loading a book's orders. It runs on a successor or standby while the
-// leader still works, so a handover does not wait for it.
+// loadBook stands for loading a book's orders. It runs before a handover, while the previous leader still works.
 func loadBook(ctx context.Context, _ string) (client.LeadFunc, error) {
 	select {
 	case <-time.After(*loadTime):

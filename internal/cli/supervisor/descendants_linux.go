@@ -123,7 +123,10 @@ func readProcess(id int) (found process, err error) {
 func killDescendants() {
 	scanner.forgetUnrelated()
 	descendants := scanner.listDescendants()
-	if len(descendants) == 0 && len(scanner.listDescendants()) == 0 && reapChildren() {
+	if len(descendants) == 0 {
+		descendants = scanner.listDescendants()
+	}
+	if len(descendants) == 0 && reapChildren() {
 		// A child exists that repeated scans omit. Its ID usually follows this process's.
 		descendants = (&descendantScanner{cursor: &idCursor{start: os.Getpid()}}).listDescendants()
 	}

@@ -6,12 +6,14 @@ import os
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import TypeVar
 
 from meridian.errors import ClosedError
 
 Result = TypeVar("Result")
+
+_WAKEUP_RETRY_SECONDS = 0.5
 
 
 class LoopThread:
@@ -56,7 +58,7 @@ class LoopThread:
 
         try:
             self._schedule_callback(start_task)
-            outcome = finished.get()
+            outcome = self._wait_for_item(finished)
         except BaseException:
             with contextlib.suppress(ClosedError):
                 self._schedule_callback(cancel_task)
@@ -74,7 +76,16 @@ class LoopThread:
         with self._lock, contextlib.suppress(ClosedError):
             self._schedule_callback(self._stop_requested.set)
             self._is_stopped = True
+        self._wake_loop()
         self._thread.join()
+
+    def _wait_for_item(self, queue: SimpleQueue[Result]) -> Result:
+        while True:
+            try:
+                return queue.get(timeout=_WAKEUP_RETRY_SECONDS)
+            except Empty:
+                if self._callbacks:  # A KeyboardInterrupt may have canceled another thread's wakeup.
+                    self._wake_loop()
 
     def _schedule_callback(self, callback: Callable[[], None]) -> None:
         if os.getpid() != self._pid:
@@ -86,8 +97,11 @@ class LoopThread:
         # A signal can interrupt a thread before its own wakeup, so a thread relies only on those of others.
         if self._waking_thread_id in (None, thread_id := threading.get_ident()):
             self._waking_thread_id = thread_id
-            with contextlib.suppress(RuntimeError):  # The loop has already run callback, and closed.
-                self._loop.call_soon_threadsafe(self._run_callbacks)
+            self._wake_loop()
+
+    def _wake_loop(self) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has already run the callbacks, and closed.
+            self._loop.call_soon_threadsafe(self._run_callbacks)
 
     def _run_callbacks(self) -> None:
         self._waking_thread_id = None

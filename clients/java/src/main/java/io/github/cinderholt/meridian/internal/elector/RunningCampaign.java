@@ -12,7 +12,6 @@ import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +24,7 @@ final class RunningCampaign implements Campaign {
   private static final System.Logger LOGGER = System.getLogger(Elector.class.getName());
 
   /** Starting thousands of threads under the mutex would delay renewals by seconds. */
-  private static final Executor THREAD_STARTER =
+  private static final ThreadPoolExecutor THREAD_STARTER =
       new ThreadPoolExecutor(
           0,
           1,
@@ -51,7 +50,15 @@ final class RunningCampaign implements Campaign {
     this.election = election;
     leadership = new Outcome<>(scheduler);
     thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
-    THREAD_STARTER.execute(this::startThread);
+    Runnable start = this::startThread;
+    try {
+      THREAD_STARTER.execute(start);
+    } catch (OutOfMemoryError error) {
+      // The task stays queued if the starter's thread fails, and would run without its member.
+      if (THREAD_STARTER.remove(start)) {
+        throw error;
+      }
+    }
   }
 
   @Override
