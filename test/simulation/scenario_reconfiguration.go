@@ -214,7 +214,9 @@ func runVoterRebootWithReplicasDown(s *simulation) {
 }
 
 // runDisjointMajorities restores two removed replicas, which elect a leader while they cannot reach the
-// remaining one. They must dissolve once they reach it.
+// remaining one.
+//
+// Expected: they give up their leader once they reach it.
 func runDisjointMajorities(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.startScript()
@@ -239,6 +241,8 @@ func runDisjointMajorities(s *simulation) {
 }
 
 // runRebootAfterUnrecordedRemoval leaves one of two recorded voters. The removed one runs, without a marker.
+//
+// Expected: the group grants again without an operator.
 func runRebootAfterUnrecordedRemoval(s *simulation) {
 	s.configureScript(2, 1, 1)
 	s.policies = []string{"pinned"}
