@@ -1,7 +1,8 @@
 # An independent check of the promises
 
 The checks and the review below were made apart from the work on the servers and clients.
-No run of an unmodified build had a wrong answer. Four runs failed for other reasons, which are [below](#failures).
+No run of an unmodified build had a wrong answer. In the first check, four runs failed for other reasons, which are [below](#failures).
+[The second check](#the-check-of-050) covers 0.5.0.
 
 ## Promises
 
@@ -17,7 +18,7 @@ No run of an unmodified build had a wrong answer. Four runs failed for other rea
 To show that the first two can fail, the Python client was changed to release a revoked grant at once and to drop the stale flag.
 A run of 100 s then had 5 `handover` and 6 `staleness` violations. The check of rejected calls was not tested in that way.
 
-A review of the Python and Java clients' deadlines, attachments and electors against the protocol found nothing.
+A review of the Python and Java clients' deadlines, attachments and electors against the protocol found nothing. [Using them](java-and-python-clients.md#faults-found-by-using-the-installed-packages) later did.
 
 ## Runs
 
@@ -79,11 +80,67 @@ running, so a reboot was emulated by removing the markers.
 The 331,677 records have no violation, and no server logged an error. An earlier attempt recorded no history: the conformance drivers replace host name
 resolution, so the workload never connected.
 
-## Not checked
+## The check of 0.5.0
 
-- Host agents, peak load, and the latency and throughput targets.
-- Stale flags of the CLI, gRPC and HTTP, and of prefix watches outside Go.
+This repeats the check after the changes to recovery, renewals, watches and the request path. The promises are those above. Three checks are new:
+
+- Each region has a caller behind a host agent: the Go conformance driver, in a wrapper that starts the agent.
+- gRPC and HTTP callers watch a lock under the rule `staleness`. A server that was changed to drop the flag had 7 violations in 70 s.
+- After the restart on the data of 2c1a8f9, every namespace must grant before the faults start. One seed then checked 3,983 grants instead of 874.
+
+### Final runs
+
+The build is d5ae6ea7. Seed 610 used 9bc3a62b, which adds fixes to the Java and Python clients and to `meridian lock`.
+Each run has Go, Java, Python, TypeScript, agent, CLI, gRPC and HTTP callers, unless it says otherwise. **None had a violation.**
+
+| Seed | Layout | Cores | Faults | Grants |
+|---|---|---|---|---|
+| 601 | 5, 3, 2 | 4 | Random, cluster rollback | 16,756 |
+| 602 | 5, 3, 1 | 4 | Rolling upgrade from 578a659, random | 18,494 |
+| 603 | 3, 1, 1 | 4 | Data of 2c1a8f9, then random; without agents | 12,925 |
+| 604 | 3, 1, 2 | 4 | Random | 21,228 |
+| 605 | 5, 3, 1 | 4 | Power failures: 27.1 and 27.5 s | 4,166 |
+| 606 | 3, 1, 2 | 4 | Random, jumping wall clocks | 18,855 |
+| 607 | 3, 1, 1 | 8 | Redirects | 15,156 |
+| 608 | 5, 3, 1 | 8 | Planned upgrade from 578a659: 50 of 50 locks kept | 13,160 |
+| 609 | 3, 1, 3 | 4 | Random, without reboots | 14,853 |
+| 610 | 5, 3, 2 | 8 | Random | 20,495 |
+| 1 | 5, 3, 1 | 4 | Rehearsal of five regions, with Go, CLI, gRPC and HTTP callers | 8,067 |
+| 1 | 5, 3, 2 | 31 | Separate machines, below | 41,222 |
+
+A first attempt with seed 603 never started its load, and was stopped: an agent cannot work with the gateways of 2c1a8f9, which have no streams.
+
+### Power losses
+
+`init` created five regions of five one-core virtual machines, 80 to 250 ms apart, and two witnesses. The method is [that of the first check](#separate-machines).
+`meridian-bench load` also sent 6,000 operations/s from 800 connections, and the servers' machines were about 96% busy at the end.
+
+| Fault | Time without a grant |
+|---|---|
+| 9 power losses with reboots in two rounds, of at most two machines in a region | Under 1 s |
+| A region, and three times the whole cluster, loses power for 1 s and keeps its markers | 2.2 to 3.5 s. Of about 87 locks held each time, only some with a TTL of at most 4.1 s were lost |
+| A region loses power and reboots | 18.5 s, in that region only. It was taken over, and failed back |
+| The cluster loses power, and one machine in each region stays down | 27.7 s from the restart, for the last region |
+| A region is cut off for 30 s, while those machines are down | 4.4 s. The takeover came 19.0 s after the cut, and the failback took 1.0 s |
+| Two regions are split from three for 24 s | Under 1 s |
+
+The 304,558 records have no violation, nor have the other load's 47,266 compared grants, and no server logged an error. That load lost its 40,000 standing locks,
+as a reboot of the cluster requires, and had 113,864 requests rejected as unavailable.
+
+### Earlier runs that failed
+
+Seventeen runs of unmodified intermediate builds preceded these. Five failed, all on 2 cores, and none with two holders.
+
+| Runs | Failure | Diagnosis |
+|---|---|---|
+| Power failures, seed 506 | No grant within 30 s, twice | The regional elections of the first came 7 to 10 s after the restart, and the 24.4 s wait follows them. On 4 cores and a later build the seed took 26.8 and 26.9 s. The promise has about 3 s of slack |
+| Redirects, seed 507, and a planned upgrade, seed 508, twice each | All regions stalled for about 8 s, and most long-lived locks expired. In one run, three watches on gateways of 578a659, which has no stale flag, were late | The first guess was the shared disk. The repetitions had a probe: no sync took 0.3 s, but the cores were under 5% idle during the stalls. These runs need 3 cores, of which the 25 `meridian lock` holders and their watchdogs use 0.8. The same build and seeds passed on 4 |
+
+### Not checked
+
+- Peak load, and the latency and throughput targets.
+- An agent's release on exit, and an agent's own crash, during server faults.
+- Stale flags of the CLI, and of prefix watches outside Go.
 - Redirects for load or slowness, and whether a revocation leaves an instance's other elections alone.
-- Real reboots, torn writes, clock drift, and membership changes during faults.
-- Separate machines with several groups, or with the two recovery fixes that followed c407b45.
-- The two recovery fixes that followed 8023afe.
+- The bound on a dead holder's expiry across elections, and a skipped waiter's position.
+- Real reboots, torn writes, clock drift, copied disks, and membership changes during faults.
