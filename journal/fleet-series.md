@@ -82,5 +82,5 @@ One run of 150 s. Each fault lasted 8 to 12 s, and a healthy second had a p99 of
 | 80 ms at the leader | 237 to 475 for 3 s | 34 to 53 |
 | 12 busy loops on the leader | 51 to 69 | 69, and 28 to 36 after the handover at 5.9 s |
 
-The limit of 1.5 times healthy is 51 ms, so three of those seconds miss it. Leadership also moved twice without an injected fault, 143 s apart. One of those handovers turned the run's
+The limit of 1.5 times healthy is 51 ms, so three of those seconds miss it. In the two fault runs, leadership also moved twice without an injected fault, 143 s apart. One of those handovers turned the run's
 loss at the leader into loss at a follower, so that fault is still not measured.

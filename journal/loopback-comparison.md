@@ -84,3 +84,24 @@ At 90,000 operations/s, one server was stopped for 75 ms of every 100, for 15 s.
 The target, 1.5 times the earlier p99 within 5 s, was met in one run of six. In one run at a tenth of this load, a slow gateway's clients had recovered after 4 s. The cause of the delay was not
 established: the server logs were not kept, so late detection, a slow evacuation and the host wait cannot be told apart.
 [It was found later](steering.md#a-gateway-under-a-cpu-quota).
+
+## The finished build
+
+9bc3a62b against 578a659, alternately, each with its own generator. Nearly all of the release's p99 is its load process's lag.
+
+| | 578a659 | 9bc3a62b |
+|---|---|---|
+| `hot-peak` p99, ms | 68, 112, 83 | 9.7, 19.2, 9.4 |
+| Its host wait, s | 33, 3, 10 | 1, 45, 1 |
+| `mass-expiry`: slowest regrant, ms | 87, 95, 88 | 75, 84, 88 |
+| Other traffic's p99 meanwhile, ms | 86, 53, 107 | 18, 17, 23 |
+
+**The sparse median is 0.5 to 0.7 ms above the release's.** I suspected the leader's [wait for its own log write](light-load.md#mixed-traffic), and set `maxSyncWait` to 0. At 100,000 operations/s the medians were
+4.8, 2.24 and 2.37 ms with the wait, and 13, 2.27 and 6.8 without. The quiet runs are equal, so the cause is still unknown. That host waited 37 to 587 s a run, and `hot-peak` had p99s of
+2,008, 109 and 100 ms with the wait and 4,493, 184 and 66 without.
+
+The manual's other loopback rows were then measured once each. In `paths`, `handoff-idle`, `move` and `mass-expiry-large-holder`, two of the 32 CPUs ran tests. Two results were surprises:
+
+- **4 KiB values fell from 32,000 to 2,800 cycles/s.** a85943e had 4,400. A second identity now acquires a lock just before each path, that throttles bulk requests for 1 s, and a path lasted 1 s.
+  With phases of 2 s it is 27,000, and they are the default now. The throttled rate is real for a bulk client beside an active neighbor.
+- **`overload` had a goodput of 12%, against 79% with an earlier build,** on 4.9 of 12 cores, and rejections took 2.7 s at p99. Other traffic kept a p99 of 14 ms. The same throttle is the probable cause. It was not diagnosed.

@@ -162,3 +162,8 @@ Seed 2230000 of `delayed-surrender` was the script's own error: it took a progre
 
 Seed 3284627 of `random-mistakes` restored an image from between a second `init` and a group's first election. That group then started a second log, and its `pinned` namespace
 waited for an attestation, as the runbook says. The simulated operator now treats such an image as one from before the `init`.
+
+## The batch of the finished build
+
+At 9bc3a62b, 30,911 new seeds of the nine random scenarios had no violation. Of those, 23,520 were `random`, 1,875 had the availability oracle, 738 overload and 724 rollbacks.
+An earlier batch of about 20,400 had two liveness failures, which [were fixed](abandoned-memberships.md). A seed with the oracle takes over 2 s, so 100,000 of them were not run.

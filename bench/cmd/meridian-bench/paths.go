@@ -38,7 +38,7 @@ func newPathsCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&filter, "run", "", "measure only the paths whose names match `REGEXP`")
 	flags.Float64Var(&options.Scale, "scale", 1, "factor for the counts of locks, names and watchers; below 1, also of callers")
-	flags.DurationVar(&options.Duration, "duration", 500*time.Millisecond, "length of each latency or throughput phase")
+	flags.DurationVar(&options.Duration, "duration", 2*time.Second, "length of each latency or throughput phase; bulk requests are throttled in a path's first second")
 	flags.IntVar(&options.ServerCores, "server-cores", 4, "GOMAXPROCS of each server")
 	flags.BoolVar(&options.HasBusyNeighbor, "busy-neighbor", false, "the second identity, which holds one lock, also acquires 1,000 per second")
 	flags.BoolVar(&isJSON, "json", false, "print one line of JSON")
