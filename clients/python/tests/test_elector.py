@@ -1,5 +1,5 @@
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -39,16 +39,17 @@ def test_instances_share_elections_and_hand_them_over(client, path):
     assert not violations
 
 
-def test_failed_campaign_is_logged_and_repeated(client, path, caplog):
+@pytest.mark.parametrize("error_type", [KeyError, StopIteration, CancelledError, KeyboardInterrupt])
+def test_failed_campaign_is_logged_and_repeated(client, path, caplog, error_type):
     tokens = []
 
     def run_campaign(campaign):
         tokens.append(campaign.wait_for_leadership().token)
-        raise KeyError("missing book")
+        raise error_type("missing book")
 
     with client.start_elector(ElectorConfig(path, ["a"], label="worker"), run_campaign):
         wait_until(lambda: len(set(tokens)) >= 2)
-    assert "missing book" in caplog.text
+    wait_until(lambda: "missing book" in caplog.text)
 
 
 def test_client_close_does_not_release_an_election_whose_work_continues(server, client, path):

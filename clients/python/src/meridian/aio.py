@@ -115,6 +115,8 @@ class Client:
     async def close(self) -> None:
         """Closes every session and elector, and then the connection, within 2 s. After an error, locks may expire."""
         state, cause = self._state, ClosedError("the client is closed")
+        if state.channel.fork_detector.is_in_child:
+            return
         state.is_closed = True
         state.channel.fail_calls(cause)
         # An elector closes its own session, once its work has stopped.

@@ -2,17 +2,20 @@
 
 import asyncio
 import contextlib
-import threading
+import copy
 from collections.abc import Callable, Collection
-from concurrent.futures import Future
 from typing import Self
 
 from meridian import aio
+from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
-from meridian.errors import MeridianError
+from meridian._threads import start_thread
+from meridian.errors import ClosedError, MeridianError
 
 THREAD_STARTS_PER_ITERATION = 64
-"""Starting thousands of threads in one iteration of the event loop would delay renewals by seconds."""
+"""Starting or waking thousands of threads in one iteration of the event loop would delay renewals by seconds."""
+LEADERSHIP_POLL_INTERVAL = 1.0
+"""How often wait_for_stop checks whether another thread's wait_for_leadership has returned."""
 
 
 class Leadership:
@@ -40,48 +43,61 @@ class Leadership:
 class Campaign:
     """The argument of an elector's callback, which prepares, waits for leadership, and works until it must stop."""
 
-    def __init__(self, thread: LoopThread, campaign: aio.Campaign, stop_requested: threading.Event) -> None:
+    def __init__(self, thread: LoopThread, campaign: aio.Campaign, stop_requested: Latch) -> None:
         self.election = campaign.election
         self._thread, self._campaign, self._stop_requested = thread, campaign, stop_requested
+        self._leadership: aio.Leadership | None = None
 
     @property
     def stop_cause(self) -> MeridianError | None:
-        """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end."""
+        """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end.
+
+        It reads the clock, so the result is correct even if the client's thread cannot run.
+        """
+        if not self._campaign.stop_cause:
+            self._thread.sleep_if_starved()
         return self._campaign.stop_cause
 
     def wait_for_stop(self, timeout: float | None = None) -> bool:
         """Returns True once the callback must return, or False after timeout seconds."""
-        return self._stop_requested.wait(timeout)
+        self._stop_requested.wait(timeout, self._get_remaining)
+        return self.stop_cause is not None
 
     def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. It may raise stop_cause: let that propagate."""
-        return Leadership(self._thread, self._thread.run_coroutine(self._campaign.wait_for_leadership))
+        self._leadership = self._thread.run_coroutine(self._campaign.wait_for_leadership)
+        if cause := self._campaign.stop_cause:  # This thread may have resumed late.
+            raise copy.copy(cause)
+        return Leadership(self._thread, self._leadership)
+
+    def _get_remaining(self) -> float:
+        if self._campaign.stop_cause:
+            return 0.0
+        return self._leadership.get_remaining() if self._leadership else LEADERSHIP_POLL_INTERVAL
 
 
 async def run_on_thread(
     thread: LoopThread, starts: asyncio.Semaphore, run_campaign: Callable[[Campaign], None], campaign: aio.Campaign
 ) -> None:
     """Turns the elector's one cancellation into a request to stop, and waits for run_campaign to return."""
-    stop_requested = threading.Event()
-    outcome: Future[None] = Future()
-
-    def run_callback() -> None:
-        try:
-            run_campaign(Campaign(thread, campaign, stop_requested))
-        except Exception as error:
-            outcome.set_exception(error)
-        finally:
-            if not outcome.done():
-                outcome.set_result(None)
-
+    stop_requested = Latch()
     async with starts:
         await asyncio.sleep(0)
-        threading.Thread(target=run_callback, name=f"meridian-campaign-{campaign.election}", daemon=True).start()
-    result = asyncio.wrap_future(outcome)
+        outcome = start_thread(
+            f"meridian-campaign-{campaign.election}", lambda: run_campaign(Campaign(thread, campaign, stop_requested))
+        )
     with contextlib.suppress(asyncio.CancelledError):
-        await asyncio.wait([result])
-    stop_requested.set()
-    await asyncio.shield(result)
+        await asyncio.wait([outcome])
+    try:
+        async with starts:
+            await asyncio.sleep(0)
+    finally:
+        stop_requested.set()
+    await asyncio.wait([outcome])
+    if isinstance(error := outcome.result(), Exception):
+        raise error
+    if isinstance(error, BaseException) and not isinstance(error, SystemExit):
+        raise RuntimeError(f"the campaign raised {type(error).__name__}") from error  # It could stop the event loop.
 
 
 class Elector:
@@ -93,8 +109,9 @@ class Elector:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        with contextlib.suppress(ClosedError) if error_type else contextlib.nullcontext():
+            self.close()
 
     def set_elections(self, elections: Collection[str], *, timeout: float | None = None) -> None:
         """Replaces the list at once, and waits for the planner's answer. Terms of the remaining elections continue."""

@@ -2,32 +2,41 @@
 
 import asyncio
 import contextlib
-import os
 import threading
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from queue import Empty, SimpleQueue
-from typing import TypeVar
+from typing import Any, TypeVar
 
+from meridian._blocking.latch import Latch
+from meridian._fork import ForkDetector, create_fork_error
+from meridian._log import log_error
 from meridian.errors import ClosedError
 
 Result = TypeVar("Result")
 
 _WAKEUP_RETRY_SECONDS = 0.5
+_HEARTBEAT_INTERVAL = 0.25
+_MAX_HEARTBEAT_DELAY = 0.1
+_MAX_STARVATION_SLEEP = 1.0
 
 
 class LoopThread:
+    """It has no mutex, because a signal handler may make a call while its thread is inside another."""
+
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
-        self._pid = os.getpid()
-        # Orders the start of each call before or after stop. A signal handler may call while its thread does.
-        self._lock = threading.RLock()
+        self._loop.set_exception_handler(_log_loop_error)
+        self._fork_detector = ForkDetector()
         self._is_stopped = False
-        self._callbacks: deque[Callable[[], None]] = deque()
+        self._callbacks: deque[Callable[[], object]] = deque()
         self._waking_thread_id: int | None = None
         """The thread whose wakeup of the loop is pending. It covers the callbacks of other threads."""
         self._tasks: set[asyncio.Task[object]] = set()
         self._stop_requested = asyncio.Event()
+        self._exited = Latch()
+        self._heartbeat_due_at = time.monotonic()
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
         self._thread.start()
 
@@ -53,7 +62,7 @@ class LoopThread:
             finished.put(done)
 
         def cancel_task() -> None:
-            if task and not task.cancel() and discard and not task.exception():
+            if task and not task.cancel() and discard and not task.cancelled() and not task.exception():
                 discard(task.result())
 
         try:
@@ -61,8 +70,11 @@ class LoopThread:
             outcome = self._wait_for_item(finished)
         except BaseException:
             with contextlib.suppress(ClosedError):
-                self._schedule_callback(cancel_task)
+                # The task takes its first step before the cancellation, so that a release or a close still starts.
+                self._schedule_callback(lambda: self._loop.call_soon(cancel_task))
             raise
+        if outcome.cancelled():
+            raise ClosedError("the client is closed")
         return outcome.result()
 
     def run_function(self, function: Callable[[], Result]) -> Result:
@@ -71,29 +83,42 @@ class LoopThread:
 
         return self.run_coroutine(call_function)
 
+    def sleep_if_starved(self) -> None:
+        """Releases the global interpreter lock if the loop is late. Among hundreds of busy threads it cannot renew."""
+        delay = time.monotonic() - self._heartbeat_due_at
+        if delay > _MAX_HEARTBEAT_DELAY:
+            time.sleep(min(delay, _MAX_STARVATION_SLEEP))
+
     def stop(self) -> None:
         """Waits for the calls that have started. Later ones raise ClosedError."""
-        with self._lock, contextlib.suppress(ClosedError):
+        if self._fork_detector.is_in_child:
+            return
+        with contextlib.suppress(ClosedError):
             self._schedule_callback(self._stop_requested.set)
-            self._is_stopped = True
+        self._is_stopped = True
         self._wake_loop()
-        self._thread.join()
+        if threading.get_ident() != self._thread.ident:
+            self._exited.wait()
 
     def _wait_for_item(self, queue: SimpleQueue[Result]) -> Result:
-        while True:
+        while not (self._exited.is_set and queue.empty()):
+            if self._fork_detector.is_in_child:  # A signal handler has forked.
+                raise create_fork_error()
+            if threading.get_ident() == self._thread.ident:
+                raise RuntimeError("a finalizer on the client's thread cannot wait for a call of that client")
             try:
                 return queue.get(timeout=_WAKEUP_RETRY_SECONDS)
             except Empty:
                 if self._callbacks:  # A KeyboardInterrupt may have canceled another thread's wakeup.
                     self._wake_loop()
+        raise ClosedError("the client is closed")
 
-    def _schedule_callback(self, callback: Callable[[], None]) -> None:
-        if os.getpid() != self._pid:
-            raise ClosedError(f"the client belongs to process {self._pid}; connect again after a fork")
-        with self._lock:
-            if self._is_stopped:
-                raise ClosedError("the client is closed")
-            self._callbacks.append(callback)
+    def _schedule_callback(self, callback: Callable[[], object]) -> None:
+        if self._fork_detector.is_in_child:
+            raise create_fork_error()
+        if self._is_stopped:
+            raise ClosedError("the client is closed")
+        self._callbacks.append(callback)
         # A signal can interrupt a thread before its own wakeup, so a thread relies only on those of others.
         if self._waking_thread_id in (None, thread_id := threading.get_ident()):
             self._waking_thread_id = thread_id
@@ -108,10 +133,22 @@ class LoopThread:
         while self._callbacks:
             self._loop.call_soon(self._callbacks.popleft())
 
+    def _record_heartbeat(self) -> None:
+        self._heartbeat_due_at = time.monotonic() + _HEARTBEAT_INTERVAL
+        self._loop.call_later(_HEARTBEAT_INTERVAL, self._record_heartbeat)
+
     def _run_loop(self) -> None:
         async def serve_calls() -> None:
+            self._record_heartbeat()
             await self._stop_requested.wait()
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
-        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
-            runner.run(serve_calls())
+        try:
+            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+                runner.run(serve_calls())
+        finally:
+            self._exited.set()
+
+
+def _log_loop_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    log_error("The client's event loop has an error: %s", context["message"], error=context.get("exception"))

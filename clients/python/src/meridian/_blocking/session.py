@@ -2,12 +2,12 @@
 
 import contextlib
 import copy
-import threading
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Self
 
 from meridian import aio
+from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
 from meridian.errors import ClosedError, MeridianError
 
@@ -24,9 +24,8 @@ class Grant:
         self.path = grant.path
         """The path of the first lock."""
         self._thread, self._grant = thread, grant
-        self._ended = threading.Event()
-        self._end_cause: MeridianError | None = None
-        grant.add_end_callback(self._record_end)
+        self._ended = Latch()
+        grant.add_end_callback(lambda _: self._ended.set())
 
     def __enter__(self) -> Self:
         return self
@@ -45,7 +44,8 @@ class Grant:
 
     def wait_until_ended(self, timeout: float | None = None) -> MeridianError | None:
         """Returns LockLostError, NotHeldError after a release, or ClosedError. Returns None after timeout."""
-        return copy.copy(self._end_cause) if self._ended.wait(timeout) else None
+        self._ended.wait(timeout, self.get_remaining)
+        return copy.copy(self._grant.read_end_cause())
 
     def proclaim(self, value: str | bytes) -> None:
         """Replaces the lock's value and keeps the token."""
@@ -58,10 +58,6 @@ class Grant:
         the call raises FailedPreconditionError. After UnavailableError, the release continues in the background.
         """
         self._thread.run_coroutine(lambda: self._grant.release(successor=successor))
-
-    def _record_end(self, cause: MeridianError) -> None:
-        self._end_cause = cause
-        self._ended.set()
 
 
 class Session:

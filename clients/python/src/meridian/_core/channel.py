@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from meridian._clock import read_clock
+from meridian._fork import ForkDetector
 from meridian._generated import wire_pb2 as wire
 from meridian.errors import MeridianError, ResourceExhaustedError, UnavailableError
 
@@ -33,6 +34,7 @@ class Channel:
 
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
+        self.fork_detector = ForkDetector()
         self.calls: dict[UnfinishedCall, None] = {}
         """An ordered set of the calls to send again on each new connection."""
         self.listeners: list[ChannelListener] = []

@@ -77,6 +77,11 @@ class Grant:
         remaining = self._namespace_session.deadline.get_remaining()
         return 0.0 if self._end_cause or self._namespace_session.end_cause else remaining
 
+    def read_end_cause(self) -> MeridianError | None:
+        """Returns the result of wait_until_ended, or None while the grant is valid. Any thread may call it."""
+        session_cause = self._namespace_session.read_end_cause()
+        return self._end_cause or session_cause
+
     async def wait_until_ended(self) -> MeridianError:
         """Returns LockLostError just before the deadline, NotHeldError after a release, or ClosedError."""
         self._namespace_session.check_deadline()

@@ -10,6 +10,7 @@ from meridian._clock import read_clock, system_random
 from meridian._core.call import Call
 from meridian._core.channel import Channel
 from meridian._core.deadline import Deadline
+from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
 from meridian.errors import LockLostError, MeridianError
 
@@ -96,10 +97,18 @@ class NamespaceSession:
         self._notification_count = 0
         self._timer: asyncio.TimerHandle = channel.loop.call_later(self.ttl / RENEWALS_PER_TTL, self.run_maintenance)
 
+    def read_end_cause(self) -> MeridianError | None:
+        """Reads the clock, and returns why the namespace session is no longer valid. Any thread may call it."""
+        if self.deadline.get_remaining() > 0 or self.end_cause:
+            return self.end_cause
+        if self.channel.fork_detector.is_in_child:
+            return create_fork_error()
+        return LockLostError("the session was not renewed before its deadline")
+
     def check_deadline(self) -> bool:
         """Reads the clock, ends the namespace session if no time is left, and returns whether it is still valid."""
-        if self.deadline.get_remaining() == 0:
-            self.end(LockLostError("the session was not renewed before its deadline"))
+        if cause := self.read_end_cause():
+            self.end(cause)
         return self.end_cause is None
 
     def end(self, cause: MeridianError) -> None:

@@ -10,6 +10,7 @@ from meridian._core.command import Cleanup
 from meridian._core.grant import Grant
 from meridian._core.namespace_session import NamespaceSession, SessionSettings
 from meridian._core.renewer import Renewer
+from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_value, parse_paths
 from meridian.errors import ClosedError, MeridianError
@@ -31,6 +32,8 @@ class ClientState:
         self.is_closed = False
 
     def check_open(self) -> None:
+        if self.channel.fork_detector.is_in_child:
+            raise create_fork_error()
         if self.is_closed:
             raise ClosedError("the client is closed")
 
@@ -85,7 +88,7 @@ class Session:
             for namespace_session in namespace_sessions:
                 for dependent in list(namespace_session.dependents):
                     dependent.handle_session_close(cause)
-            self._closure = asyncio.create_task(
+            self._closure = self._client.channel.loop.create_task(
                 wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions)
             )
         return self._closure

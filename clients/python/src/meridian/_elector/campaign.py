@@ -6,7 +6,8 @@ from typing import Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian.errors import LockLostError, MeridianError
+from meridian._fork import ForkDetector, create_fork_error
+from meridian.errors import LockLostError, MeridianError, NotHeldError
 
 
 class CampaignOwner(Protocol):
@@ -27,6 +28,16 @@ class CampaignState:
         self.callback_task: asyncio.Task[None] | None = None
         self._owner = owner
         self._acquisition: asyncio.Task[None] | None = None
+        self._fork_detector = ForkDetector()
+
+    def read_stop_cause(self) -> MeridianError | None:
+        """Reads the clock. Any thread may call it. The loss of the grant replaces an earlier cause."""
+        if self._fork_detector.is_in_child:
+            return create_fork_error()
+        end_cause = self.grant.read_end_cause() if self.grant else None
+        if self.is_revoked:
+            return _create_revocation_error()
+        return end_cause if end_cause and not isinstance(end_cause, NotHeldError) else self.stop_cause
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
@@ -50,7 +61,7 @@ class CampaignState:
         if self.grant and not self.is_revoked:
             self.is_revoked = True
             asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.release_grant)
-            self.request_stop(LockLostError("an operator has revoked the election"))
+            self.request_stop(_create_revocation_error())
 
     def release_grant(self) -> None:
         if self.grant:
@@ -91,7 +102,7 @@ class Leadership:
     async def proclaim(self, value: str | bytes) -> None:
         """Replaces the election's value and keeps the term."""
         if self._state.is_revoked:
-            raise LockLostError("an operator has revoked the election")
+            raise _create_revocation_error()
         await self._grant.proclaim(value)
 
 
@@ -107,9 +118,16 @@ class Campaign:
 
     @property
     def stop_cause(self) -> MeridianError | None:
-        """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end."""
-        return self._state.stop_cause
+        """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end.
+
+        It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
+        """
+        return self._state.read_stop_cause()
 
     async def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""
         return Leadership(self._state, await self._state.wait_for_grant())
+
+
+def _create_revocation_error() -> LockLostError:
+    return LockLostError("an operator has revoked the election")

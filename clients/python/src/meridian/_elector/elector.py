@@ -1,7 +1,7 @@
 """Following an election set's assignment."""
 
 import asyncio
-import logging
+import contextlib
 from collections.abc import Awaitable, Callable, Collection
 from typing import Self
 
@@ -12,6 +12,7 @@ from meridian._elector.campaign import Campaign, CampaignState
 from meridian._elector.config import ElectorConfig, sort_elections
 from meridian._elector.poll import Poll
 from meridian._generated.election_pb2 import ElectionAssignment, ElectionSetPoll
+from meridian._log import log_error
 from meridian._wire import encode_value, parse_path
 from meridian.errors import (
     ClosedError,
@@ -29,8 +30,6 @@ REPORT_DELAY = 0.02
 DECLINE_DURATION = 1.0
 
 CampaignCallback = Callable[[Campaign], Awaitable[None]]
-
-_logger = logging.getLogger("meridian")
 
 
 class ElectorState:
@@ -142,8 +141,8 @@ class ElectorState:
 
     def _finish_campaign(self, campaign: CampaignState, outcome: asyncio.Future[None]) -> None:
         election, error = campaign.election, None if outcome.cancelled() else outcome.exception()
-        if error and type(error) is not type(campaign.stop_cause):
-            _logger.error("The campaign for election %r has failed", election, exc_info=error)
+        if error is not None and type(error) not in (type(campaign.stop_cause), type(campaign.read_stop_cause())):
+            log_error("The campaign for election %r has failed", election, error=error)
         if not campaign.stop_cause and (not campaign.grant or campaign.grant.is_valid()):
             self._declined.add(election)
             self._loop.call_later(DECLINE_DURATION, self._declined.discard, election)
@@ -181,8 +180,9 @@ class Elector:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        with contextlib.suppress(ClosedError) if error_type else contextlib.nullcontext():
+            await self.close()
 
     async def set_elections(self, elections: Collection[str], *, timeout: float | None = None) -> None:
         """Replaces the list at once, and waits for the planner's answer. Terms of the remaining elections continue."""

@@ -5,11 +5,10 @@ import contextlib
 import hashlib
 import ipaddress
 import socket
-import threading
 from collections.abc import Sequence
-from concurrent.futures import Future
 from typing import NamedTuple
 
+from meridian._threads import start_thread
 from meridian.config import Config, parse_endpoint
 
 LOOKUP_TIMEOUT = 5.0
@@ -38,7 +37,7 @@ class AddressResolver:
         self._host_id = host_id
         self._ips_by_host: dict[str, list[str]] = {}
         # A lookup outlasts its timeout, or a DNS server that is always slower could never change the addresses.
-        self._pending_lookups: dict[str, asyncio.Future[list[str] | Exception]] = {}
+        self._pending_lookups: dict[str, asyncio.Future[list[str] | BaseException]] = {}
 
     async def list_addresses(self, endpoints: Sequence[str]) -> tuple[list[Address], list[str]]:
         """Returns the addresses in dialing order, and the causes of failed lookups."""
@@ -64,7 +63,7 @@ class AddressResolver:
         with contextlib.suppress(ValueError):
             return [Address(str(ipaddress.ip_address(host)), port)]
         if host not in self._pending_lookups:
-            self._pending_lookups[host] = self._start_lookup(host)
+            self._pending_lookups[host] = start_thread("meridian-lookup", lambda: self._look_up_ips(host))
         lookup = self._pending_lookups[host]
         await asyncio.wait([lookup], timeout=REFRESH_TIMEOUT if host in self._ips_by_host else LOOKUP_TIMEOUT)
         outcome = self._pending_lookups.pop(host, lookup).result() if lookup.done() else []
@@ -74,18 +73,8 @@ class AddressResolver:
             raise OSError(outcome or f"no address was found within {LOOKUP_TIMEOUT} s")
         return [Address(ip, port) for ip in self._ips_by_host[host]]
 
-    def _start_lookup(self, host: str) -> asyncio.Future[list[str] | Exception]:
-        """Uses a thread of its own, because the application may have filled the event loop's executor."""
-        outcome: Future[list[str] | Exception] = Future()
-
-        def run_lookup() -> None:
-            try:
-                outcome.set_result([str(ipaddress.ip_address(ip)) for ip in self._lookup_host(host)])
-            except Exception as error:
-                outcome.set_result(error)
-
-        threading.Thread(target=run_lookup, name="meridian-lookup", daemon=True).start()
-        return asyncio.wrap_future(outcome)
+    def _look_up_ips(self, host: str) -> list[str]:
+        return [str(ipaddress.ip_address(ip)) for ip in self._lookup_host(host)]
 
 
 def _look_up_system_host(host: str) -> list[str]:

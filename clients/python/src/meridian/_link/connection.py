@@ -1,10 +1,14 @@
 """One socket to a gateway or a host agent."""
 
 import asyncio
+import contextlib
+import os
+import socket
 from collections.abc import Callable
 from typing import cast
 
 from meridian._core.channel import PING_ID
+from meridian._fork import fork_listeners
 from meridian._generated import wire_pb2 as wire
 from meridian._link.addresses import Address
 from meridian._link.framing import PREFACE, FrameReader, encode_frame, encode_request
@@ -35,6 +39,7 @@ class Connection(asyncio.Protocol):
         self._liveness: LivenessMonitor | None = None
         self._reader = FrameReader()
         self._output = bytearray()
+        fork_listeners.add(self)
 
     @property
     def is_suspect(self) -> bool:
@@ -63,6 +68,18 @@ class Connection(asyncio.Protocol):
         if self._transport:
             self._transport.abort()
         self.handle_liveness_change()
+
+    def handle_fork(self) -> None:
+        """Replaces the child's descriptor with an unconnected socket.
+
+        The child's event loop could otherwise read the parent's input, write its buffered output again, or remove the
+        socket from the selector that both processes share.
+        """
+        transport, self._transport = self._transport, None
+        self.close_cause = ConnectionError("the connection belongs to the parent process")
+        if transport and (inherited := transport.get_extra_info("socket")):
+            with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as unconnected:
+                os.dup2(unconnected.fileno(), inherited.fileno(), inheritable=False)
 
     def handle_liveness_change(self) -> None:
         if self.on_state_change:

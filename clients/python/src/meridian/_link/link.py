@@ -1,9 +1,11 @@
 """Failover and steering."""
 
 import asyncio
+import contextlib
 
 from meridian._clock import add_jitter
 from meridian._core.channel import PING_ID, Channel
+from meridian._fork import create_fork_error, fork_listeners
 from meridian._generated import wire_pb2 as wire
 from meridian._link.addresses import AddressResolver
 from meridian._link.connection import Connection
@@ -31,6 +33,7 @@ class Link:
         self._connection: Connection | None = None
         self._redirected_connection: Connection | None = None
         self._dial_task: asyncio.Task[None] | None = None
+        fork_listeners.add(self)
 
     async def connect(self, wait_for_availability: bool) -> None:
         """Makes one pass over the addresses, or as many as it takes with wait_for_availability."""
@@ -45,6 +48,12 @@ class Link:
         for connection in (self._detach_connection(), self._redirected_connection):
             if connection:
                 connection.close()
+
+    def handle_fork(self) -> None:
+        """A child that runs the inherited event loop must not dial, because it would repeat its parent's calls."""
+        with contextlib.suppress(RuntimeError):  # The event loop is closed.
+            self._channel.loop.call_soon_threadsafe(self.close)
+            self._channel.loop.call_soon_threadsafe(self._channel.fail_calls, create_fork_error())
 
     def _handle_response(self, response: wire.Response) -> None:
         if response.event != wire.EVENT_REDIRECT:

@@ -1,0 +1,114 @@
+"""Every way to ask whether to stop works without the client's thread, and no application code blocks that thread."""
+
+import contextlib
+import logging
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
+from typing import Any
+
+import meridian
+from meridian import ElectorConfig
+from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION
+from meridian._blocking.latch import Latch
+from tests.polling import TIMEOUT, wait_until
+
+
+@contextlib.contextmanager
+def block_loop_thread(client):
+    is_blocked, may_continue = threading.Event(), threading.Event()
+    client._thread._loop.call_soon_threadsafe(is_blocked.set)
+    client._thread._loop.call_soon_threadsafe(may_continue.wait)
+    try:
+        assert is_blocked.wait(TIMEOUT)
+        yield
+    finally:
+        may_continue.set()
+
+
+@contextlib.contextmanager
+def lead_election(client, path, ttl):
+    """Yields an elector and its campaign, which returns only at the end of the block."""
+    campaigns: SimpleQueue[Any] = SimpleQueue()
+    may_return = threading.Event()
+
+    def run_campaign(campaign):
+        campaign.wait_for_leadership()
+        campaigns.put(campaign)
+        may_return.wait()
+
+    with client.start_elector(ElectorConfig(path, ["a"], label="worker", ttl=ttl), run_campaign) as elector:
+        try:
+            yield elector, campaigns.get(timeout=TIMEOUT)
+        finally:
+            may_return.set()
+
+
+def test_grant_ends_without_the_loop_thread(client, path):
+    grant = client.create_session(ttl=2).acquire(path)
+    with ThreadPoolExecutor() as pool, block_loop_thread(client):
+        assert isinstance(pool.submit(grant.wait_until_ended).result(TIMEOUT), meridian.LockLostError)
+
+
+def test_campaign_stops_without_the_loop_thread(client, path):
+    with lead_election(client, path, ttl=2) as (_, campaign), ThreadPoolExecutor() as pool, block_loop_thread(client):
+        assert pool.submit(campaign.wait_for_stop).result(TIMEOUT)
+        assert isinstance(campaign.stop_cause, meridian.LockLostError)
+
+
+def test_loss_replaces_the_cause_of_a_handover(client, path):
+    with lead_election(client, path, ttl=2) as (elector, campaign):
+        elector.set_elections([])
+        assert campaign.wait_for_stop(TIMEOUT)
+        with block_loop_thread(client):
+            wait_until(lambda: isinstance(campaign.stop_cause, meridian.LockLostError))
+
+
+def test_campaign_sleeps_while_the_loop_thread_is_late(client, path):
+    with lead_election(client, path, ttl=10) as (_, campaign), block_loop_thread(client):
+        time.sleep(0.5)
+        started_at = time.monotonic()
+        assert not campaign.stop_cause
+        assert time.monotonic() - started_at > 0.2
+
+
+def test_blocked_log_handler_blocks_no_campaign(client, path):
+    tokens, may_log = set(), threading.Event()
+
+    class BlockedHandler(logging.Handler):
+        def emit(self, record):
+            may_log.wait()
+
+    def run_campaign(campaign):
+        tokens.add(campaign.wait_for_leadership().token)
+        raise KeyError
+
+    logging.getLogger("meridian").addHandler(handler := BlockedHandler())
+    with client.start_elector(ElectorConfig(path, ["a"], label="worker"), run_campaign):
+        try:
+            wait_until(lambda: len(tokens) >= 2)
+        finally:
+            may_log.set()
+            logging.getLogger("meridian").removeHandler(handler)
+
+
+def test_campaign_threads_wake_in_batches(client, path, monkeypatch):
+    elections = [str(index) for index in range(4 * THREAD_STARTS_PER_ITERATION)]
+    latches, batch_sizes, set_latch = set(), [0], Latch.set
+
+    def run_campaign(campaign):
+        campaign.wait_for_leadership()
+        latches.add(campaign._stop_requested)
+        campaign.wait_for_stop()
+
+    def count_wakeup(latch):
+        if latch in latches:
+            batch_sizes[-1] += 1
+            client._thread._loop.call_soon(batch_sizes.append, 0)
+        set_latch(latch)
+
+    monkeypatch.setattr(Latch, "set", count_wakeup)
+    with client.start_elector(ElectorConfig(path, elections, label="worker"), run_campaign):
+        wait_until(lambda: len(latches) >= len(elections))
+    assert 0 < max(batch_sizes) <= 2 * THREAD_STARTS_PER_ITERATION
