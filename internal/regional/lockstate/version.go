@@ -19,7 +19,7 @@ import (
 const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
 	// Only the upgrade compares versions with it: each rule has its own constant.
-	LatestVersion = 4
+	LatestVersion = 5
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
 	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the
