@@ -63,7 +63,10 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	}
 	c.frames = protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
-		c.stopWatchingPeer = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort)
+		if c.stopWatchingPeer, err = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort); err != nil {
+			c.finish(nil)
+			return
+		}
 	}
 	c.recordFootprints()
 

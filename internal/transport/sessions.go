@@ -42,7 +42,11 @@ func (c *connection) startSession() (stopHandshake func()) {
 		ctx, cancel := context.WithCancel(p.ctx)
 		defer cancel()
 		if c.stream.tls != nil {
-			defer t.credentials.WatchPeer(c.stream.tls.ConnectionState(), cancel)()
+			stopWatching, err := t.credentials.WatchPeer(c.stream.tls.ConnectionState(), cancel)
+			if err != nil {
+				return
+			}
+			defer stopWatching()
 		}
 		socket, err := t.openSession(handshakeCtx, c.stream.secret, p, isDialler)
 		if err != nil {

@@ -94,14 +94,14 @@ func (s *stream) setContext(ctx context.Context) {
 
 // startTLS adds TLS, with tls.Client or tls.Server as wrapSocket. The stream closes
 // once credentials no longer accept the certificate of the peer.
-func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, credentials *pki.Credentials) error {
+func (s *stream) startTLS(wrapSocket func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, credentials *pki.Credentials) (err error) {
 	config.DynamicRecordSizingDisabled = true
 	s.tls = wrapSocket(s.socket, config)
 	if err := s.tls.Handshake(); err != nil {
 		return err
 	}
-	s.stopWatchingPeer = credentials.WatchPeer(s.tls.ConnectionState(), func() { s.socket.Close() })
-	return nil
+	s.stopWatchingPeer, err = credentials.WatchPeer(s.tls.ConnectionState(), func() { s.socket.Close() })
+	return err
 }
 
 // enableReadAhead lets one system call read many TLS records or frames.

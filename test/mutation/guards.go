@@ -9,7 +9,7 @@ func init() {
 		{"locked-uses-acquire-id", "regional/lockstate/commands.go", "c.version >= lockedEndsIDVersion", "false"},
 		{"proclaim-sequence", "regional/lockstate/commands.go", "request.ValueSequence > held.valueSequence", "true"},
 		{"kill-on-watchdog-exit", "cli/supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
-		{"revoked-certificate", "platform/pki/revocation.go", "l.getSerials()[serial]", "false"},
+		{"revoked-certificate", "platform/pki/revocation.go", "l.getSerials()[serial] || l.getSerials()[formatUniqueSerial(certificate)]", "false"},
 		{"peer-revocations", "platform/pki/credentials.go", "return c.revocations.addSerials(serials)", "return 0"},
 		{"verified-whole-chain", "platform/pki/verified.go", "range chain {", "range chain[:1] {"},
 		{"inherited-children", "cli/supervisor/group.go", " && ownsDescendants", ""},

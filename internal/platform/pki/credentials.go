@@ -101,9 +101,14 @@ func (c *Credentials) ServerConfig() *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return nil // ClientAuth decides.
 			}
-			return cmp.Or(c.current.Load().clients.verifyClient(state.PeerCertificates), c.revocations.checkChain(state.PeerCertificates))
+			return c.verifyPeer(state.PeerCertificates)
 		},
 	}
+}
+
+// verifyPeer accepts the chain of a client or a node.
+func (c *Credentials) verifyPeer(chain []*x509.Certificate) error {
+	return cmp.Or(c.current.Load().clients.verifyClient(chain), c.revocations.checkChain(chain))
 }
 
 // DialConfig returns a new configuration that requires the server to have a node

@@ -15,15 +15,20 @@ type trustedPeer struct {
 	chain    []*x509.Certificate
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// authorities is the pool with which RecheckPeers last verified chain.
+	// authorities is the pool with which RecheckPeers last verified chain, and expiry is when that result ends.
 	authorities     *x509.CertPool
+	expiry          time.Time
 	connectionCount atomic.Int64
 }
 
 // WatchPeer makes RecheckPeers call closeConnection, on another goroutine, once a
 // new handshake would reject the remote certificate in state. The caller must call
-// stop when the connection ends.
-func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func()) (stop func() bool) {
+// stop when the connection ends. WatchPeer fails if the certificate has become invalid since
+// the handshake; the caller must then serve no request of the connection.
+func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func()) (stop func() bool, err error) {
+	if err := c.verifyPeer(state.PeerCertificates); err != nil {
+		return nil, err
+	}
 	peer := &trustedPeer{chain: state.PeerCertificates}
 	peer.lifetime, peer.cancel = context.WithCancel(context.Background())
 	// The key is the signed part, so the entries are bounded by the certificates issued.
@@ -34,7 +39,7 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 	return func() bool {
 		removeConnection()
 		return stopWatching()
-	}
+	}, nil
 }
 
 // RecheckPeers closes the watched connections whose certificate is revoked, has
@@ -46,9 +51,9 @@ func (c *Credentials) RecheckPeers() (causes []error) {
 		peer := value.(*trustedPeer)
 		leaf, err := peer.chain[0], c.revocations.checkChain(peer.chain)
 		// Verifying a signature is expensive, so it is repeated only if the result can differ.
-		if err == nil && (peer.authorities != authorities || now.After(leaf.NotAfter)) {
+		if err == nil && (peer.authorities != authorities || now.After(peer.expiry)) {
 			peer.authorities = authorities
-			if _, err = verifyChain(peer.chain, authorities, x509.ExtKeyUsageAny); err != nil {
+			if peer.expiry, err = verifyChain(peer.chain, authorities, x509.ExtKeyUsageAny); err != nil {
 				err = fmt.Errorf("the certificate of %q is no longer valid: %w", leaf.Subject.CommonName, err)
 			}
 		}

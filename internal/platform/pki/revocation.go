@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,39 +15,22 @@ import (
 	"time"
 )
 
+// issuerPrefix ends a line's comment with the issuer of its serial number. A reader that
+// ignores comments rejects more certificates, never fewer.
+const issuerPrefix = " issuer-hash="
+
 // GetRevocationPath returns the path of the revocation list in directory. Each line
 // has a certificate's serial number in hexadecimal, and "#" starts a comment.
 func GetRevocationPath(directory string) string { return filepath.Join(directory, "revoked.txt") }
-
-// ParseSerial returns the canonical form of a hexadecimal serial number, whose bytes
-// may be separated by colons.
-func ParseSerial(text string) (string, error) {
-	serial, isValid := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
-	if !isValid {
-		return "", fmt.Errorf("serial number %.80q must be hexadecimal", text)
-	}
-	return formatSerial(serial), nil
-}
-
-func formatSerial(serial *big.Int) string { return fmt.Sprintf("%X", serial) }
-
-// ReadSerial returns the serial number of name's certificate in directory.
-func ReadSerial(directory, name string) (string, error) {
-	if err := ValidateName(name); err != nil {
-		return "", err
-	}
-	chain, err := readCertificates(GetCertificatePath(directory, name))
-	if err != nil {
-		return "", err
-	}
-	return formatSerial(chain[0].SerialNumber), nil
-}
 
 // RevokeCertificate adds serial, in canonical form, to the revocation list in
 // directory. name is only a comment, and may be empty.
 func RevokeCertificate(directory, serial, name string) error {
 	if _, err := os.Stat(GetCertificatePath(directory, AuthorityName)); err != nil {
 		return fmt.Errorf("%s is not a certificate directory: %w", directory, err)
+	}
+	if err := rejectAuthoritySerial(directory, serial); err != nil {
+		return err
 	}
 	path := GetRevocationPath(directory)
 	text, err := readRevocationFile(path)
@@ -58,7 +40,11 @@ func RevokeCertificate(directory, serial, name string) error {
 	if serials, err := parseRevocations(path, text); err != nil || serials[serial] {
 		return err
 	}
-	line := strings.TrimSpace(fmt.Sprintf("%s # %s %s", serial, time.Now().Format(time.DateOnly), name)) + "\n"
+	number, issuer, hasIssuer := strings.Cut(serial, issuerSeparator)
+	line := strings.TrimSpace(fmt.Sprintf("%s # %s %s", number, time.Now().Format(time.DateOnly), name))
+	if hasIssuer {
+		line += issuerPrefix + issuer
+	}
 	if text != "" && !strings.HasSuffix(text, "\n") {
 		line = "\n" + line
 	}
@@ -67,7 +53,7 @@ func RevokeCertificate(directory, serial, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteString(line); text == "" {
+	if _, err = file.WriteString(line + "\n"); text == "" {
 		err = errors.Join(err, file.Chmod(0o644)) // Whoever reads ca.crt must read this file, whatever the umask.
 	}
 	return errors.Join(err, file.Sync(), file.Close())
@@ -86,9 +72,12 @@ func readRevocationFile(path string) (string, error) {
 func parseRevocations(path, text string) (serials map[string]bool, firstErr error) {
 	serials = map[string]bool{}
 	for index, line := range strings.Split(strings.TrimPrefix(text, "\uFEFF"), "\n") {
-		field, _, _ := strings.Cut(line, "#")
+		field, comment, _ := strings.Cut(line, "#")
 		if field = strings.TrimSpace(field); field == "" {
 			continue
+		}
+		if _, issuer, hasIssuer := strings.Cut(comment, issuerPrefix); hasIssuer {
+			field += issuerSeparator + strings.TrimSpace(issuer)
 		}
 		if serial, err := ParseSerial(field); err == nil {
 			serials[serial] = true
@@ -106,25 +95,25 @@ type revocationList struct {
 	// mutex serializes the replacement of serials, whose map is immutable.
 	mutex   sync.Mutex
 	serials atomic.Pointer[map[string]bool]
-	// text is the file's content at the last update without an error, and
-	// fileSerials has its valid lines at the last update.
+	// text is the file's content at the last update, fileSerials has its valid lines,
+	// and parseErr describes its first invalid one.
 	text        string
 	fileSerials []string
+	parseErr    error
 }
 
 // update applies the file's valid lines even if it returns an error. Calls must not overlap.
 func (l *revocationList) update() error {
 	text, err := readRevocationFile(l.path)
-	if err != nil || text == l.text {
+	if err != nil {
 		return err
 	}
-	serials, err := parseRevocations(l.path, text)
-	l.fileSerials = slices.Collect(maps.Keys(serials))
-	l.addSerials(l.fileSerials)
-	if err == nil {
-		l.text = text
+	if text != l.text {
+		serials, err := parseRevocations(l.path, text)
+		l.text, l.fileSerials, l.parseErr = text, slices.Collect(maps.Keys(serials)), err
+		l.addSerials(l.fileSerials)
 	}
-	return err
+	return l.parseErr
 }
 
 // addSerials returns the number of serial numbers that are new.
@@ -154,7 +143,7 @@ func (l *revocationList) getSerials() map[string]bool {
 
 func (l *revocationList) checkChain(chain []*x509.Certificate) error {
 	for _, certificate := range chain {
-		if serial := formatSerial(certificate.SerialNumber); l.getSerials()[serial] {
+		if serial := formatSerial(certificate.SerialNumber); l.getSerials()[serial] || l.getSerials()[formatUniqueSerial(certificate)] {
 			return fmt.Errorf("the certificate of %q with serial number %s is revoked in %s or in a peer's copy of it",
 				certificate.Subject.CommonName, serial, l.path)
 		}

@@ -62,8 +62,11 @@ func TestRecheckClosesConnectionsThatAHandshakeWouldReject(t *testing.T) {
 			state, err := runHandshake(t, server.ServerConfig(), loadByName(t, directory, "client").DialConfig(""))
 			require.NoError(t, err)
 			closed := make(chan struct{})
-			server.WatchPeer(state, func() { close(closed) })
-			server.WatchPeer(state, func() { t.Error("a connection was closed after stop") })()
+			_, err = server.WatchPeer(state, func() { close(closed) })
+			require.NoError(t, err)
+			stop, err := server.WatchPeer(state, func() { t.Error("a connection was closed after stop") })
+			require.NoError(t, err)
+			stop()
 			require.Empty(t, server.RecheckPeers())
 
 			invalidatePeer(t, directory)
@@ -72,6 +75,8 @@ func TestRecheckClosesConnectionsThatAHandshakeWouldReject(t *testing.T) {
 			require.Len(t, causes, 1, expected)
 			require.ErrorContains(t, causes[0], expected)
 			<-closed
+			_, err = server.WatchPeer(state, func() {})
+			require.ErrorContains(t, err, expected, "a connection whose first request follows its handshake late")
 			require.Empty(t, server.RecheckPeers())
 		})
 	}
@@ -87,4 +92,16 @@ func TestPeerRevocationAppliesButIsNotPassedOn(t *testing.T) {
 	_, err = runHandshake(t, server.ServerConfig(), client.DialConfig(""))
 	require.ErrorContains(t, err, "revoked")
 	require.Empty(t, server.ListFileRevocations())
+}
+
+func TestListIsAnnouncedAgainAfterAMalformedFileIsReverted(t *testing.T) {
+	directory := createDirectory(t)
+	revokeByName(t, directory, "client")
+	server, path := loadByName(t, directory, "node"), GetRevocationPath(directory)
+	original := readFile(t, path)
+	require.NoError(t, os.WriteFile(path, []byte("not a list"), 0o600))
+	require.Error(t, server.Reload())
+	require.NoError(t, os.WriteFile(path, original, 0o600))
+	require.NoError(t, server.Reload())
+	require.Len(t, server.ListFileRevocations(), 1)
 }

@@ -58,7 +58,15 @@ func (p *peer) watchCertificate(credentials *pki.Credentials) {
 	defer p.mutex.Unlock()
 	if stream, usesTLS := p.conn.(*tls.Conn); usesTLS && p.stopWatching == nil {
 		if state := stream.ConnectionState(); len(state.PeerCertificates) > 0 {
-			p.stopWatching = credentials.WatchPeer(state, func() { _ = stream.NetConn().Close() })
+			var err error
+			p.stopWatching, err = credentials.WatchPeer(state, func() {
+				_ = stream.NetConn().Close()
+				p.close() // After a pipelined request, net/http does not notice the closed socket until the handler returns.
+			})
+			if err != nil {
+				p.isClosed = true // The request has been read already.
+				_ = stream.NetConn().Close()
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package httpapi_test
 
 import (
+	"crypto/tls"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -41,4 +43,30 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	c.stopNode(0)
 	c.startNode(0)
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
+}
+
+func TestRevocationEndsACallThatPrecedesAPipelinedRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	operator := c.connect("operator", 0)
+	holder := operator.holdLock()
+	conn, err := tls.Dial("tcp", c.config.Nodes[0].HTTPAddress, c.loadCredentials("worker").DialConfig(""))
+	require.NoError(t, err)
+	defer conn.Close()
+	body := fmt.Sprintf(`{"session": %q, "lock": %q, "acquire_id": 1, "wait_ms": 3600000}`, c.connect("worker", 0).openSessionWithTTL("waiter", 3000), lockPath)
+	_, err = fmt.Fprintf(conn, "POST /meridian.v1.LockService/Acquire HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	require.NoError(t, err)
+	operator.waitForWaiterCount(1)
+	_, err = fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+
+	serial, err := pki.ReadSerial(c.config.TLS.Directory, "worker")
+	require.NoError(t, err)
+	require.NoError(t, pki.RevokeCertificate(c.config.TLS.Directory, serial, "worker"))
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		_, err := operator.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{holder.Session}})
+		require.NoError(t, err)
+		return operator.getState().WaiterCount == 0
+	})
+	require.Equal(t, holder.Token, operator.getState().Token)
 }

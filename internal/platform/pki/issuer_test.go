@@ -1,0 +1,73 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"math/big"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// writeChain issues a certificate as an operator's own authority would, and returns it followed by issuers.
+func writeChain(t *testing.T, directory, name string, serial int64, validity time.Duration, issuers []*x509.Certificate) []*x509.Certificate {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, SerialNumber: big.NewInt(serial), NotAfter: time.Now().Add(validity),
+		BasicConstraintsValid: true, IsCA: len(issuers) < 2,
+	}
+	issuer := template
+	if len(issuers) > 0 {
+		issuer = issuers[0]
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), key)
+	require.NoError(t, err)
+	certificate, err := x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	chain := append([]*x509.Certificate{certificate}, issuers...)
+	var text []byte
+	for _, element := range chain {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: element.Raw})...)
+	}
+	require.NoError(t, os.WriteFile(GetCertificatePath(directory, name), text, 0o600))
+	return chain
+}
+
+func TestRevocationByNameSparesEqualSerialNumbersOfOtherIssuers(t *testing.T) {
+	directory := t.TempDir()
+	root := writeChain(t, directory, AuthorityName, 1, time.Hour, nil)
+	intermediate := writeChain(t, directory, "intermediate", 0x1000, time.Hour, root)
+	revoked := writeChain(t, directory, "reports", 0x1000, time.Hour, intermediate)
+	sibling := writeChain(t, directory, "settlement", 0x1001, time.Hour, intermediate)
+	unrelated := writeChain(t, directory, "unrelated", 0x1000, time.Hour, writeChain(t, directory, "other-root", 1, time.Hour, nil))
+
+	require.ErrorContains(t, RevokeCertificate(directory, "1000", ""), `is also that of the authority "intermediate"`)
+	revokeByName(t, directory, "reports")
+	list := revocationList{path: GetRevocationPath(directory)}
+	require.NoError(t, list.update())
+	require.ErrorContains(t, list.checkChain(revoked), `"reports" with serial number 1000`)
+	require.NoError(t, list.checkChain(sibling))
+	require.NoError(t, list.checkChain(unrelated))
+}
+
+func TestConnectionClosesWhenItsIntermediateExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		root := writeChain(t, directory, AuthorityName, 1, time.Hour, nil)
+		chain := writeChain(t, directory, "reports", 3, time.Hour, writeChain(t, directory, "intermediate", 2, time.Minute, root))
+		var server Credentials
+		server.current.Store(&keyMaterial{authorities: newPool(root), clients: clientVerifier{authorities: newPool(root)}})
+		_, err := server.WatchPeer(tls.ConnectionState{PeerCertificates: chain}, func() {})
+		require.NoError(t, err)
+		require.Empty(t, server.RecheckPeers())
+		time.Sleep(2 * time.Minute)
+		require.Len(t, server.RecheckPeers(), 1)
+	})
+}

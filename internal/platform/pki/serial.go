@@ -1,0 +1,75 @@
+package pki
+
+// A serial number is unique only for its issuer. So the canonical form of a number that
+// is too short to be random may have a suffix, issuerSeparator and a hash of the issuer's
+// name. Without that suffix, it stands for the certificates of all issuers.
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	issuerSeparator         = "/"
+	maxSequentialSerialBits = 64
+)
+
+// ParseSerial returns the canonical form of a hexadecimal serial number, whose bytes
+// may be separated by colons.
+func ParseSerial(text string) (string, error) {
+	fields := strings.SplitN(text, issuerSeparator, 2)
+	for index, field := range fields {
+		number, isValid := new(big.Int).SetString(strings.ReplaceAll(field, ":", ""), 16)
+		if !isValid {
+			return "", fmt.Errorf("serial number %.80q must be hexadecimal", text)
+		}
+		fields[index] = formatSerial(number)
+	}
+	return strings.Join(fields, issuerSeparator), nil
+}
+
+func formatSerial(serial *big.Int) string { return fmt.Sprintf("%X", serial) }
+
+// formatUniqueSerial returns the canonical form that matches only certificate.
+func formatUniqueSerial(certificate *x509.Certificate) string {
+	serial := formatSerial(certificate.SerialNumber)
+	if certificate.SerialNumber.BitLen() > maxSequentialSerialBits {
+		return serial
+	}
+	issuerHash := sha256.Sum256(certificate.RawIssuer)
+	return serial + issuerSeparator + formatSerial(new(big.Int).SetBytes(issuerHash[:8]))
+}
+
+// ReadSerial returns the serial number of name's certificate in directory.
+func ReadSerial(directory, name string) (string, error) {
+	if err := ValidateName(name); err != nil {
+		return "", err
+	}
+	chain, err := readCertificates(GetCertificatePath(directory, name))
+	if err != nil {
+		return "", err
+	}
+	return formatUniqueSerial(chain[0]), nil
+}
+
+// rejectAuthoritySerial fails if serial names no issuer, and would revoke an authority
+// with a sequential number in one of directory's certificate files.
+func rejectAuthoritySerial(directory, serial string) error {
+	names, err := fs.Glob(os.DirFS(directory), "*.crt")
+	for _, name := range names {
+		chain, _ := readCertificates(filepath.Join(directory, name)) // An unrelated file must not prevent a revocation.
+		for _, certificate := range chain {
+			if certificate.IsCA && serial == formatSerial(certificate.SerialNumber) && serial != formatUniqueSerial(certificate) {
+				return fmt.Errorf("that number is also that of the authority %q in %s; save the certificate as NAME.crt and revoke NAME, or pass %s to revoke the authority",
+					certificate.Subject.CommonName, name, formatUniqueSerial(certificate))
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,14 @@
+# Serial numbers of several issuers
+
+**Found by** an independent model-run test of certificate handling.
+
+**Symptom.** A root and an intermediate both numbered their certificates from 1000. Revoking the client with that number revoked the intermediate, and so every node.
+
+**Cause.** `revoked.txt` recorded no issuer, and each number was compared with the whole chain.
+
+**Fix.** For a number of up to 64 bits, `certs revoke NAME` records a hash of the issuer's name. It is in the line's comment, so earlier releases and the other
+languages' clients still read the file, and reject no less than before. `--serial` has no issuer, and rejects the number of an authority in the directory.
+
+**Rejected.** Applying numbers to leaves only would accept an intermediate again that is already revoked.
+
+**Test.** `TestRevocationByNameSparesEqualSerialNumbersOfOtherIssuers`.
