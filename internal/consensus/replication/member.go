@@ -171,6 +171,7 @@ func (m *Member) Tick() {
 	}
 	m.node.ExpireReads(now)
 	m.retryChunkRequest(now)
+	m.checkStoreFiles(now)
 	if m.node.Role() == raftadapter.RoleLeader {
 		// Not only once isLeader is set: the term's first commit may need a snapshot.
 		m.expireSnapshotTransfers(now)

@@ -72,13 +72,17 @@ func (m *Member) storeChunk() {
 		incoming.deadline = m.getChunkDeadline(len(chunk.Data))
 		m.requestChunk()
 	}
-	m.runDiskWork("receive a snapshot", func() error {
+	m.runSnapshotWork("receive a snapshot", func() error {
 		if err := m.store.WriteIncomingChunk(chunk); err != nil {
 			return err
 		}
 		return incoming.decodeChunk(chunk.Data)
-	}, func() {
+	}, func(corruption error) {
 		m.receiver.isStoring = false
+		if corruption != nil && m.receiver.incoming == incoming {
+			m.environment.Logger().Error("discarding a corrupt snapshot", "sender", incoming.from, "error", corruption)
+			m.receiver.incoming = nil
+		}
 		if isLast && m.receiver.incoming == incoming {
 			incoming.isStepped = true
 			// The member may have been deactivated, or the sender superseded, since the message arrived.

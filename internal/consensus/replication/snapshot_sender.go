@@ -81,11 +81,7 @@ func (m *Member) sendSnapshotMessage(destination *peer, message *peerpb.RaftMess
 	}
 	size := len(encodeSnapshotHeader(m.sender.capture.membership)) + m.options.Tuning.SnapshotChunkSize
 	m.sendChunk(destination, m.sender.file, size, func(chunk *peerpb.SnapshotChunk) *peerpb.ReplicationMessage {
-		if getChunkEnd(chunk) == chunk.TotalSize {
-			message.Snapshot.Data = chunk.Data
-		} else {
-			message.Snapshot.FirstChunk = chunk
-		}
+		message.Snapshot.FirstChunk = chunk
 		return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_Raft{Raft: message}}
 	})
 }
@@ -104,15 +100,27 @@ func (m *Member) answerChunkRequest(from string, request *peerpb.SnapshotChunk) 
 func (m *Member) sendChunk(destination *peer, request *peerpb.SnapshotChunk, maxSize int, buildMessage func(*peerpb.SnapshotChunk) *peerpb.ReplicationMessage) {
 	destination.snapshotDeadline = m.getChunkDeadline(min(maxSize, int(request.TotalSize)))
 	var chunk *peerpb.SnapshotChunk
-	m.runDiskWork("read the snapshot", func() (err error) {
+	file := m.sender.file
+	m.runSnapshotWork("read the snapshot", func() (err error) {
 		chunk, err = m.store.ReadSnapshotChunk(request, maxSize)
 		return err
-	}, func() {
-		if chunk != nil {
+	}, func(corruption error) {
+		if corruption != nil && file != nil && file == m.sender.file {
+			m.replaceCorruptSnapshot(corruption)
+		} else if chunk != nil {
 			destination.snapshotDeadline = m.getChunkDeadline(len(chunk.Data))
 			m.sendMessage(destination.node, peerpb.Lane_LANE_BULK, buildMessage(chunk))
 		}
 	})
+}
+
+// replaceCorruptSnapshot saves the state in memory again, and lets a member with another disk send the next snapshot.
+// A stop would leave the group without this copy while the receiver lacks one too.
+func (m *Member) replaceCorruptSnapshot(corruption error) {
+	m.environment.Logger().Error("the snapshot file is corrupt, so it is saved again; replace this node's disk", "error", corruption)
+	m.sender, m.snapshots.unsaved = snapshotSender{}, m.captureState()
+	m.node.DropOfferedSnapshot()
+	m.TransferLeadership(m.IsCaughtUp)
 }
 
 func (m *Member) expireSnapshotTransfers(now clock.Instant) {

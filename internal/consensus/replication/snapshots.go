@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -98,6 +100,18 @@ func (m *Member) restoreSnapshot(staged *stagedSnapshot) error {
 	m.snapshots.savedIndex, m.snapshots.savedSize = staged.position.Index, staged.size
 	m.snapshots.unsaved, m.snapshots.unsavedLogSize, m.sender = nil, 0, snapshotSender{}
 	return nil
+}
+
+// runSnapshotWork is runDiskWork for a transfer, which can be repeated: done receives an error that matches storage.ErrCorrupt.
+func (m *Member) runSnapshotWork(description string, work func() error, done func(corruption error)) {
+	var corruption error
+	m.runDiskWork(description, func() error {
+		err := work()
+		if errors.Is(err, storage.ErrCorrupt) {
+			corruption, err = err, nil
+		}
+		return err
+	}, func() { done(corruption) })
 }
 
 func (m *Member) maintainSnapshots() {

@@ -2,16 +2,22 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
+
+// fileCheckInterval bounds how long a member takes part after a file of its store was deleted.
+const fileCheckInterval = time.Second
 
 type writerState struct {
 	// startedAt is zero unless a write is in progress.
 	startedAt          clock.Instant
 	durable            raftlog.Position
 	isPreparingSegment bool
+	// fileCheckAt is clock.Never while a check is in progress.
+	fileCheckAt clock.Instant
 }
 
 // IsWriting reports whether a log write is in progress. Flush follows its end.
@@ -61,6 +67,13 @@ func (m *Member) prepareSpareSegment() {
 	}
 	m.writer.isPreparingSegment = true
 	m.runDiskWork("prepare a log segment", m.store.PrepareSpareSegment, func() { m.writer.isPreparingSegment = false })
+}
+
+func (m *Member) checkStoreFiles(now clock.Instant) {
+	if now >= m.writer.fileCheckAt {
+		m.writer.fileCheckAt = clock.Never
+		m.runDiskWork("check the store", m.store.CheckFiles, func() { m.writer.fileCheckAt = m.environment.Now().Add(fileCheckInterval) })
+	}
 }
 
 // runDiskWork stops the node if work fails: after a failed sync the kernel may

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,5 +74,16 @@ func TestSustainedApplyBacklogDoesNotAccumulateInMemory(t *testing.T) {
 				require.Less(t, node.member.node.LogSize(), 3*maxUnappliedCount*len(entry), "%d extra passes; leader: %t", extraLeaderPassCount, node == leader)
 			}
 		}
+	}
+}
+
+func TestIdleMemberStopsOnceAFileOfItsStoreIsDeleted(t *testing.T) {
+	for _, path := range []string{"/store", "/store/snapshot", "/store/0000000000000001.log"} {
+		g, leader, _ := startGroup(t)
+		var failure error
+		leader.OnFail = func(err error) { failure = err }
+		require.NoError(t, leader.fs.RemoveAll(path))
+		g.runFor(2 * time.Second)
+		require.ErrorContains(t, failure, "was deleted or moved", path)
 	}
 }

@@ -49,25 +49,26 @@ func (s *Store) replaceSnapshot(header snapshotHeader, writeData func(io.Writer)
 		return 0, err
 	}
 	var digest dataDigest
+	blocks := &blockChecksums{}
 	err = s.writeBulkFile(temporarySnapshotName, func(writer io.Writer) (err error) {
-		digest, err = encodeSnapshot(writer, s.options.Identity, header, writeData)
+		digest, err = encodeSnapshot(writer, s.options.Identity, header, func(data io.Writer) error { return writeData(io.MultiWriter(data, blocks)) })
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	return digest.size, s.publishSnapshot(temporarySnapshotName, header, digest)
+	return digest.size, s.publishSnapshot(temporarySnapshotName, header, digest, blocks)
 }
 
 // publishSnapshot makes a durable file the snapshot, and recycles the segments that it covers.
-func (s *Store) publishSnapshot(name string, header snapshotHeader, digest dataDigest) (err error) {
+func (s *Store) publishSnapshot(name string, header snapshotHeader, digest dataDigest, blocks *blockChecksums) (err error) {
 	if err := s.publishFile(name, snapshotName); err != nil {
 		return errors.Join(err, s.options.FS.RemoveAll(s.getPath(name)))
 	}
 
 	s.mutex.Lock()
 	obsolete := s.segments[:header.StartSequence-s.segments[0].sequence]
-	s.snapshotIndex, s.snapshotDigest, s.segments = header.Position.Index, digest, s.segments[len(obsolete):]
+	s.snapshotIndex, s.snapshotDigest, s.snapshotBlocks, s.segments = header.Position.Index, digest, blocks, s.segments[len(obsolete):]
 	s.mutex.Unlock()
 	for _, segment := range obsolete {
 		err = errors.Join(err, s.recycleSegment(segment))

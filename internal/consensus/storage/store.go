@@ -96,6 +96,8 @@ type Store struct {
 	snapshotIndex, lastIndex raftlog.Index
 	// snapshotDigest is zero until this process has written a snapshot.
 	snapshotDigest dataDigest
+	// snapshotBlocks is nil unless SaveSnapshot has written the current snapshot.
+	snapshotBlocks *blockChecksums
 	// segments are those that recovery reads, oldest first. The last is active.
 	segments         []segmentInfo
 	spares           []spareSegment

@@ -44,33 +44,41 @@ func (s *Store) useFile(name string, open func(path string) (vfs.File, error), u
 }
 
 // ReadSnapshotChunk returns up to maxSize bytes at the offset of request. It returns
-// nil if the snapshot that request identifies has been replaced, or has no such offset.
+// nil if the snapshot that request identifies has been replaced, or has no such offset,
+// and ErrCorrupt if those bytes differ from what SaveSnapshot wrote.
 func (s *Store) ReadSnapshotChunk(request *peerpb.SnapshotChunk, maxSize int) (chunk *peerpb.SnapshotChunk, err error) {
 	if err := s.beginOperation(); err != nil {
 		return nil, err
 	}
 	defer s.operations.Done()
-	if request.Offset < 0 || request.Offset >= request.TotalSize {
+	s.mutex.Lock()
+	expected, blocks := s.snapshotDigest, s.snapshotBlocks
+	s.mutex.Unlock()
+	if blocks == nil || expected != (dataDigest{request.TotalSize, request.Checksum}) || request.Offset < 0 || request.Offset >= request.TotalSize {
 		return nil, nil
 	}
 	err = s.useFile(snapshotName, s.options.FS.Open, func(file vfs.File) error {
-		expected, trailer := dataDigest{request.TotalSize, request.Checksum}, make([]byte, snapshotTrailerSize)
+		// A concurrent save may have replaced the file since.
+		trailer := make([]byte, snapshotTrailerSize)
 		if _, err := file.ReadAt(trailer, s.getSnapshotDataOffset()+request.TotalSize); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		if !bytes.Equal(trailer, expected.encodeTrailer()) {
 			return nil
 		}
-		chunk = request.CloneVT()
-		chunk.Data = make([]byte, min(int64(maxSize), request.TotalSize-request.Offset))
-		_, err := file.ReadAt(chunk.Data, s.getSnapshotDataOffset()+request.Offset)
+		section := io.NewSectionReader(file, s.getSnapshotDataOffset(), request.TotalSize)
+		data, err := blocks.readVerified(section, request.Offset, min(request.Offset+int64(maxSize), request.TotalSize))
+		if err == nil {
+			chunk = request.CloneVT()
+			chunk.Data = data
+		}
 		return err
 	})
 	return chunk, err
 }
 
 // WriteIncomingChunk adds the next chunk to the incoming snapshot. A chunk at
-// offset 0 starts a new one. The last chunk fails unless the checksum matches.
+// offset 0 starts a new one. The last chunk fails with ErrCorrupt unless the checksum matches.
 func (s *Store) WriteIncomingChunk(chunk *peerpb.SnapshotChunk) error {
 	if err := s.beginOperation(); err != nil {
 		return err
@@ -92,8 +100,8 @@ func (s *Store) WriteIncomingChunk(chunk *peerpb.SnapshotChunk) error {
 		return err
 	})
 	if expected := (dataDigest{chunk.TotalSize, chunk.Checksum}); err == nil && digest.size >= expected.size && *digest != expected {
-		return fmt.Errorf("the received snapshot has %d bytes with checksum %08x, expected %d with %08x",
-			digest.size, digest.checksum, expected.size, expected.checksum)
+		return fmt.Errorf("%w: the received snapshot has %d bytes with checksum %08x, expected %d with %08x",
+			ErrCorrupt, digest.size, digest.checksum, expected.size, expected.checksum)
 	}
 	return err
 }
@@ -120,7 +128,7 @@ func (s *Store) InstallIncomingSnapshot(state HardState, position raftlog.Positi
 		return file.Sync()
 	})
 	if err == nil {
-		err = s.publishSnapshot(incomingSnapshotName, header, s.incomingDigest)
+		err = s.publishSnapshot(incomingSnapshotName, header, s.incomingDigest, nil)
 	}
 	if err != nil {
 		return s.recordFailure(fmt.Errorf("install snapshot at index %d: %w", position.Index, err))

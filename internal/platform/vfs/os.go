@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -19,6 +20,17 @@ var OS FS = osFS{}
 type osFS struct{}
 
 type osFile struct{ *os.File }
+
+func (f osFile) Sync() error {
+	if err := f.syncData(); err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if unix.Fstat(int(f.Fd()), &status) == nil && status.Nlink == 0 {
+		return fmt.Errorf("an open file in %s was deleted", filepath.Dir(f.Name()))
+	}
+	return nil
+}
 
 func openOSFile(path string, flags int) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)

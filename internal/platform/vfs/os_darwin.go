@@ -6,3 +6,5 @@ import "golang.org/x/sys/unix"
 const defaultMarkerParent = "/private/tmp"
 
 func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
+
+func (f osFile) syncData() error { return f.File.Sync() }

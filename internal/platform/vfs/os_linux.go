@@ -8,9 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Sync calls fdatasync, which needs no journal commit after an overwrite. Other
-// systems use os.File.Sync.
-func (f osFile) Sync() error {
+// syncData calls fdatasync, which needs no journal commit after an overwrite.
+func (f osFile) syncData() error {
 	for {
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {

@@ -56,7 +56,7 @@ type File interface {
 	// Truncate sets the size of the file.
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable. After a failure, earlier writes
-	// may be readable although no later Sync will make them durable.
+	// may be readable although no later Sync will make them durable. On OS it fails if the file was deleted.
 	Sync() error
 }
 
