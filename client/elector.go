@@ -135,11 +135,11 @@ func (e *Elector) shutDown(config *ElectorConfig, result resultChannel) error {
 	return <-result
 }
 
-// SetElections replaces the elections that this instance can lead. The terms of removed ones
-// end with ErrHandover, and the others continue. It returns once the service has the list.
+// SetElections replaces the elections that this instance can lead. It returns once the service
+// has the list. The terms of removed ones then end with ErrHandover, and the others continue.
 //
-// After ErrInvalidArgument the previous list stays. After any other error, the end of ctx
-// included, the new one applies, and the elector keeps offering it to the service.
+// After ErrInvalidArgument or ErrFailedPrecondition the previous list stays. After the end of
+// ctx, the elector keeps offering the new one until the service accepts or rejects it.
 func (e *Elector) SetElections(ctx context.Context, elections []string) error {
 	return e.client.awaitCall(ctx, func(done clientcore.Handler) {
 		if err := e.state.SetElections(elections, done); err != nil {

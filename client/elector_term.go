@@ -31,8 +31,8 @@ func (t *term) StartPreparation(finish func(isReady bool)) (isStarted bool) {
 	}
 	go func() {
 		var err error
+		defer t.finishCallback(func() { finish(err == nil && t.lead != nil) })
 		t.lead, err = t.prepare(t.ctx, t.election)
-		t.grant.client.runUpdate(func() { finish(err == nil && t.lead != nil) })
 	}()
 	return true
 }
@@ -44,11 +44,22 @@ func (t *term) StartWork(finish func()) {
 	var ctx context.Context
 	ctx, t.stopWork = context.WithCancelCause(t.grant.ctx)
 	go func() {
+		defer t.finishCallback(func() {
+			t.stopWork(nil)
+			t.endCampaign(nil)
+			finish()
+		})
 		t.lead(ctx, t.election, &Leadership{&t.grant})
-		t.stopWork(nil)
-		t.endCampaign(nil)
-		t.grant.client.runUpdate(finish)
 	}()
+}
+
+// finishCallback must be deferred, so that it also follows runtime.Goexit. A panic releases
+// nothing, because the callback's other goroutines work until the process has exited.
+func (t *term) finishCallback(finish func()) {
+	if value := recover(); value != nil {
+		panic(value)
+	}
+	t.grant.client.runUpdate(finish)
 }
 
 func (t *term) StopWork() {

@@ -1,13 +1,11 @@
 package conformance_test
 
 import (
-	"os"
 	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
@@ -133,20 +131,4 @@ func checkForcedReleaseEndsGrant(f *fixture) {
 	_, err := f.observer.ForceRelease(f.t.Context(), f.path, grant.requireToken())
 	require.NoError(f.t, err)
 	grant.callMethod(command.WaitForEnd).requireError("LOCK_LOST")
-}
-
-// Only the client's directory has the revocation list, so the servers keep running.
-func checkRevokedGatewayIsRejected(f *fixture) {
-	settings, err := f.cluster.GetClientSettings(region)
-	require.NoError(f.t, err)
-	directory := f.t.TempDir()
-	require.NoError(f.t, os.CopyFS(directory, os.DirFS(f.cluster.CertificateDirectory())))
-	settings.CAFile, settings.Endpoints = pki.GetCertificatePath(directory, pki.AuthorityName), f.proxies[0].Endpoints
-	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
-	f.completeRoundTrip()
-	serial, err := pki.ReadSerial(directory, region+"-1")
-	require.NoError(f.t, err)
-	require.NoError(f.t, pki.RevokeCertificate(directory, serial, ""))
-	f.dropConnections()
-	f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
 }

@@ -123,3 +123,9 @@ def test_forked_child_gets_an_error(client, path):
             os._exit(2)
     assert os.waitpid(pid, 0)[1] == 0
     assert client.get(path).token == grant.token
+
+
+def test_release_with_an_invalid_successor_frees_the_lock(client, path):
+    with pytest.raises(meridian.InvalidArgumentError):
+        client.create_session().acquire(path).release(successor="line\n")
+    assert not client.get(path).held

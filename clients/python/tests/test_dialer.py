@@ -4,7 +4,10 @@ import sys
 
 import pytest
 
-from meridian._link.dialer import open_unix_socket
+from meridian import aio
+from meridian._link import link
+from meridian._link.dialer import dial_any_address, open_unix_socket
+from tests.polling import TIMEOUT
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux reports a full backlog as EAGAIN")
@@ -22,3 +25,19 @@ def test_full_backlog_is_retried(tmp_path, monkeypatch):
         listener.bind("agent")
         listener.listen(0)
         asyncio.run(connect_twice())
+
+
+def test_dialing_continues_after_a_connection_closes_before_its_adoption(server, path, monkeypatch):
+    async def dial_and_close(*arguments):
+        monkeypatch.undo()
+        connection = await dial_any_address(*arguments)
+        monkeypatch.setattr(connection._liveness, "is_suspect", True)
+        connection.close()
+        return connection
+
+    async def read_lock():
+        async with await aio.Client.connect(server.config) as client:
+            return await client.get(path, timeout=TIMEOUT, wait_for_availability=True)
+
+    monkeypatch.setattr(link, "dial_any_address", dial_and_close)
+    assert not asyncio.run(read_lock()).held

@@ -1,6 +1,7 @@
 import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { MeridianError } from "./errors.js";
 import { Grant } from "./grant.js";
+import { addDeadlineCheck } from "./signal.js";
 
 const REVOCATION_CHECK_INTERVAL_MS = 50;
 
@@ -94,6 +95,7 @@ export class Campaign {
     if (grant.signal.aborted) stopWork();
     else grant.signal.addEventListener("abort", stopWork);
     const { signal } = this.#work;
+    addDeadlineCheck(signal, () => grant.isValid());
     await this.#runCallback(signal, () => lead({ election: this.election, grant, signal }));
   }
 

@@ -34,15 +34,15 @@ export function runCleanup(namespaceSession: NamespaceSession, request: RequestF
         }
         if (response.status === Status.OK) {
           finishCleanup(successorError);
-        } else if (request.operation !== Operation.CLOSE_SESSION && UNEXECUTED_STATUSES.includes(response.status)) {
-          reject(createResponseError(response));
-          call.park();
-          namespaceSession.rejectedCleanups.add(call);
         } else if (request.successor) {
           // The lock is still held, but its grant cannot become valid again.
           successorError = createResponseError(response);
           request = { ...request, successor: "" };
           call.transmit();
+        } else if (request.operation !== Operation.CLOSE_SESSION && UNEXECUTED_STATUSES.includes(response.status)) {
+          reject(createResponseError(response));
+          call.park();
+          namespaceSession.rejectedCleanups.add(call);
         } else {
           finishCleanup(createResponseError(response));
         }

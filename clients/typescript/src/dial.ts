@@ -26,6 +26,7 @@ export class CertificateRejectedError extends Error {}
  */
 export class Dialer {
   readonly #resolver: AddressResolver;
+  #wrapSocket: SocketWrapper | undefined;
 
   constructor(private readonly config: Config) {
     this.#resolver = new AddressResolver(config);
@@ -40,7 +41,7 @@ export class Dialer {
     previous?: GatewayAddress,
     endpoints?: readonly string[],
   ): Promise<Connection> {
-    const wrapSocket = await loadSocketWrapper(this.config.tls);
+    const wrapSocket = this.#reloadSocketWrapper();
     const { addresses, lookupFailures } = await this.#resolver.listAddresses(previous, endpoints);
     const attempts = addresses.map((address) => ({ address, timeoutMs: INITIAL_INACTIVITY_TIMEOUT_MS }));
     const failures = new Map<GatewayAddress, string>();
@@ -71,6 +72,16 @@ export class Dialer {
     const causes = [...failures.values(), ...lookupFailures].join("; ");
     if (lookupFailures.length > 0 || rejectedCount < addresses.length) throw new Error(causes + hint);
     throw new CertificateRejectedError(`TLS authentication failed at every address: ${causes}`);
+  }
+
+  /** While the TLS files are partly written or do not match, the previous ones stay in use. */
+  #reloadSocketWrapper(): SocketWrapper {
+    try {
+      this.#wrapSocket = loadSocketWrapper(this.config.tls);
+    } catch (error) {
+      if (!this.#wrapSocket) throw error;
+    }
+    return this.#wrapSocket;
   }
 }
 

@@ -20,6 +20,8 @@ export type MemberState = Omit<
 /** The elector's side of its polls. */
 export interface PollHandlers {
   describeMember(): MemberState;
+  /** Follows the first answer to a list. */
+  handleListAccepted(): void;
   /** Follows every answer. assignment is the latest, and hasSentLeaving describes the answered poll. */
   handleAnswer(assignment: ElectionAssignment | undefined, hasSentLeaving: boolean): void;
   /** Takes an error that retrying cannot remove. */
@@ -30,6 +32,7 @@ export interface PollHandlers {
 export class ElectorPoll {
   /** The indexes of polls and assignments refer to this list. */
   elections: string[] = [];
+  #acceptedElections = this.elections;
   readonly #call: Call;
   #state: "unstarted" | "polling" | "stopped" = "unstarted";
   #memberId = randomBytes(8).readBigUInt64BE() >> 1n;
@@ -80,16 +83,7 @@ export class ElectorPoll {
 
   /** Takes a sorted list, and polls at once. Settles with the planner's answer. */
   declareElections(elections: string[]): Promise<void> {
-    const digest = createHash("sha256")
-      .update(elections.map((election) => `${election}\0`).join(""))
-      .digest();
-    if (!this.#digest?.equals(digest)) {
-      this.elections = elections;
-      this.#digest = digest;
-      this.#assignment = undefined;
-      this.#unknownDigestCount = 0;
-      this.#memberId++;
-    }
+    this.#replaceList(elections);
     // This supersedes a poll whose reply would have indexes of the previous list.
     if (this.#state === "polling") this.#call.transmit();
     return new Promise((resolve, reject) => this.#declarations.push({ resolve, reject }));
@@ -100,6 +94,20 @@ export class ElectorPoll {
     if (readClock() + delayMs >= this.#nextPollAt) return;
     if (this.#timer) this.#scheduleNext(delayMs);
     else this.#nextPollAt = readClock() + delayMs;
+  }
+
+  /** Returns whether elections differs from the current list. */
+  #replaceList(elections: string[]): boolean {
+    const digest = createHash("sha256")
+      .update(elections.map((election) => `${election}\0`).join(""))
+      .digest();
+    if (this.#digest?.equals(digest)) return false;
+    this.elections = elections;
+    this.#digest = digest;
+    this.#assignment = undefined;
+    this.#unknownDigestCount = 0;
+    this.#memberId++;
+    return true;
   }
 
   #scheduleNext(delayMs: number): void {
@@ -145,7 +153,7 @@ export class ElectorPoll {
     } else if (status === Status.FAILED_PRECONDITION && this.#hasJoined) {
       // The planner is at a limit. The elector's grants do not depend on it, so they continue.
       this.#settleDeclarations(createResponseError(response));
-      this.#scheduleNext(REJECTED_POLL_DELAY_MS);
+      this.#scheduleNext(this.#replaceList(this.#acceptedElections) ? 0 : REJECTED_POLL_DELAY_MS);
     } else if (status !== Status.OK) {
       this.handlers.handleFailure(createResponseError(response));
     } else if (reply?.needsElections) {
@@ -156,6 +164,10 @@ export class ElectorPoll {
       this.#assignment = reply?.assignment ?? this.#assignment;
       this.#settleDeclarations();
       this.#scheduleNext(reply?.pollAfterMs ?? REJECTED_POLL_DELAY_MS);
+      if (this.#acceptedElections !== this.elections) {
+        this.#acceptedElections = this.elections;
+        this.handlers.handleListAccepted();
+      }
       this.handlers.handleAnswer(this.#assignment, Boolean(this.#sent?.leaving));
     }
   }

@@ -80,6 +80,10 @@ export class Elector {
     this.#value = encodeValue(options.value ?? "");
     this.#poll = new ElectorPoll(client.channel, this.#set, {
       describeMember: () => this.#describeMember(),
+      handleListAccepted: () => {
+        const listed = new Set(this.#poll.elections);
+        for (const [election, campaign] of this.#campaigns) if (!listed.has(election)) campaign.stop();
+      },
       handleAnswer: (assignment, hasSentLeaving) => {
         if (hasSentLeaving && this.#countTerms() === 0) this.#stop();
         else if (assignment) this.#applyAssignment(assignment);
@@ -113,14 +117,11 @@ export class Elector {
 
   /**
    * Replaces the elections that this instance can lead, and resolves once the service has the list. The terms of removed
-   * ones end with HANDOVER. After INVALID_ARGUMENT the previous list stays.
+   * ones then end with HANDOVER. After INVALID_ARGUMENT or FAILED_PRECONDITION the previous list stays.
    */
   async setElections(elections: readonly string[]): Promise<void> {
     if (this.#state !== "active") throw new MeridianError("CLOSED", "the elector has stopped");
-    const declared = this.#poll.declareElections(sortElections(this.#set.name, elections));
-    const listed = new Set(elections);
-    for (const [election, campaign] of this.#campaigns) if (!listed.has(election)) campaign.stop();
-    await declared;
+    await this.#poll.declareElections(sortElections(this.#set.name, elections));
   }
 
   /** Hands each election to its successor, and returns ended. */
@@ -203,6 +204,7 @@ export class Elector {
       if (campaign.grant ? successors.has(election) : !assigned.has(election)) campaign.stop();
     }
     for (const election of assigned) {
+      if (this.#state !== "active") return; // An abort listener or prepare has closed the elector.
       if (!this.#campaigns.has(election) && !this.#declinedUntil.has(election)) void this.#runCampaign(election);
     }
   }

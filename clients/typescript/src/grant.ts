@@ -2,6 +2,7 @@ import type { NamespaceSession, Dependent } from "./namespace-session.js";
 import type { Call } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { createResponseError, MeridianError } from "./errors.js";
+import { addDeadlineCheck } from "./signal.js";
 import { checkLabel, encodeValue, type LockNames } from "./validate.js";
 import { Operation, Status } from "./wire.js";
 
@@ -48,7 +49,10 @@ export class Grant {
   /** Aborts with LOCK_LOST just before the deadline, NOT_HELD before a release is sent, or CLOSED before a close is. */
   get signal(): AbortSignal {
     this.#checkValidity();
-    this.#controller ??= new AbortController();
+    if (!this.#controller) {
+      this.#controller = new AbortController();
+      addDeadlineCheck(this.#controller.signal, () => this.#checkValidity());
+    }
     if (this.#endCause) this.#controller.abort(this.#endCause);
     return this.#controller.signal;
   }

@@ -33,7 +33,6 @@ export class Session {
   readonly #sessionsByNamespace = new Map<string, NamespaceSession>();
   #closeCause: MeridianError | undefined;
   #closure: Promise<unknown> | undefined;
-  #isRenewing = true;
 
   /** Use Client.createSession. activeSessions holds the session while it has namespace sessions. */
   constructor(
@@ -49,9 +48,10 @@ export class Session {
     return session.#sessionsByNamespace.get(namespace)?.id ?? 0n;
   }
 
-  /** Leaves session to expire. */
+  /** Leaves session to expire. Its grants end, because any command of theirs would extend it. */
   static stopRenewals(session: Session): void {
-    session.#isRenewing = false;
+    const cause = new MeridianError("LOCK_LOST", "the elector's shutdown has timed out");
+    for (const namespaceSession of [...session.#sessionsByNamespace.values()]) namespaceSession.end(cause);
   }
 
   /** Waits in the FIFO queue of "namespace/name". An array takes up to 32 locks of one namespace, all or none. */
@@ -73,10 +73,13 @@ export class Session {
   async close(): Promise<void> {
     if (!this.#closeCause) {
       const cause = (this.#closeCause = new MeridianError("CLOSED", "the session is closed"));
+      // The promise exists before the abort listeners of grants run, since they may call close.
+      let resolveClosure!: (result: Promise<void>) => void;
+      this.#closure = new Promise<void>((resolve) => (resolveClosure = resolve));
       const closures = [];
       for (const namespaceSession of this.#sessionsByNamespace.values())
         closures.push(closeNamespaceSession(namespaceSession, cause));
-      this.#closure = waitForAll(closures);
+      resolveClosure(waitForAll(closures));
     }
     await this.#closure;
   }
@@ -118,7 +121,7 @@ export class Session {
       ...this.#options,
       namespace,
       onRenewalDue: () => {
-        if (!this.#closeCause && this.#isRenewing) renewer.enqueueRenewal(namespaceSession);
+        if (!this.#closeCause) renewer.enqueueRenewal(namespaceSession);
       },
       onEnd: () => {
         renewer.namespaceSessions.delete(namespaceSession.id);

@@ -1,4 +1,5 @@
-import { readFile } from "node:fs/promises";
+import { createPrivateKey, X509Certificate } from "node:crypto";
+import { readFileSync, statSync } from "node:fs";
 import type { Socket } from "node:net";
 import path from "node:path";
 import tls from "node:tls";
@@ -10,35 +11,60 @@ const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
 /** Returns the stream to use on a TCP socket to host. */
 export type SocketWrapper = (socket: Socket, host: string) => Socket;
 
-/** Reads files, and returns a function that adds TLS to a socket. */
-export async function loadSocketWrapper(files: TlsFiles | undefined): Promise<SocketWrapper> {
+/** Every serial number that each revocation list has had since the process started. */
+const revokedSerialsByFile = new Map<string, Set<bigint>>();
+
+/** Like the errors of OpenSSL's own checks, it has a code. */
+class CertificateError extends Error {
+  readonly code = "CERT_REJECTED";
+}
+
+/**
+ * Reads files, and returns a function that adds TLS to a socket. The reads are synchronous, because the application may
+ * have filled the thread pool.
+ */
+export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
   if (!files) return (socket) => socket;
-  const [ca, cert, key, revokedSerials] = await Promise.all([
-    readFile(files.caFile),
-    readFile(files.certFile),
-    readFile(files.keyFile),
-    readRevokedSerials(path.join(path.dirname(files.caFile), "revoked.txt")),
-  ]);
+  const revokedSerials = readRevokedSerials(path.resolve(path.dirname(files.caFile), "revoked.txt"));
+  const [ca, cert, key] = [
+    readCertificates(files.caFile),
+    readCertificates(files.certFile),
+    readFileSync(files.keyFile),
+  ];
+  if (!new X509Certificate(cert).checkPrivateKey(createPrivateKey(key)))
+    throw new Error(`${files.keyFile} is not the key of ${files.certFile}`);
   const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3" });
   const checkServerIdentity = (host: string, certificate: tls.PeerCertificate) =>
     revokedSerials.has(BigInt(`0x${certificate.serialNumber}`))
-      ? new Error(`the certificate of ${host} with serial number ${certificate.serialNumber} is revoked`)
+      ? new CertificateError(`the certificate of ${host} with serial number ${certificate.serialNumber} is revoked`)
       : checkNodeCertificate(host, certificate);
-  return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity });
+  // The default of rejectUnauthorized depends on NODE_TLS_REJECT_UNAUTHORIZED.
+  return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity, rejectUnauthorized: true });
 }
 
-/** Reads a revocation list, which need not exist: a hexadecimal serial number on each line, and comments after "#". */
-async function readRevokedSerials(file: string): Promise<Set<bigint>> {
-  const text = await readFile(file, "utf8").catch((error: unknown) => {
-    if ((error as NodeJS.ErrnoException).code === "ENOENT") return "";
-    throw error;
-  });
-  const serials = new Set<bigint>();
+/** Rejects an empty or truncated file, which Node would accept. */
+function readCertificates(file: string): string {
+  const text = readFileSync(file, "utf8");
+  if (text.lastIndexOf("-----END") <= text.lastIndexOf("-----BEGIN"))
+    throw new Error(`${file} must contain complete PEM certificates`);
+  return text;
+}
+
+/**
+ * Reads a revocation list, which need not exist: a hexadecimal serial number on each line, and comments after "#". It
+ * adds every valid line to the set that earlier calls returned, even if it throws for another.
+ */
+function readRevokedSerials(file: string): Set<bigint> {
+  const serials = revokedSerialsByFile.get(file) ?? new Set();
+  revokedSerialsByFile.set(file, serials);
+  const text = statSync(file, { throwIfNoEntry: false }) ? readFileSync(file, "utf8") : "";
+  let invalidLineNumber: number | undefined;
   for (const [index, line] of text.split("\n").entries()) {
     const digits = line.replace(/#.*|:/g, "").trim();
-    if (!/^[0-9a-f]*$/i.test(digits)) throw new Error(`${file}: line ${index + 1} must be a hexadecimal serial number`);
-    if (digits) serials.add(BigInt(`0x${digits}`));
+    if (/^[0-9a-f]+$/i.test(digits)) serials.add(BigInt(`0x${digits}`));
+    else if (digits) invalidLineNumber ??= index + 1;
   }
+  if (invalidLineNumber) throw new Error(`${file}: line ${invalidLineNumber} must be a hexadecimal serial number`);
   return serials;
 }
 
@@ -47,5 +73,5 @@ function checkNodeCertificate(host: string, certificate: tls.PeerCertificate): E
   const isNode =
     [certificate.subject.OU].flat().includes(NODE_ORGANIZATIONAL_UNIT) &&
     certificate.ext_key_usage?.includes(SERVER_AUTHENTICATION_OID);
-  return isNode ? undefined : new Error(`the certificate of ${host} is not a node certificate`);
+  return isNode ? undefined : new CertificateError(`the certificate of ${host} is not a node certificate`);
 }

@@ -1,5 +1,6 @@
 // The gateway validates every request. These checks cover only what it could not answer: a value that cannot be
-// encoded, or that is large enough to cost the connection.
+// encoded, or that is large enough to cost the connection. They also cover the names of an acquisition, whose CANCEL
+// would be rejected and repeated indefinitely.
 
 import { MeridianError } from "./errors.js";
 
@@ -66,11 +67,24 @@ export function parsePath(path: string): LockNames {
   };
 }
 
+function checkName(parameter: string, name: string): void {
+  if (/^$|\p{Control}/u.test(name)) {
+    const detail = `${parameter} ${JSON.stringify(name)} must not be empty or contain control characters`;
+    throw new MeridianError("INVALID_ARGUMENT", detail);
+  }
+}
+
+function parseLockPath(path: string): LockNames {
+  const names = parsePath(path);
+  checkName("name", names.name);
+  return names;
+}
+
 /** Parses the paths of one acquisition, which must share a namespace. */
 export function parsePaths(paths: string | readonly string[]): LockNames {
-  if (typeof paths === "string") return parsePath(paths);
+  if (typeof paths === "string") return parseLockPath(paths);
   checkRange("path count", paths.length, 1, MAX_LOCKS_PER_ACQUISITION);
-  const [first, ...others] = paths.map(parsePath) as [LockNames, ...LockNames[]];
+  const [first, ...others] = paths.map(parseLockPath) as [LockNames, ...LockNames[]];
   const mismatch = others.find((other) => other.namespace !== first.namespace);
   if (mismatch) {
     throw new MeridianError(
@@ -78,6 +92,8 @@ export function parsePaths(paths: string | readonly string[]): LockNames {
       `paths must be in one namespace, not ${JSON.stringify([first.namespace, mismatch.namespace])}`,
     );
   }
+  if (new Set(paths).size < paths.length)
+    throw new MeridianError("INVALID_ARGUMENT", `paths ${JSON.stringify(paths)} must be distinct`);
   return { ...first, additionalNames: others.map((other) => other.name) };
 }
 
@@ -86,10 +102,7 @@ export function sortElections(setName: string, elections: readonly string[]): st
   if (typeof elections === "string") throw new MeridianError("INVALID_ARGUMENT", "elections must be an array of names");
   const encoded = [...new Set(elections)].map((election) => {
     checkText("election", election, MAX_NAME_SIZE - Buffer.byteLength(setName) - 1);
-    if (/^$|\p{Control}/u.test(election)) {
-      const detail = `election ${JSON.stringify(election)} must not be empty or contain control characters`;
-      throw new MeridianError("INVALID_ARGUMENT", detail);
-    }
+    checkName("election", election);
     return Buffer.from(election);
   });
   checkRange("election count", encoded.length, 0, MAX_ELECTIONS);

@@ -64,6 +64,7 @@ export class Watch {
   /** False from an update of a prefix until the application waits for the next one. */
   #isRequested = false;
   #hasChanged = false;
+  #pollAnsweredAt = 0;
   #interruptionTimer: NodeJS.Timeout | undefined;
   #failure: { reason: unknown } | undefined;
   #notifyReader: (() => void) | undefined;
@@ -107,6 +108,8 @@ export class Watch {
     while (!this.#hasChanged && !this.#failure) await new Promise<void>((resolve) => (this.#notifyReader = resolve));
     if (this.#failure) throw this.#failure.reason;
     this.#hasChanged = false;
+    // No later change of a prefix has arrived since the last poll's response.
+    if (!this.#isRequested && readClock() - this.#pollAnsweredAt >= INTERRUPTION_TIMEOUT_MS) this.isStale = true;
   }
 
   recordInterruption(): void {
@@ -152,6 +155,7 @@ export class Watch {
       // A poll has only one response.
       this.update = response.prefixUpdate ?? this.update;
       this.#isRequested = false;
+      this.#pollAnsweredAt = readClock();
       this.#call.finish();
     }
     this.#setStale(response.stale);

@@ -72,13 +72,14 @@ func (e *Elector) SetElections(elections []string, done Handler) error {
 	if e.state != electorActive {
 		return fmt.Errorf("%w: the elector has stopped", ErrClosed)
 	}
-	if err := e.poll.declareElections(slices.Compact(slices.Sorted(slices.Values(elections))), done); err != nil {
-		return err
-	}
+	return e.poll.declareElections(slices.Compact(slices.Sorted(slices.Values(elections))), done)
+}
+
+// stopUnlistedCampaigns follows the planner's acceptance of a list.
+func (e *Elector) stopUnlistedCampaigns() {
 	for _, c := range e.listCampaigns(func(c *campaign) bool { return e.findIndex(c.election) < 0 }) {
 		e.stopCampaign(c)
 	}
-	return nil
 }
 
 // findIndex returns -1 if election is not in the list.
@@ -122,7 +123,8 @@ func (e *Elector) Stop(cause error) {
 }
 
 // Abandon stops the elector, and reports the result without waiting any longer. Work that still
-// runs may rely on its deadline, so the session is left to expire.
+// runs may rely on its deadline, so the session is left to expire. Its grants end, because any
+// command of theirs would extend it.
 func (e *Elector) Abandon() {
 	const maxNamedElections = 10
 	e.Stop(nil)
@@ -131,7 +133,10 @@ func (e *Elector) Abandon() {
 		err = fmt.Errorf("%w: the callbacks of %d elections have not returned: %q", ErrShutdownTimeout, len(names), names[:min(len(names), maxNamedElections)])
 	}
 	e.session.core.QueueCompletion(e.done, errors.Join(e.err, err))
-	e.session.isAbandoned, e.done = true, nil
+	e.done = nil
+	if index, found := e.session.findNamespaceSession(e.Namespace); found && len(e.campaigns) > 0 {
+		e.session.core.endNamespaceSession(e.session.namespaceSessions[index], errSessionAbandoned)
+	}
 }
 
 func (e *Elector) closeIfIdle() {

@@ -29,6 +29,9 @@ type electorPoll struct {
 	memberID   uint64
 	digest     []byte
 	assignment *meridianv1.ElectionAssignment
+	// acceptedElections is the last list that the planner has accepted. It replaces a rejected one.
+	acceptedElections []string
+	acceptedDigest    []byte
 	// unknownDigestCount counts the latest consecutive replies with needs_elections.
 	unknownDigestCount int
 	hasJoined          bool
@@ -55,13 +58,17 @@ func (p *electorPoll) declareElections(elections []string, done Handler) error {
 	if err := protocol.ValidateRequest(request); err != nil {
 		return wrapInvalidArgument(err)
 	}
+	p.replaceList(elections, digest)
+	p.declared = joinHandlers(p.declared, done)
+	p.core.transmit(&p.call) // This supersedes a poll whose reply would have indexes of the previous list.
+	return nil
+}
+
+func (p *electorPoll) replaceList(elections []string, digest []byte) {
 	if !bytes.Equal(digest, p.digest) {
 		p.elector.Elections, p.digest, p.assignment, p.unknownDigestCount = elections, digest, nil, 0
 		p.memberID++
 	}
-	p.declared = joinHandlers(p.declared, done)
-	p.core.transmit(&p.call) // This supersedes a poll whose reply would have indexes of the previous list.
-	return nil
 }
 
 func (p *electorPoll) reportDeclaration(err error) {
@@ -127,6 +134,10 @@ func (p *electorPoll) handleResponse(response *meridianv1.Response) {
 		p.finish(err)
 	case p.hasSentLeaving && e.workCount == 0:
 		e.Stop(nil)
+	case err != nil && !bytes.Equal(p.digest, p.acceptedDigest):
+		p.reportDeclaration(err)
+		p.replaceList(p.acceptedElections, p.acceptedDigest)
+		p.scheduleNext(0)
 	case err != nil: // The planner is at a limit. The elector's grants do not depend on it, so they continue.
 		p.reportDeclaration(err)
 		p.scheduleNext(rejectedPollDelay)
@@ -137,12 +148,21 @@ func (p *electorPoll) handleResponse(response *meridianv1.Response) {
 		}
 		p.scheduleNext(delay)
 	default:
-		p.hasJoined, p.unknownDigestCount = true, 0
-		p.reportDeclaration(nil)
-		if reply.GetAssignment() != nil {
-			p.assignment = reply.Assignment
-		}
-		p.scheduleNext(clock.FromMilliseconds(reply.GetPollAfterMs()))
+		p.applyReply(reply)
+	}
+}
+
+func (p *electorPoll) applyReply(reply *meridianv1.ElectionSetReply) {
+	e := p.elector
+	p.hasJoined, p.unknownDigestCount = true, 0
+	if !bytes.Equal(p.digest, p.acceptedDigest) {
+		p.acceptedElections, p.acceptedDigest = e.Elections, p.digest
+		e.stopUnlistedCampaigns()
+	}
+	p.reportDeclaration(nil)
+	p.assignment = cmp.Or(reply.GetAssignment(), p.assignment)
+	p.scheduleNext(clock.FromMilliseconds(reply.GetPollAfterMs()))
+	if p.assignment != nil { // A new list has none until the planner's next pass, and its campaigns continue.
 		e.applyAssignment(p.assignment)
 	}
 }

@@ -159,6 +159,8 @@ func TestElectorQueuesForAnAddedElectionOnlyOncePrepared(t *testing.T) {
 	h.Equal("books/0", h.expectRequest(operationAcquire).Name)
 	h.False(leading.isStopping)
 	h.NoError(h.elector.SetElections(nil, nil))
+	h.False(leading.isStopping || h.term.isDiscarded, "the planner may still reject the list")
+	h.answerPoll(nil)
 	h.True(leading.isStopping && h.term.isDiscarded)
 }
 
@@ -224,4 +226,14 @@ func TestAbandonedElectorLeavesItsSessionToExpire(t *testing.T) {
 		h.advanceTime(time.Second)
 	}
 	h.Empty(h.takeRequests())
+}
+
+func TestAbandonedElectorSendsNoProclamation(t *testing.T) {
+	h, proclaimed := newElectorHarness(t), newResult()
+	h.expectRequest(operationPoll)
+	h.elector.Abandon()
+	h.term.acquisition.Proclaim(&Proclamation{}, proclaimed)
+	h.drainCore()
+	h.Empty(h.takeRequests())
+	h.ErrorIs(proclaimed.err, ErrLockLost)
 }

@@ -32,6 +32,7 @@ var (
 	errSessionExpired     = fmt.Errorf("%w: the session has expired or was revoked", ErrLockLost)
 	errIncarnationChanged = fmt.Errorf("%w: the server has a different incarnation of the session", ErrLockLost)
 	errTokenRejected      = fmt.Errorf("%w: the server rejected the grant's token", ErrLockLost)
+	errSessionAbandoned   = fmt.Errorf("%w: the elector's shutdown has timed out", ErrLockLost)
 	errGrantRevoked       = fmt.Errorf("%w: an operator has revoked the grant", ErrLockLost)
 	errCloseUnanswered    = fmt.Errorf("%w: the session expired before its close was acknowledged", ErrUnavailable)
 	errRepeatedExpiry     = fmt.Errorf("%w: the namespace's owner repeatedly did not answer within the session's TTL", ErrUnavailable)

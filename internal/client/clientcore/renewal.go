@@ -84,7 +84,7 @@ func (c *Core) sendDueRenewals(shard *namespaceSessionShard) {
 	for _, a := range shard.namespaceSessions {
 		if a.renewAt <= c.now.Add(renewalWindow) {
 			a.renewAt = c.getNextRenewalTime(a)
-			if !a.isIdle() && !a.session.isAbandoned {
+			if !a.isIdle() {
 				due = append(due, a)
 			}
 		}

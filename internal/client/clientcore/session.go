@@ -22,8 +22,6 @@ type Session struct {
 	// namespaceSessions is sorted by namespace. None has ended.
 	namespaceSessions []*namespaceSession
 	isClosed          bool
-	// isAbandoned stops the renewals.
-	isAbandoned bool
 }
 
 // NewSession returns a session without namespace sessions. ttl is rounded down to

@@ -91,6 +91,14 @@ func isAuthenticationFailure(err error) bool {
 	return isUnverified || isNetworkError && alert.Op == "remote error"
 }
 
+// wrapVerificationError gives the error of a custom check, which may be nil, the type of the built-in check's.
+func wrapVerificationError(err error) error {
+	if err == nil || isAuthenticationFailure(err) {
+		return err
+	}
+	return &tls.CertificateVerificationError{Err: err}
+}
+
 // dialAddress fails with errUnresponsiveAddress if the gateway may be dead. One that has
 // sent a byte is running, and has all of DialTimeout to reach this client's handshake.
 func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, inactivityTimeout time.Duration) (*connection, error) {
@@ -107,6 +115,9 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, inacti
 		tlsConfig := d.config.TLS.Clone()
 		if tlsConfig.ServerName == "" {
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(address.endpoint)
+		}
+		if verify := tlsConfig.VerifyConnection; verify != nil {
+			tlsConfig.VerifyConnection = func(state tls.ConnectionState) error { return wrapVerificationError(verify(state)) }
 		}
 		connection.stream = tls.Client(connection.stream, tlsConfig)
 	}

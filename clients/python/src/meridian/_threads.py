@@ -23,5 +23,8 @@ def start_thread(name: str, function: Callable[[], Result]) -> asyncio.Future[Re
         except BaseException as error:
             outcome.set_result(error)
 
-    threading.Thread(target=call_function, name=name, daemon=True).start()
+    try:
+        threading.Thread(target=call_function, name=name, daemon=True).start()
+    except RuntimeError as error:  # The process is at its thread limit.
+        outcome.set_result(error)
     return asyncio.wrap_future(outcome)

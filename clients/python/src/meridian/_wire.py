@@ -1,9 +1,11 @@
 """Conversions between the arguments and results of calls and the protocol's messages.
 
 The gateway validates every request. The checks here cover only what it could not answer: a value that cannot be
-encoded, or that is large enough to cost the connection.
+encoded, or that is large enough to cost the connection. They also cover the names of an acquisition, whose CANCEL
+would be rejected and repeated indefinitely.
 """
 
+import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -17,6 +19,7 @@ MAX_VALUE_SIZE = 4096
 MAX_LOCKS_PER_ACQUISITION = 32
 MAX_TOKEN = 2**63 - 1
 
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _ERRORS_BY_STATUS = {
     status: error_type
     for error_type in MeridianError.__subclasses__()
@@ -71,11 +74,18 @@ def parse_path(path: str) -> LockNames:
 
 def parse_paths(paths: str | Sequence[str]) -> LockNames:
     """Parses the paths of one acquisition, which must share a namespace."""
-    if isinstance(paths, str):
-        return parse_path(paths)
+    paths = [paths] if isinstance(paths, str) else paths
     check_range("path count", len(paths), 1, MAX_LOCKS_PER_ACQUISITION)
     first, *others = map(parse_path, paths)
-    for other in others:
-        if other.namespace != first.namespace:
-            raise InvalidArgumentError(f"paths must share a namespace, not {first.namespace!r} and {other.namespace!r}")
-    return first._replace(additional_names=[other.name for other in others])
+    for lock in (first, *others):
+        check_name("name", lock.name)
+        if lock.namespace != first.namespace:
+            raise InvalidArgumentError(f"paths must share a namespace, not {first.namespace!r} and {lock.namespace!r}")
+    if len(set(paths)) < len(paths):
+        raise InvalidArgumentError(f"paths ({paths!r}) must be distinct")
+    return first._replace(additional_names=[other.name for other in others]) if others else first
+
+
+def check_name(parameter: str, name: str) -> None:
+    if not name or _CONTROL_CHARACTER.search(name):
+        raise InvalidArgumentError(f"{parameter} {name!r} must not be empty or contain control characters")

@@ -114,7 +114,7 @@ class Elector:
             self.close()
 
     def set_elections(self, elections: Collection[str], *, timeout: float | None = None) -> None:
-        """Replaces the list at once, and waits for the planner's answer. Terms of the remaining elections continue."""
+        """Replaces the list, unless the planner rejects it. After a timeout, the elector keeps offering it."""
         self._thread.run_coroutine(lambda: self._elector.set_elections(elections, timeout=timeout))
 
     def wait_until_closed(self) -> None:

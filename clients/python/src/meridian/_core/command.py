@@ -73,14 +73,14 @@ class Cleanup(Command):
             deferred.clear()
         if response.status == wire.STATUS_OK:
             self._complete(self._successor_error)
-        elif response.status in _UNEXECUTED_STATUSES and self.request.operation != wire.OPERATION_CLOSE_SESSION:
-            settle_future(self._result, create_response_error(response))
-            self.park()
-            self.namespace_session.rejected_cleanups[self] = None
         elif self.request.successor:
             # The lock is still held, but its grant cannot become valid again.
             self._successor_error, self.request.successor = create_response_error(response), ""
             self.transmit()
+        elif response.status in _UNEXECUTED_STATUSES and self.request.operation != wire.OPERATION_CLOSE_SESSION:
+            settle_future(self._result, create_response_error(response))
+            self.park()
+            self.namespace_session.rejected_cleanups[self] = None
         else:
             self._complete(create_response_error(response))
 

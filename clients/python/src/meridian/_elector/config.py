@@ -4,7 +4,7 @@ from collections.abc import Collection
 from dataclasses import KW_ONLY, dataclass
 
 from meridian._core.session import DEFAULT_TTL
-from meridian._wire import MAX_NAME_SIZE, check_range, check_text
+from meridian._wire import MAX_NAME_SIZE, check_name, check_range, check_text
 from meridian.errors import InvalidArgumentError
 
 MAX_ELECTION_COUNT = 16_384
@@ -50,7 +50,6 @@ def sort_elections(set_name: str, elections: Collection[str]) -> list[str]:
     check_range("election count", len(names), 0, MAX_ELECTION_COUNT)
     for name in names:
         check_text("an election's lock name", f"{set_name}/{name}", MAX_NAME_SIZE)
-        if not name or any(character < " " or "\x7f" <= character <= "\x9f" for character in name):
-            raise InvalidArgumentError(f"election {name!r} must not be empty or contain control characters")
+        check_name("election", name)
     check_range("election list size in bytes", len("".join(names).encode()), 0, MAX_ELECTION_LIST_SIZE)
     return names

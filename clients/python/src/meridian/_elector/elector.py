@@ -42,7 +42,6 @@ class ElectorState:
         self.session = Session(client, config.ttl, config.label, release_on_exit=True)
         self.result: asyncio.Future[None] = self._loop.create_future()
         self._campaigns: dict[str, CampaignState] = {}
-        self._indexes: dict[str, int] = {}
         self._declined: set[str] = set()
         self._is_leaving = False
         self._error: MeridianError | None = None
@@ -54,12 +53,12 @@ class ElectorState:
     def set_elections(self, elections: Collection[str]) -> asyncio.Future[None]:
         if self._is_leaving:
             raise ClosedError("the elector is closed")
-        names = sort_elections(self._names.name, elections)
-        self._indexes = {name: index for index, name in enumerate(names)}
+        return self._poll.set_elections(sort_elections(self._names.name, elections))
+
+    def handle_list_accepted(self) -> None:
         for election, campaign in self._campaigns.items():
-            if election not in self._indexes:
+            if election not in self._poll.indexes:
                 campaign.request_stop(HandoverError("the election was removed from the elector's list"))
-        return self._poll.set_elections(names)
 
     def leave(self) -> None:
         """Hands each election to the successor that the planner names."""
@@ -92,7 +91,8 @@ class ElectorState:
                 poll.leader_count += 1
             elif campaign.grant:
                 declined.add(election)
-        poll.declined_indexes.extend(sorted(self._indexes[name] for name in declined if name in self._indexes))
+        indexes = self._poll.indexes
+        poll.declined_indexes.extend(sorted(indexes[name] for name in declined if name in indexes))
         poll.leaving = self._is_leaving
         if namespace_session := self.session.find_namespace_session(self._names.namespace):
             poll.session_id = namespace_session.session_id
@@ -124,7 +124,7 @@ class ElectorState:
         successors = {handover.index: handover.successor for handover in assignment.handovers}
         revoked_tokens = set(assignment.revoked_tokens)
         for election, campaign in self._campaigns.items():
-            successor = successors.get(self._indexes.get(election, -1))
+            successor = successors.get(self._poll.indexes.get(election, -1))
             campaign.successor = successor or ""
             if campaign.grant and campaign.grant.token in revoked_tokens:
                 campaign.revoke_grant()
@@ -185,7 +185,7 @@ class Elector:
             await self.close()
 
     async def set_elections(self, elections: Collection[str], *, timeout: float | None = None) -> None:
-        """Replaces the list at once, and waits for the planner's answer. Terms of the remaining elections continue."""
+        """Replaces the list, unless the planner rejects it. After a timeout, the elector keeps offering it."""
         async with asyncio.timeout(timeout):
             await self._state.set_elections(elections)
 

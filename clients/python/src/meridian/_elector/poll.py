@@ -20,6 +20,7 @@ REJECTED_POLL_DELAY = 1.0
 
 class Member(Protocol):
     def describe_state(self, poll: ElectionSetPoll) -> None: ...
+    def handle_list_accepted(self) -> None: ...
     def handle_poll_answer(self, has_sent_leaving: bool, assignment: ElectionAssignment | None) -> None: ...
     def stop(self, cause: MeridianError | None) -> None: ...
 
@@ -30,6 +31,8 @@ class Poll(Call):
     def __init__(self, channel: Channel, member: Member, names: LockNames, declaration: ElectionSetPoll) -> None:
         super().__init__(channel)
         self.elections: list[str] = []
+        self.indexes: dict[str, int] = {}
+        self._accepted_elections = self.elections
         self._member, self._names, self._declaration = member, names, declaration
         declaration.member_id = system_random.randrange(2**63)
         self._assignment: ElectionAssignment | None = None
@@ -44,11 +47,7 @@ class Poll(Call):
 
     def set_elections(self, elections: list[str]) -> asyncio.Future[None]:
         """Polls with a sorted list. The result is the planner's first answer."""
-        digest = hashlib.sha256("\0".join([*elections, ""]).encode()).digest()
-        if digest != self._declaration.elections_digest:
-            self.elections, self._assignment, self._unknown_digest_count = elections, None, 0
-            self._declaration.member_id += 1
-            self._declaration.elections_digest = digest
+        self._replace_list(elections)
         self._pending_changes.append(result := self.channel.loop.create_future())
         self.transmit()
         return result
@@ -97,7 +96,7 @@ class Poll(Call):
             return
         if response.status == wire.STATUS_FAILED_PRECONDITION and self._has_joined:
             self._settle_changes(create_response_error(response))
-            self._schedule_poll(REJECTED_POLL_DELAY)
+            self._schedule_poll(0 if self._replace_list(self._accepted_elections) else REJECTED_POLL_DELAY)
         elif response.status != wire.STATUS_OK:
             self.handle_fatal_error(create_response_error(response))
             return
@@ -108,6 +107,9 @@ class Poll(Call):
             self._has_joined, self._unknown_digest_count = True, 0
             if reply.HasField("assignment"):
                 self._assignment = reply.assignment
+            if self._accepted_elections is not self.elections:
+                self._accepted_elections = self.elections
+                self._member.handle_list_accepted()
             self._settle_changes(None)
             self._schedule_poll(reply.poll_after_ms / 1000)
         self._member.handle_poll_answer(self._sent.leaving, self._assignment)
@@ -125,6 +127,17 @@ class Poll(Call):
         is_changed = event.event == wire.EVENT_ASSIGNMENT_CHANGED and event.session_id == self._declaration.member_id
         if is_changed or (event.event == wire.EVENT_RESYNC and not event.acquire_id):
             self.send_within(0)
+
+    def _replace_list(self, elections: list[str]) -> bool:
+        """Returns whether elections differs from the current list."""
+        digest = hashlib.sha256("\0".join([*elections, ""]).encode()).digest()
+        if digest == self._declaration.elections_digest:
+            return False
+        self.elections, self._assignment, self._unknown_digest_count = elections, None, 0
+        self.indexes = {name: index for index, name in enumerate(elections)}
+        self._declaration.member_id += 1
+        self._declaration.elections_digest = digest
+        return True
 
     def _schedule_poll(self, delay: float) -> None:
         self.park()

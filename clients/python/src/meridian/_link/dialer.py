@@ -8,8 +8,7 @@ from collections.abc import Sequence
 from meridian._clock import read_clock
 from meridian._link.addresses import Address, AddressResolver
 from meridian._link.connection import Connection
-from meridian._link.tls import Credentials, is_authentication_failure
-from meridian.config import TlsFiles
+from meridian._link.tls import Credentials, CredentialsLoader, is_authentication_failure
 
 DIAL_TIMEOUT = 5.0
 """Bounds one attempt, handshakes included."""
@@ -26,13 +25,15 @@ class _UnresponsiveAddressError(ConnectionError):
     """The gateway may be dead, or the network slow."""
 
 
-async def dial_any_address(resolver: AddressResolver, endpoints: Sequence[str], tls: TlsFiles | None) -> Connection:
+async def dial_any_address(
+    resolver: AddressResolver, endpoints: Sequence[str], tls: CredentialsLoader | None
+) -> Connection:
     """Returns the first connection that answers a PING, preferring one that is not degraded, or raises OSError.
 
     It tries every address once, one at a time: concurrent attempts would multiply the handshakes of gateways that are
     slow because of handshakes. Until DIAL_TIMEOUT it then repeats the unresponsive ones, with twice the timeout.
     """
-    credentials = Credentials(tls) if tls else None
+    credentials = await tls.load_credentials() if tls else None
     addresses, lookup_failures = await resolver.list_addresses(endpoints)
     attempts = [(address, INITIAL_INACTIVITY_TIMEOUT) for address in addresses]
     failures: dict[Address, OSError] = {}

@@ -11,6 +11,7 @@ from meridian._link.addresses import AddressResolver
 from meridian._link.connection import Connection
 from meridian._link.dialer import CertificateRejectedError, dial_any_address
 from meridian._link.host import read_host_id, read_process_name
+from meridian._link.tls import CredentialsLoader
 from meridian.config import Config
 
 MIN_REDIAL_DELAY = 0.02
@@ -30,6 +31,7 @@ class Link:
         self._config, self._channel = config, channel
         self._host_id = read_host_id(config.host_id)
         self._resolver = AddressResolver(config, self._host_id)
+        self._tls = CredentialsLoader(config.tls) if config.tls else None
         self._connection: Connection | None = None
         self._redirected_connection: Connection | None = None
         self._dial_task: asyncio.Task[None] | None = None
@@ -66,7 +68,7 @@ class Link:
         if connection and connection.close_cause:
             self._detach_connection()
             self._channel.set_disconnected(str(connection.close_cause))
-            if connection.is_suspect:
+            if connection.is_suspect and self._dial_task and not self._dial_task.done():
                 return  # The search for a replacement continues.
         self._cancel_dialing()
         if not self._connection or self._connection.is_suspect:
@@ -85,7 +87,7 @@ class Link:
 
     async def _dial_once(self) -> OSError | None:
         try:
-            connection = await dial_any_address(self._resolver, self._config.endpoints, self._config.tls)
+            connection = await dial_any_address(self._resolver, self._config.endpoints, self._tls)
         except OSError as error:
             self._channel.disconnect_cause = str(error)
             return error
@@ -97,7 +99,7 @@ class Link:
         endpoints = [gateway_address] if gateway_address else self._config.endpoints
         try:
             async with asyncio.timeout(NAMED_REDIRECT_TIMEOUT if gateway_address else None):
-                connection = await dial_any_address(self._resolver, endpoints, self._config.tls)
+                connection = await dial_any_address(self._resolver, endpoints, self._tls)
         except OSError:
             return  # The gateway repeats the event later.
         if connection.first_pong.gateway_degraded or (gateway_address and connection.first_pong.message != self.region):

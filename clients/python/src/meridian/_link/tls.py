@@ -1,21 +1,33 @@
 """TLS in memory buffers. The TLS of asyncio would hide the first byte by which a gateway shows that it is busy."""
 
+import asyncio
 import contextlib
 import re
 import ssl
+from collections import defaultdict
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+from meridian._threads import start_thread
 from meridian.config import TlsFiles
 
 NODE_ORGANIZATIONAL_UNIT = "meridian-node"
 MAX_RECORD_SIZE = 1 << 14
+RELOAD_TIMEOUT = 1.0
+"""Bounds the wait for files whose previous content can be used instead."""
+
+_revoked_serials_by_path: defaultdict[Path, set[int]] = defaultdict(set)
+"""Every serial number that each revocation list has had since the process started."""
 
 
 class Credentials:
     """The content of TlsFiles, and of the revocation list beside the CA file."""
 
     def __init__(self, files: TlsFiles) -> None:
+        revocation_path = Path(files.ca_file).absolute().with_name("revoked.txt")
+        self._revoked_serials = _revoked_serials_by_path[revocation_path]
+        read_revoked_serials(revocation_path, self._revoked_serials)
         self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.context.check_hostname = False  # check_certificate replaces that check.
@@ -24,7 +36,6 @@ class Credentials:
             self.context.load_cert_chain(files.cert_file, files.key_file, password="")
         except OSError as error:
             raise OSError(f"load {files}: {error}") from error
-        self._revoked_serials = read_revoked_serials(Path(files.ca_file).with_name("revoked.txt"))
 
     def check_certificate(self, certificate: dict[str, Any]) -> None:
         """Checks a gateway's certificate, whose chain and key usage OpenSSL has verified."""
@@ -35,19 +46,47 @@ class Credentials:
             raise ssl.SSLCertVerificationError(1, f"certificate {serial} is revoked")
 
 
-def read_revoked_serials(path: Path) -> set[int]:
-    """Reads a list that need not exist: a hexadecimal serial number on each line, and comments after "#"."""
+class CredentialsLoader:
+    """Reads TlsFiles on a thread. While they are partly written or do not match, the previous ones stay in use."""
+
+    def __init__(self, files: TlsFiles) -> None:
+        self._files = files
+        self._credentials: Credentials | None = None
+        self._load: asyncio.Future[Credentials | BaseException] | None = None
+
+    async def load_credentials(self) -> Credentials:
+        """Raises OSError only if the files have never been valid."""
+        if not self._load or self._load.done():
+            self._load = start_thread("meridian-tls", partial(Credentials, self._files))
+            self._load.add_done_callback(self._store_credentials)
+        await asyncio.wait([load := self._load], timeout=RELOAD_TIMEOUT if self._credentials else None)
+        if not self._credentials:
+            raise OSError(str(load.result()))
+        return self._credentials
+
+    def _store_credentials(self, load: asyncio.Future[Credentials | BaseException]) -> None:
+        if isinstance(outcome := load.result(), Credentials):
+            self._credentials = outcome
+
+
+def read_revoked_serials(path: Path, serials: set[int]) -> None:
+    """Reads a list that need not exist: a hexadecimal serial number on each line, and comments after "#".
+
+    It adds every valid line to serials, even if it raises OSError for another.
+    """
     try:
         lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
     except FileNotFoundError:
-        return set()
-    serials = set()
+        return
+    invalid_line_numbers = []
     for line_number, line in enumerate(lines, 1):
-        if digits := re.sub("#.*|:", "", line).strip():
-            if not re.fullmatch("[0-9a-fA-F]+", digits):
-                raise OSError(f"{path}: line {line_number} must be a hexadecimal serial number")
+        digits = re.sub("#.*|:", "", line).strip()
+        if re.fullmatch("[0-9a-fA-F]+", digits):
             serials.add(int(digits, 16))
-    return serials
+        elif digits:
+            invalid_line_numbers.append(line_number)
+    if invalid_line_numbers:
+        raise OSError(f"{path}: line {invalid_line_numbers[0]} must be a hexadecimal serial number")
 
 
 def is_authentication_failure(error: BaseException) -> bool:

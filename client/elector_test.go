@@ -1,0 +1,33 @@
+package client_test
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+)
+
+func TestElectorRepeatsCallbacksThatExitTheirGoroutines(t *testing.T) {
+	connection, _, stop := connectToTestServer()
+	defer stop()
+	ctx, shutDown := context.WithTimeout(t.Context(), time.Minute)
+	defer shutDown()
+	var preparationCount atomic.Int32
+	config := client.ElectorConfig{Set: "us-east/books", Elections: []string{"a"}, Label: "worker"}
+	config.Prepare = func(context.Context, string) (client.LeadFunc, error) {
+		if preparationCount.Add(1) == 1 {
+			runtime.Goexit()
+		}
+		return func(context.Context, string, *client.Leadership) {
+			shutDown()
+			runtime.Goexit()
+		}, nil
+	}
+	require.NoError(t, connection.RunElector(ctx, config))
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+}

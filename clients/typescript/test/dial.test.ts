@@ -1,0 +1,24 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { closeSync, mkdtempSync, openSync, rmSync } from "node:fs";
+import { open } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { test } from "node:test";
+import { Client } from "../src/index.js";
+
+await test("TLS files are read while the thread pool is full", { timeout: 20_000 }, async (context) => {
+  const directory = mkdtempSync(path.join(tmpdir(), "meridian-"));
+  const [fifo, missing] = [path.join(directory, "fifo"), path.join(directory, "missing.pem")];
+  execFileSync("mkfifo", [fifo]);
+  // Each call occupies a thread until the FIFO has a writer.
+  const readers = Array.from({ length: 64 }, () => open(fifo).then((file) => file.close()));
+  context.after(async () => {
+    const writer = openSync(fifo, "w");
+    await Promise.all(readers);
+    closeSync(writer);
+    rmSync(directory, { recursive: true });
+  });
+  const tls = { caFile: missing, certFile: missing, keyFile: missing };
+  await assert.rejects(Client.connect({ endpoints: [`unix:${missing}`], tls }), /open .*missing\.pem/);
+});

@@ -1,0 +1,75 @@
+package conformance_test
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/test/conformance/command"
+)
+
+// connectWithCopiedFiles gives the client one gateway, and a certificate directory that no server reads.
+func (f *fixture) connectWithCopiedFiles(variables ...string) (directory string, settings devcluster.ClientSettings) {
+	settings, err := f.cluster.GetClientSettings(region)
+	require.NoError(f.t, err)
+	directory, settings.Endpoints = f.t.TempDir(), f.proxies[0].Endpoints
+	require.NoError(f.t, os.CopyFS(directory, os.DirFS(f.cluster.CertificateDirectory())))
+	for _, path := range []*string{&settings.CAFile, &settings.CertFile, &settings.KeyFile} {
+		*path = filepath.Join(directory, filepath.Base(*path))
+	}
+	f.driver = startDriver(f.t, f.driverArguments, append(settings.FormatEnvironment(), variables...))
+	f.completeRoundTrip()
+	return directory, settings
+}
+
+func (f *fixture) revokeGateway(directory string) {
+	serial, err := pki.ReadSerial(directory, region+"-1")
+	require.NoError(f.t, err)
+	require.NoError(f.t, pki.RevokeCertificate(directory, serial, ""))
+	f.dropConnections()
+}
+
+// The variable turns off the verification of Node's other TLS connections.
+func checkRevokedGatewayIsRejected(f *fixture) {
+	directory, _ := f.connectWithCopiedFiles("NODE_TLS_REJECT_UNAUTHORIZED=0")
+	f.revokeGateway(directory)
+	f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
+}
+
+func checkRevocationOutlastsItsFile(f *fixture) {
+	directory, _ := f.connectWithCopiedFiles()
+	f.revokeGateway(directory)
+	f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
+	require.NoError(f.t, os.Remove(pki.GetRevocationPath(directory)))
+	for range 3 { // Each failure takes another pass over the addresses.
+		f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
+	}
+}
+
+func checkRevokedGatewayEndsWaits(f *fixture) {
+	directory, _ := f.connectWithCopiedFiles()
+	_, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
+	f.revokeGateway(directory)
+	acquisition.requireError("UNAVAILABLE")
+	f.killProcess() // Its CLOSE_SESSION could not be sent.
+}
+
+func checkPartialRotationKeepsCredentials(f *fixture) {
+	directory, settings := f.connectWithCopiedFiles()
+	require.NoError(f.t, os.WriteFile(pki.GetRevocationPath(directory), nil, 0o600))
+	otherKey, err := os.ReadFile(pki.GetKeyPath(directory, region+"-1"))
+	require.NoError(f.t, err)
+	for path, content := range map[string][]byte{
+		settings.KeyFile: otherKey, settings.CertFile: nil, settings.CAFile: nil, pki.GetRevocationPath(directory): []byte("malformed"),
+	} {
+		original, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		require.NoError(f.t, os.WriteFile(path, content, 0o600))
+		f.dropConnections()
+		f.completeRoundTrip()
+		require.NoError(f.t, os.WriteFile(path, original, 0o600))
+	}
+}
