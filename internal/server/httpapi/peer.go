@@ -16,7 +16,8 @@ import (
 
 // peer is the state of one network connection.
 type peer struct {
-	conn net.Conn
+	conn        net.Conn
+	cancelCalls context.CancelFunc
 
 	mutex sync.Mutex
 	// caller is nil until a request needs the gateway.
@@ -31,7 +32,8 @@ type peerKey struct{}
 func getPeer(request *http.Request) *peer { return request.Context().Value(peerKey{}).(*peer) }
 
 func (s *Server) addPeer(ctx context.Context, conn net.Conn) context.Context {
-	added := &peer{conn: conn}
+	ctx, cancel := context.WithCancel(ctx)
+	added := &peer{conn: conn, cancelCalls: cancel}
 	s.peers.Store(conn, added)
 	if stream, ok := conn.(*tls.Conn); ok {
 		conn = stream.NetConn()
@@ -61,7 +63,7 @@ func (p *peer) watchCertificate(credentials *pki.Credentials) {
 			var err error
 			p.stopWatching, err = credentials.WatchPeer(state, func() {
 				_ = stream.NetConn().Close()
-				p.close() // After a pipelined request, net/http does not notice the closed socket until the handler returns.
+				p.cancelCalls() // After a pipelined request, net/http does not notice the closed socket until the handler returns.
 			})
 			if err != nil {
 				p.isClosed = true // The request has been read already.
@@ -75,6 +77,7 @@ func (p *peer) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
+	p.cancelCalls()
 	if p.stopWatching != nil {
 		p.stopWatching()
 	}
