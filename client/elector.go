@@ -62,6 +62,8 @@ type ElectorConfig struct {
 	// ShutdownTimeout bounds the elector's shutdown. Successors have half of it to prepare.
 	// 0 means DefaultShutdownTimeout.
 	ShutdownTimeout time.Duration
+	// ReleaseOnExit gives the elector's session WithReleaseOnExit.
+	ReleaseOnExit bool
 }
 
 // Elector is a running member of an election set.
@@ -98,7 +100,11 @@ func (c *Client) StartElector(ctx context.Context, config ElectorConfig) (*Elect
 	case config.ShutdownTimeout < 0:
 		return nil, fmt.Errorf("%w: ElectorConfig.ShutdownTimeout (%s) must not be negative", ErrInvalidArgument, config.ShutdownTimeout)
 	}
-	session, err := c.NewSession(WithTTL(cmp.Or(config.TTL, DefaultTTL)), WithLabel(config.Label))
+	options := []SessionOption{WithTTL(cmp.Or(config.TTL, DefaultTTL)), WithLabel(config.Label)}
+	if config.ReleaseOnExit {
+		options = append(options, WithReleaseOnExit())
+	}
+	session, err := c.NewSession(options...)
 	if err != nil {
 		return nil, err
 	}

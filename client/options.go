@@ -12,9 +12,9 @@ const DefaultTTL = 10 * time.Second
 type SessionOption func(*sessionOptions)
 
 type sessionOptions struct {
-	ttl             time.Duration
-	label           string
-	outlivesProcess bool
+	ttl           time.Duration
+	label         string
+	releaseOnExit bool
 }
 
 // WithTTL sets how long the session's locks outlive its last renewal: from 1 s
@@ -28,11 +28,16 @@ func WithLabel(label string) SessionOption {
 	return func(options *sessionOptions) { options.label = label }
 }
 
+// WithReleaseOnExit lets a host agent free the session's locks as soon as this process
+// has exited. It declares that no other process, such as a child, works under them.
+func WithReleaseOnExit() SessionOption {
+	return func(options *sessionOptions) { options.releaseOnExit = true }
+}
+
 // WithoutReleaseOnExit keeps the session's locks until its TTL has passed if this
-// process dies. Without it, a host agent frees them as soon as the process has exited.
-// Use it if work under a lock can outlive the process, as that of a child process can.
+// process dies. That is the default; the option overrides an earlier WithReleaseOnExit.
 func WithoutReleaseOnExit() SessionOption {
-	return func(options *sessionOptions) { options.outlivesProcess = true }
+	return func(options *sessionOptions) { options.releaseOnExit = false }
 }
 
 // CallOption configures one acquisition, read or watch.

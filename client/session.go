@@ -27,7 +27,7 @@ func (c *Client) NewSession(options ...SessionOption) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	state.OutlivesProcess = merged.outlivesProcess
+	state.OutlivesProcess = !merged.releaseOnExit
 	return &Session{client: c, state: state}, nil
 }
 

@@ -18,7 +18,8 @@ func newAgentCommand() *cobra.Command {
 		Use:   "agent --socket PATH",
 		Short: "Serve this host's clients, and release the locks of those that exit",
 		Long: `Carry the requests of this host's processes over one gateway connection. When a
-process exits, its locks are released at once instead of after their TTL.
+process that has enabled release on exit ends, its locks are released at once
+instead of after their TTL.
 
 Clients set MERIDIAN_ENDPOINTS=unix:PATH and need no certificate: whoever can open
 the socket acts with the agent's identity. By default only the agent's user can.

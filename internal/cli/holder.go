@@ -76,9 +76,9 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 		h.label = fmt.Sprintf("%.100s:%d", host, os.Getpid())
 	}
 	sessionOptions := []client.SessionOption{client.WithTTL(h.ttl), client.WithLabel(h.label)}
-	if len(h.commandLine) > 0 {
-		// The exit of this process does not prove that the command's processes are gone.
-		sessionOptions = append(sessionOptions, client.WithoutReleaseOnExit())
+	if len(h.commandLine) == 0 {
+		// With a command, the exit of this process would not prove that its processes are gone.
+		sessionOptions = append(sessionOptions, client.WithReleaseOnExit())
 	}
 	session, err := call.NewSession(sessionOptions...)
 	if err != nil {

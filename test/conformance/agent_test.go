@@ -24,20 +24,29 @@ func checkAgentReleasesOnExit(f *fixture) {
 	socketPath, keptPath := filepath.Join(directory, "socket"), f.path+"/kept"
 	stopAgent := f.startAgent(socketPath)
 	f.driver = startDriver(f.t, f.driverArguments, []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath})
-	f.createSession(ttl, "").callMethod(command.Acquire, f.path).requireSuccess()
+	released := command.Command{Operation: command.CreateSession, DurationMs: ttl.Milliseconds(), ReleaseOnExit: true}
+	f.sendCommand(released).requireSuccess().callMethod(command.Acquire, f.path).requireSuccess()
 	stopAgent()
 	f.startAgent(socketPath)
-	f.createSession(ttl, "").callMethod(command.Acquire, f.otherPath).requireSuccess()
+	f.sendCommand(released).requireSuccess().callMethod(command.Acquire, f.otherPath).requireSuccess()
 	// Its TTL is shorter, so it is still held below only if the others were released before their expiry.
-	kept := f.sendCommand(command.Command{Operation: command.CreateSession, DurationMs: longTTL.Milliseconds(), KeepOnExit: true})
-	kept.requireSuccess().callMethod(command.Acquire, keptPath).requireSuccess()
+	f.createSession(longTTL, "").callMethod(command.Acquire, keptPath).requireSuccess()
+	leadElection := func(set string, ttl time.Duration, releaseOnExit bool) (path string) {
+		f.sendCommand(command.Command{
+			Operation: command.StartElector, Paths: []string{set, "election"}, Text: "leader", DurationMs: ttl.Milliseconds(), ReleaseOnExit: releaseOnExit,
+		}).requireSuccess().callMethod(command.ReadTerm).requireSuccess()
+		return set + "/election"
+	}
+	releasedElection, keptElection := leadElection(f.path+"-released", ttl, true), leadElection(f.path+"-kept", longTTL, false)
 
 	f.killProcess()
-	_, err = f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath})
+	_, err = f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath, releasedElection})
 	require.NoError(f.t, err)
-	state, err := f.observer.Get(f.t.Context(), keptPath)
-	require.NoError(f.t, err)
-	require.True(f.t, state.Held)
+	for _, path := range []string{keptPath, keptElection} {
+		state, err := f.observer.Get(f.t.Context(), path)
+		require.NoError(f.t, err)
+		require.True(f.t, state.Held, "%s was released on exit by default", path)
+	}
 }
 
 func (f *fixture) startAgent(socketPath string) (stop func()) {

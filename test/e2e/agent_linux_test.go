@@ -403,8 +403,8 @@ func testAgentFrozenGateway(t *testing.T, c *testCluster) {
 const typeScriptHolder = `
 const [module, path, ttlMs] = process.argv.slice(1);
 const client = await (await import(module)).Client.connect();
-await client.createSession({ ttlMs: +ttlMs, releaseOnExit: false }).acquire(path + "/unbound", { waitForAvailability: true });
-await client.createSession({ ttlMs: +ttlMs }).acquire(path, { waitForAvailability: true });`
+await client.createSession({ ttlMs: +ttlMs }).acquire(path + "/unbound", { waitForAvailability: true });
+await client.createSession({ ttlMs: +ttlMs, releaseOnExit: true }).acquire(path, { waitForAvailability: true });`
 
 // Node.js has no pidfd, so it names its process by PID namespace and PID.
 func testAgentTypeScriptClient(t *testing.T, c *testCluster) {

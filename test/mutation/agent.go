@@ -9,6 +9,7 @@ func init() {
 	livenessMutations = append(livenessMutations, mutation{"agent-rebinding", "client/clientcore/core.go", "c.rebindNamespaceSessions()", ""})
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"agent-named-process", "agent/multiplexer/binding.go", "case !isSameProcess(request.Process, s.process.Name):", "case false:"},
+		{"agent-sole-worker", "agent/multiplexer/binding.go", "case !request.Process.IsSoleWorker:", "case false:"},
 		{"agent-pid-namespace", "agent/multiplexer/binding.go", "a.PidNamespace != 0 && a.PidNamespace == b.PidNamespace && ", ""},
 		{"agent-foreign-marker", "agent/multiplexer/stream.go", "case m.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:", "case false:"},
 		{"agent-window", "agent/multiplexer/window.go", "p.unacknowledgedSize >= windowSize", "false"},

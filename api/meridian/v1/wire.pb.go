@@ -517,7 +517,10 @@ type ProcessName struct {
 	PidNamespace uint64 `protobuf:"varint,2,opt,name=pid_namespace,json=pidNamespace,proto3" json:"pid_namespace,omitempty"`
 	Pid          uint32 `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
 	// The inode number of a pidfd for the process, if that is on pidfs (Linux 6.9). Else 0.
-	PidfdInode    uint64 `protobuf:"varint,4,opt,name=pidfd_inode,json=pidfdInode,proto3" json:"pidfd_inode,omitempty"`
+	PidfdInode uint64 `protobuf:"varint,4,opt,name=pidfd_inode,json=pidfdInode,proto3" json:"pidfd_inode,omitempty"`
+	// The program has declared that no other process, such as a child, works under the locks of
+	// the session that is being bound. An agent rejects a binding without it.
+	IsSoleWorker  bool `protobuf:"varint,5,opt,name=is_sole_worker,json=isSoleWorker,proto3" json:"is_sole_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +581,13 @@ func (x *ProcessName) GetPidfdInode() uint64 {
 		return x.PidfdInode
 	}
 	return 0
+}
+
+func (x *ProcessName) GetIsSoleWorker() bool {
+	if x != nil {
+		return x.IsSoleWorker
+	}
+	return false
 }
 
 // Host describes the client's end of one connection.
@@ -1871,13 +1881,14 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"~\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xa4\x01\n" +
 	"\vProcessName\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12#\n" +
 	"\rpid_namespace\x18\x02 \x01(\x04R\fpidNamespace\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\rR\x03pid\x12\x1f\n" +
 	"\vpidfd_inode\x18\x04 \x01(\x04R\n" +
-	"pidfdInode\"=\n" +
+	"pidfdInode\x12$\n" +
+	"\x0eis_sole_worker\x18\x05 \x01(\bR\fisSoleWorker\"=\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xe5\b\n" +

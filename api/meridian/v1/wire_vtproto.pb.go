@@ -76,6 +76,7 @@ func (m *ProcessName) CloneVT() *ProcessName {
 	r.PidNamespace = m.PidNamespace
 	r.Pid = m.Pid
 	r.PidfdInode = m.PidfdInode
+	r.IsSoleWorker = m.IsSoleWorker
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -498,6 +499,9 @@ func (this *ProcessName) EqualVT(that *ProcessName) bool {
 		return false
 	}
 	if this.PidfdInode != that.PidfdInode {
+		return false
+	}
+	if this.IsSoleWorker != that.IsSoleWorker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1194,6 +1198,16 @@ func (m *ProcessName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSoleWorker {
+		i--
+		if m.IsSoleWorker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.PidfdInode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PidfdInode))
@@ -2469,6 +2483,9 @@ func (m *ProcessName) SizeVT() (n int) {
 	if m.PidfdInode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PidfdInode))
 	}
+	if m.IsSoleWorker {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3237,6 +3254,26 @@ func (m *ProcessName) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSoleWorker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSoleWorker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6767,6 +6804,26 @@ func (m *ProcessName) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSoleWorker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSoleWorker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

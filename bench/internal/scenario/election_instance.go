@@ -58,7 +58,7 @@ func (i ElectorInstance) RunElector(ctx context.Context, input io.Reader, output
 		return err
 	}
 	defer connection.Close()
-	config := client.ElectorConfig{Set: hotRegion + "/books", Label: i.Label}
+	config := client.ElectorConfig{Set: hotRegion + "/books", Label: i.Label, ReleaseOnExit: true}
 	for index := range i.ElectionCount {
 		config.Elections = append(config.Elections, fmt.Sprintf("instrument-%05d", index))
 	}

@@ -97,10 +97,9 @@ class Driver:
         client, text, seconds = self.client, command["text"], command["durationMs"] / 1000
         paths: list[str] = command["paths"] or []
         target: Any = self.outputs.get(command["target"])
+        options: dict[str, Any] = {"release_on_exit": True} if command["releaseOnExit"] else {}
         operations: dict[str, Callable[[], object]] = {
-            "createSession": lambda: client.create_session(
-                ttl=seconds, label=text, release_on_exit=not command["keepOnExit"]
-            ),
+            "createSession": lambda: client.create_session(ttl=seconds, label=text, **options),
             "closeSession": lambda: target.close(),
             "acquire": lambda: target.acquire(paths),
             "tryAcquire": lambda: target.try_acquire(paths),
@@ -117,7 +116,7 @@ class Driver:
             "watchPrefix": lambda: client.watch_prefix(paths[0]),
             "readPrefix": lambda: read_watch(target),
             "startElector": lambda: ElectorHandle().start(
-                client, ElectorConfig(paths[0], paths[1:], label=text, ttl=seconds, shutdown_timeout=seconds)
+                client, ElectorConfig(paths[0], paths[1:], label=text, ttl=seconds, shutdown_timeout=seconds, **options)
             ),
             "setElections": lambda: target.elector.set_elections(paths),
             "closeElector": lambda: target.elector.close(),

@@ -45,7 +45,8 @@ export class Client {
 
   /** Joins an election set, and leads the elections that the service gives this instance until Elector.close. */
   startElector(options: ElectorOptions): Elector {
-    const session = this.#createSession({ ttlMs: options.ttlMs, label: options.label }, new Set());
+    const { ttlMs, label, releaseOnExit } = options;
+    const session = this.#createSession({ ttlMs, label, releaseOnExit }, new Set());
     const getRegion = async () =>
       (await this.#runRead({ operation: Operation.PING }, { waitForAvailability: true })).response.message;
     const onEnd = () => void this.#electors.delete(elector);

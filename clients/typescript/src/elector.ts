@@ -42,6 +42,8 @@ export interface ElectorOptions {
   ttlMs?: number;
   /** Bounds the shutdown: 20,000 by default. Successors have half of it to prepare. */
   shutdownTimeoutMs?: number;
+  /** That of the elector's session: false by default. See SessionOptions. */
+  releaseOnExit?: boolean;
 }
 
 /** A member of an election set. It campaigns again after a loss, and waits through outages. */

@@ -141,7 +141,8 @@ export class NamespaceSession {
   sendBinding(): void {
     const { namespace, ttlMs, releaseOnExit } = this.options;
     if (!releaseOnExit || !this.channel.processName || this.#endsAt === Infinity) return;
-    const binding = this.endCause ? {} : { process: this.channel.processName, attach: { nonce: this.#nonce, ttlMs } };
+    const process = { ...this.channel.processName, isSoleWorker: true };
+    const binding = this.endCause ? {} : { process, attach: { nonce: this.#nonce, ttlMs } };
     this.channel.sendRequest({ operation: Operation.BIND_SESSION, namespace, sessionId: this.id, ...binding });
   }
 

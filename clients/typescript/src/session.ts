@@ -21,8 +21,8 @@ export interface SessionOptions {
   /** Names the session for operators, and as the successor of a release. */
   label?: string;
   /**
-   * Lets a host agent free the locks as soon as this process has exited: true by default. Set it to false if work under
-   * a lock can outlive the process, as that of a child process can.
+   * Lets a host agent free the locks as soon as this process has exited: false by default. It declares that no other
+   * process, such as a child, works under them.
    */
   releaseOnExit?: boolean;
 }
@@ -37,7 +37,7 @@ export class Session {
   /** Use Client.createSession. activeSessions holds the session while it has namespace sessions. */
   constructor(
     private readonly client: { channel: Channel; renewer: Renewer; activeSessions: Set<Session>; closed: AbortSignal },
-    { ttlMs = DEFAULT_TTL_MS, label = "", releaseOnExit = true }: SessionOptions,
+    { ttlMs = DEFAULT_TTL_MS, label = "", releaseOnExit = false }: SessionOptions,
   ) {
     checkRange("ttlMs", ttlMs, MIN_TTL_MS, MAX_TTL_MS);
     this.#options = { ttlMs, label: checkLabel(label), releaseOnExit };

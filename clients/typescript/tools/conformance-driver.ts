@@ -21,7 +21,7 @@ interface Command {
   text: string;
   token: string;
   durationMs: number;
-  keepOnExit: boolean;
+  releaseOnExit: boolean;
 }
 
 type StartedTerm = Term & { finish(): void };
@@ -55,8 +55,11 @@ function storeGrant({ id }: Command, grant: Grant) {
 }
 
 const operations = {
-  createSession: ({ id, durationMs, text, keepOnExit }: Command) =>
-    void objects.set(id, client.createSession({ ttlMs: durationMs, label: text, releaseOnExit: !keepOnExit })),
+  createSession: ({ id, durationMs, text, releaseOnExit }: Command) =>
+    void objects.set(
+      id,
+      client.createSession({ ttlMs: durationMs, label: text, ...(releaseOnExit && { releaseOnExit }) }),
+    ),
   closeSession: (command: Command) => getSession(command).close(),
   acquire: async (command: Command, signal: AbortSignal) =>
     storeGrant(command, await getSession(command).acquire(command.paths, { signal })),
@@ -86,11 +89,11 @@ const operations = {
     const states = locks.map(({ name, token }) => `${name}=${token}`);
     return { text: [restart && "restart", ...states, complete && "complete"].filter(Boolean).join(), stale };
   },
-  startElector: ({ id, paths: [set, ...elections], text, durationMs }: Command) => {
+  startElector: ({ id, paths: [set, ...elections], text, durationMs, releaseOnExit }: Command) => {
     const events = new EventEmitter();
     const lead = (term: Term) => new Promise<void>((finish) => events.emit("term", { ...term, finish }));
     const options = { set, elections, label: text, ttlMs: durationMs, shutdownTimeoutMs: durationMs, lead };
-    const elector = client.startElector(options);
+    const elector = client.startElector({ ...options, ...(releaseOnExit && { releaseOnExit }) });
     elector.ended.catch(() => undefined); // closeElector reports it.
     objects.set(id, { elector, startedTerms: on(events, "term") });
   },

@@ -36,6 +36,10 @@ func (s *Stream) updateBinding(request *meridianv1.Request) (meridianv1.Status, 
 		return meridianv1.Status_STATUS_INVALID_ARGUMENT, err
 	case request.Process == nil:
 		delete(s.bindings, namespaceSessionKey{request.Namespace, request.SessionId})
+	case !request.Process.IsSoleWorker:
+		// Clients before 0.6.0 bind by default, even if a child process works under the locks.
+		return meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			fmt.Errorf("process (pid %d) does not set is_sole_worker; release on exit needs a client of 0.6.0 or later that enables it", request.Process.Pid)
 	case !isSameProcess(request.Process, s.process.Name):
 		// The peer may be a proxy, whose exit says nothing about the client behind it.
 		return meridianv1.Status_STATUS_FAILED_PRECONDITION,

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	testProcess = &meridianv1.ProcessName{BootId: "boot", PidNamespace: 7, Pid: 1, PidfdInode: 100}
+	testProcess = &meridianv1.ProcessName{BootId: "boot", PidNamespace: 7, Pid: 1, PidfdInode: 100, IsSoleWorker: true}
 	testPing    = &meridianv1.Request{Id: 2, Operation: meridianv1.Operation_OPERATION_PING}
 )
 
@@ -98,6 +98,14 @@ func TestBindingMustNameThePeer(t *testing.T) {
 		bindSession(stream, 1, testProcess)
 		require.Equal(t, test.expectedCount, stream.HandleExit(), name)
 	}
+}
+
+func TestBindingWithoutDeclarationIsRejected(t *testing.T) {
+	undeclared := testProcess.CloneVT()
+	undeclared.IsSoleWorker = false
+	stream := openStream(newConnectedMultiplexer(), testProcess)
+	bindSession(stream, 1, undeclared)
+	require.Zero(t, stream.HandleExit())
 }
 
 func TestCloseIsRepeatedUntilAnswered(t *testing.T) {

@@ -9,7 +9,11 @@ import (
 )
 
 // SetProcess precedes SetConnected. process is nil unless that connection is to a host agent.
-func (c *Core) SetProcess(process *meridianv1.ProcessName) { c.process = process }
+func (c *Core) SetProcess(process *meridianv1.ProcessName) {
+	if c.process = process.CloneVT(); c.process != nil {
+		c.process.IsSoleWorker = true // A session with OutlivesProcess is never bound.
+	}
+}
 
 func (c *Core) rebindNamespaceSessions() {
 	for _, a := range c.listNamespaceSessions() {

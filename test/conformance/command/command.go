@@ -17,7 +17,7 @@ type Operation string
 
 // Each comment lists the fields of the Command, then those of the Result.
 const (
-	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label), KeepOnExit
+	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label), ReleaseOnExit
 	CloseSession  Operation = "closeSession"  // Target (session)
 	Acquire       Operation = "acquire"       // Target (session), Paths; Token
 	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths; Token
@@ -38,7 +38,7 @@ const (
 // These operate an elector. A term also takes GetRemaining, and WaitForEnd, which
 // returns once its work is asked to stop. That work runs until FinishTerm.
 const (
-	StartElector Operation = "startElector" // Paths (the set, then its elections), Text (label), DurationMs (TTL and shutdown timeout)
+	StartElector Operation = "startElector" // Paths (the set, then its elections), Text (label), DurationMs (TTL and shutdown timeout), ReleaseOnExit
 	SetElections Operation = "setElections" // Target (elector), Paths (elections)
 	CloseElector Operation = "closeElector" // Target (elector)
 	ReadTerm     Operation = "readTerm"     // Target (elector); Token, Text (election) of the next term that starts
@@ -50,12 +50,12 @@ type Command struct {
 	ID        int       `json:"id"`
 	Operation Operation `json:"operation"`
 	// Target is the ID of the command that created a session, grant or watch.
-	Target     int      `json:"target"`
-	Paths      []string `json:"paths"`
-	Text       string   `json:"text"`
-	Token      int64    `json:"token,string"`
-	DurationMs int64    `json:"durationMs"`
-	KeepOnExit bool     `json:"keepOnExit"`
+	Target        int      `json:"target"`
+	Paths         []string `json:"paths"`
+	Text          string   `json:"text"`
+	Token         int64    `json:"token,string"`
+	DurationMs    int64    `json:"durationMs"`
+	ReleaseOnExit bool     `json:"releaseOnExit"`
 }
 
 // Result is the outcome of the command with the same ID.

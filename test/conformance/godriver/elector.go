@@ -56,7 +56,7 @@ func (d *driver) startElector(ctx context.Context, input command.Command) (e *el
 	ctx, e.shutDown = context.WithCancel(ctx)
 	duration := time.Duration(input.DurationMs) * time.Millisecond
 	e.Elector, err = d.client.StartElector(ctx, client.ElectorConfig{
-		Set: input.Paths[0], Elections: input.Paths[1:], Label: input.Text, TTL: duration, ShutdownTimeout: duration,
+		Set: input.Paths[0], Elections: input.Paths[1:], Label: input.Text, TTL: duration, ShutdownTimeout: duration, ReleaseOnExit: input.ReleaseOnExit,
 		Lead: func(ctx context.Context, election string, leadership *client.Leadership) {
 			started := &term{leadership, ctx, election, make(chan struct{})}
 			e.terms <- started

@@ -162,8 +162,8 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 
 func (d *driver) createSession(input command.Command) (*client.Session, error) {
 	options := []client.SessionOption{client.WithTTL(time.Duration(input.DurationMs) * time.Millisecond), client.WithLabel(input.Text)}
-	if input.KeepOnExit {
-		options = append(options, client.WithoutReleaseOnExit())
+	if input.ReleaseOnExit {
+		options = append(options, client.WithReleaseOnExit())
 	}
 	return d.client.NewSession(options...)
 }

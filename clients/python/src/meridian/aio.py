@@ -57,11 +57,12 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = True) -> Session:
+    def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = False) -> Session:
         """Returns a session, which sends nothing until its first acquisition.
 
-        Locks outlive the last renewal by ttl. label names the session for operators, and as a successor. A host agent
-        frees the locks when this process exits; turn release_on_exit off if a child process works under them.
+        Locks outlive the last renewal by ttl. label names the session for operators, and as a successor.
+        release_on_exit lets a host agent free the locks when this process exits. It declares that no other process,
+        such as a child, works under them.
         """
         return Session(self._state, ttl, label, release_on_exit)
 

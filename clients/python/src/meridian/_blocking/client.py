@@ -79,11 +79,12 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = True) -> Session:
+    def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = False) -> Session:
         """Returns a session, which sends nothing until its first acquisition.
 
-        Locks outlive the last renewal by ttl. label names the session for operators, and as a successor. A host agent
-        frees the locks when this process exits; turn release_on_exit off if a child process works under them.
+        Locks outlive the last renewal by ttl. label names the session for operators, and as a successor.
+        release_on_exit lets a host agent free the locks when this process exits. It declares that no other process,
+        such as a child, works under them.
         """
         create = partial(self._client.create_session, ttl=ttl, label=label, release_on_exit=release_on_exit)
         return Session(self._thread, self._thread.run_function(create))

@@ -142,6 +142,7 @@ class NamespaceSession:
             )
             if not self.end_cause:
                 request.MergeFrom(wire.Request(process=self.channel.process_name, attach=self._attach))
+                request.process.is_sole_worker = True
             self.channel.send_request(request)
 
     def has_earlier_incarnation(self, response: wire.Response) -> bool:

@@ -34,6 +34,8 @@ class ElectorConfig:
     ttl: float = DEFAULT_TTL
     shutdown_timeout: float = 20.0
     """Bounds Elector.close. Successors are awaited for half of it."""
+    release_on_exit: bool = False
+    """That of the elector's session. See Client.create_session."""
 
     def __post_init__(self) -> None:
         check_range("weight", self.weight, 1, MAX_WEIGHT)

@@ -39,7 +39,7 @@ class ElectorState:
         self._config, self._callback, self._loop = config, callback, client.channel.loop
         self._names, self._value = parse_path(config.set_path), encode_value(config.value)
         elections = sort_elections(self._names.name, config.elections)
-        self.session = Session(client, config.ttl, config.label, release_on_exit=True)
+        self.session = Session(client, config.ttl, config.label, config.release_on_exit)
         self.result: asyncio.Future[None] = self._loop.create_future()
         self._campaigns: dict[str, CampaignState] = {}
         self._declined: set[str] = set()

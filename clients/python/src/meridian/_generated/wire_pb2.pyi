@@ -134,16 +134,18 @@ class ResponseFrame(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
 
 class ProcessName(_message.Message):
-    __slots__ = ("boot_id", "pid_namespace", "pid", "pidfd_inode")
+    __slots__ = ("boot_id", "pid_namespace", "pid", "pidfd_inode", "is_sole_worker")
     BOOT_ID_FIELD_NUMBER: _ClassVar[int]
     PID_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     PID_FIELD_NUMBER: _ClassVar[int]
     PIDFD_INODE_FIELD_NUMBER: _ClassVar[int]
+    IS_SOLE_WORKER_FIELD_NUMBER: _ClassVar[int]
     boot_id: str
     pid_namespace: int
     pid: int
     pidfd_inode: int
-    def __init__(self, boot_id: _Optional[str] = ..., pid_namespace: _Optional[int] = ..., pid: _Optional[int] = ..., pidfd_inode: _Optional[int] = ...) -> None: ...
+    is_sole_worker: bool
+    def __init__(self, boot_id: _Optional[str] = ..., pid_namespace: _Optional[int] = ..., pid: _Optional[int] = ..., pidfd_inode: _Optional[int] = ..., is_sole_worker: bool = ...) -> None: ...
 
 class Host(_message.Message):
     __slots__ = ("id", "dialed_address")

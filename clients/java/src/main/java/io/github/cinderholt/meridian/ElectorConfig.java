@@ -19,6 +19,7 @@ import java.util.List;
  * @param preferredRegion among equal priorities, instances whose gateway is in this region lead
  * @param ttl that of the elector's session
  * @param shutdownTimeout bounds {@link Elector#close}; successors are awaited for half of it
+ * @param releaseOnExit that of the elector's session; see {@link SessionOptions}
  */
 public record ElectorConfig(
     String setPath,
@@ -29,7 +30,8 @@ public record ElectorConfig(
     int priority,
     String preferredRegion,
     Duration ttl,
-    Duration shutdownTimeout) {
+    Duration shutdownTimeout,
+    boolean releaseOnExit) {
   private static final int MAX_WEIGHT = 1_000_000;
 
   public ElectorConfig {
@@ -55,6 +57,7 @@ public record ElectorConfig(
     private String preferredRegion = "";
     private Duration ttl = SessionOptions.DEFAULT.ttl();
     private Duration shutdownTimeout = Duration.ofSeconds(20);
+    private boolean releaseOnExit;
 
     private Builder(String setPath, String label) {
       this.setPath = setPath;
@@ -96,6 +99,11 @@ public record ElectorConfig(
       return this;
     }
 
+    public Builder releaseOnExit(boolean releaseOnExit) {
+      this.releaseOnExit = releaseOnExit;
+      return this;
+    }
+
     public ElectorConfig build() {
       return new ElectorConfig(
           setPath,
@@ -106,7 +114,8 @@ public record ElectorConfig(
           priority,
           preferredRegion,
           ttl,
-          shutdownTimeout);
+          shutdownTimeout,
+          releaseOnExit);
     }
   }
 }

@@ -9,12 +9,13 @@ import java.util.concurrent.TimeUnit;
  *
  * @param ttl how long locks outlive the last renewal, from 1 s to the cluster's delegation duration
  * @param label names the session for operators, and as the successor of a release
- * @param releaseOnExit lets a host agent free the locks when this process exits; turn it off if a
- *     child process works under them
+ * @param releaseOnExit lets a host agent free the locks when this process exits; it declares that
+ *     no other process, such as a child, works under them
  */
 public record SessionOptions(Duration ttl, String label, boolean releaseOnExit) {
-  /** A TTL of 10 s, no label, and release on exit. */
-  public static final SessionOptions DEFAULT = new SessionOptions(Duration.ofSeconds(10), "", true);
+  /** A TTL of 10 s, no label, and no release on exit. */
+  public static final SessionOptions DEFAULT =
+      new SessionOptions(Duration.ofSeconds(10), "", false);
 
   private static final long MIN_TTL_MS = 1000;
   private static final long MAX_TTL_MS = 86_400_000;
@@ -30,6 +31,10 @@ public record SessionOptions(Duration ttl, String label, boolean releaseOnExit) 
 
   public SessionOptions withLabel(String label) {
     return new SessionOptions(ttl, label, releaseOnExit);
+  }
+
+  public SessionOptions withReleaseOnExit() {
+    return new SessionOptions(ttl, label, true);
   }
 
   public SessionOptions withoutReleaseOnExit() {

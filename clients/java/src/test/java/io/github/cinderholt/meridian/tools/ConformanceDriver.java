@@ -44,7 +44,7 @@ public final class ConformanceDriver {
       String text,
       long token,
       long durationMs,
-      boolean keepOnExit) {
+      boolean releaseOnExit) {
     Command {
       paths = paths == null ? List.of() : paths;
     }
@@ -121,7 +121,9 @@ public final class ConformanceDriver {
       case "createSession" ->
           client.createSession(
               new SessionOptions(
-                  Duration.ofMillis(command.durationMs), command.text, !command.keepOnExit));
+                  Duration.ofMillis(command.durationMs),
+                  command.text,
+                  command.releaseOnExit || SessionOptions.DEFAULT.releaseOnExit()));
       case "acquire" -> ((Session) target).acquire(command.paths, options);
       case "tryAcquire" ->
           ((Session) target)
@@ -168,12 +170,14 @@ public final class ConformanceDriver {
 
   private ElectorHandle startElector(Command command) throws InterruptedException {
     Duration duration = Duration.ofMillis(command.durationMs);
-    ElectorConfig config =
+    ElectorConfig.Builder config =
         ElectorConfig.builder(command.paths.get(0), command.text)
             .elections(command.paths.subList(1, command.paths.size()))
             .ttl(duration)
-            .shutdownTimeout(duration)
-            .build();
+            .shutdownTimeout(duration);
+    if (command.releaseOnExit) {
+      config.releaseOnExit(true);
+    }
     BlockingQueue<Term> terms = new LinkedBlockingQueue<>();
     Campaign.Handler handler =
         campaign -> {
@@ -181,7 +185,7 @@ public final class ConformanceDriver {
           terms.add(term);
           term.finished.join();
         };
-    return new ElectorHandle(client.startElector(config, handler), terms);
+    return new ElectorHandle(client.startElector(config.build(), handler), terms);
   }
 
   private static Map<String, Object> describeOutput(Object output) {

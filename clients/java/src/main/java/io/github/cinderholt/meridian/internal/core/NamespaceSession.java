@@ -181,8 +181,10 @@ final class NamespaceSession {
               .setOperation(Operation.OPERATION_BIND_SESSION)
               .setNamespace(namespace)
               .setSessionId(sessionId);
-      channel.sendRequest(
-          endCause == null ? request.setProcess(process).setAttach(attach) : request, null);
+      if (endCause == null) {
+        request.setProcess(process.toBuilder().setIsSoleWorker(true)).setAttach(attach);
+      }
+      channel.sendRequest(request, null);
     }
   }
 

@@ -58,7 +58,9 @@ public final class SetMember implements Elector {
     channel = client.getChannel();
     scheduler = channel.getScheduler();
     set = LockNames.parsePath(config.setPath());
-    session = new ClientSession(client, new SessionOptions(config.ttl(), config.label(), true));
+    session =
+        new ClientSession(
+            client, new SessionOptions(config.ttl(), config.label(), config.releaseOnExit()));
     result = new Outcome<>(scheduler);
     ElectionSetPoll.Builder declaration =
         ElectionSetPoll.newBuilder()
