@@ -175,7 +175,7 @@ func TestOperatorActionsAreAudited(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	worker, operator := f.connect("worker"), f.connect("operator")
 	forceRelease := newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, 1)
-	addMember := &meridianv1.AdminRequest{Group: "east", Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "east-2"}}}
+	addMember := &meridianv1.AdminRequest{Group: "east", Ticket: 1, Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "east-2"}}}
 	worker.call(newAcquire())
 	worker.call(forceRelease)
 	operator.call(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: addMember})

@@ -5,9 +5,9 @@ package regional
 // An acquire among them would take its lock for a session that nobody renews, and block
 // it for a TTL. That is safe, but avoidable. A leader discards a write batch if
 //   - the gateway has reported that it no longer waits for that batch, or
-//   - the batch was sent before a period of inactivity in which the gateway may have given up. Such a
-//     period starts a new link epoch, and the gateway then sends again the batches that
-//     it still waits for.
+//   - the gateway may have given up since it sent the batch: the write deadline of its last query has
+//     passed, or it was inactive for long. Either starts a new link epoch, and the gateway then sends
+//     again the batches that it still waits for.
 
 import (
 	"strings"
@@ -24,9 +24,11 @@ const maxBatchIDDistance = 1 << 40
 // gatewayLink is what a leader knows about one gateway.
 type gatewayLink struct {
 	heardAt clock.Instant
-	// epoch is when the term started or the last long period of inactivity ended.
+	// epoch is when the term started, or the gateway was last found to have possibly given up.
 	epoch         clock.Instant
 	oldestBatchID uint64
+	// writeDeadline is the last LeaderQuery.write_deadline of epoch, or 0.
+	writeDeadline clock.Instant
 	// reportedDemand and reportedEpoch are from the last LeaderInfo for the gateway.
 	reportedDemand flowcontrol.Demand
 	reportedEpoch  clock.Instant
@@ -49,11 +51,13 @@ func (r *Replica) recordContact(gateway string, now clock.Instant) *gatewayLink 
 	link := r.leadership.ensureLink(gateway)
 	// The margin allows for the gateway's inactivity having started earlier than this one.
 	if now.Sub(link.heardAt) >= r.environment.Config().Timing.UnreachableTimeout/8*7 {
-		link.epoch = now
+		link.startEpoch(now)
 	}
 	link.heardAt = now
 	return link
 }
+
+func (l *gatewayLink) startEpoch(now clock.Instant) { l.epoch, l.writeDeadline = now, 0 }
 
 func (l *gatewayLink) isAbandoned(batch *peerpb.Batch) bool {
 	isFromEarlierEpoch := batch.LinkEpoch != 0 && clock.Instant(batch.LinkEpoch) != l.epoch
@@ -65,6 +69,9 @@ func (l *gatewayLink) isAbandoned(batch *peerpb.Batch) bool {
 func (r *Replica) admitBatch(batch *peerpb.Batch) bool {
 	now, demand := r.environment.Now(), &r.leadership.demand
 	link := r.recordContact(batch.Gateway, now)
+	if batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE && link.writeDeadline != 0 && now >= link.writeDeadline {
+		link.startEpoch(now)
+	}
 	demand.AddBatch(batch, now)
 	// Other gateways learn of a change from their next query.
 	if batch.LinkEpoch != 0 && link.reportedEpoch != link.epoch || batch.HasBulk && link.reportedDemand != demand.GetDemand(now) {
@@ -75,7 +82,11 @@ func (r *Replica) admitBatch(batch *peerpb.Batch) bool {
 
 func (r *Replica) receiveLeaderQuery(gateway string, query *peerpb.LeaderQuery) {
 	if r.leadership != nil {
-		r.recordContact(gateway, r.environment.Now()).oldestBatchID = query.OldestBatchId
+		link := r.recordContact(gateway, r.environment.Now())
+		link.oldestBatchID = query.OldestBatchId
+		if clock.Instant(query.LinkEpoch) == link.epoch {
+			link.writeDeadline = clock.Instant(query.WriteDeadline)
+		}
 	}
 	r.sendLeaderInfo(gateway, query.SentAt)
 }
@@ -86,7 +97,7 @@ func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
 		link, demand := leader.ensureLink(gateway), leader.demand.GetDemand(r.environment.Now())
 		link.reportedDemand, link.reportedEpoch = demand, link.epoch
 		info.LinkEpoch, info.IsShared, info.BulkGatewayCount = int64(link.epoch), demand.IsShared, uint32(demand.BulkGatewayCount)
-		info.IsUncontended = demand.IsUncontended
+		info.IsUncontended, info.LeaderTime = demand.IsUncontended, int64(r.environment.Now())
 	}
 	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
 }

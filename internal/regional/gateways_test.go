@@ -86,6 +86,26 @@ func TestWritesFromBeforeALongInactivityAreDiscarded(t *testing.T) {
 	require.Equal(t, []uint64{1, 4, 5}, leader.answeredIDs)
 }
 
+// The gateway's timeout started before the leader's, because the link was first cut in one direction.
+func TestWritesAfterTheGatewaysDeadlineAreDiscarded(t *testing.T) {
+	leader := startSoleLeader(t)
+	leader.receiveQuery(1)
+	epoch := leader.info.LinkEpoch
+	query := &peerpb.Envelope{From: testGateway, Body: &peerpb.Envelope_LeaderQuery{LeaderQuery: &peerpb.LeaderQuery{
+		OldestBatchId: 1, LinkEpoch: epoch, WriteDeadline: leader.info.LeaderTime + int64(time.Second),
+	}}}
+	leader.replica.Receive(query)
+	for id := range uint64(3) {
+		leader.now = leader.now.Add(500 * time.Millisecond)
+		leader.receiveBatch(&peerpb.Batch{Id: 1 + id, LinkEpoch: epoch})
+	}
+	leader.replica.Receive(query) // Its deadline does not apply to the new epoch.
+	leader.now = leader.now.Add(time.Millisecond)
+	leader.receiveBatch(&peerpb.Batch{Id: 4, LinkEpoch: leader.info.LinkEpoch})
+	leader.runEvents()
+	require.Equal(t, []uint64{1, 4}, leader.answeredIDs)
+}
+
 func TestWritesThatTheGatewayHasFinishedAreDiscarded(t *testing.T) {
 	const oldestID = 1 << 50
 	leader := startSoleLeader(t)

@@ -17,6 +17,6 @@ func init() {
 		{"throttle-interactive", "flowcontrol/demand.go", "IsUncontended: !isContended", "IsUncontended: true || isContended"},
 		{"throttle-decrease", "flowcontrol/throttle.go", "t.rate*rateDecrease", "t.rate*rateIncrease"},
 		{"group-share-version", "regional/lockstate/capacity.go", "c.version >= groupShareVersion", "true"},
-		{"link-epoch", "regional/gateways.go", "link.epoch = now", "_ = now"},
+		{"link-epoch", "regional/gateways.go", "now.Sub(link.heardAt) >= ", "0 >= "},
 	}...)
 }

@@ -384,7 +384,7 @@ type AcquireRequest struct {
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	Value  []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Identifies the acquisition within its session. Required. Take it from a counter:
-	// a session records its latest 1,024 ranges of consecutive IDs.
+	// a session records 1,024 ranges of used IDs, and beyond that joins the lowest two.
 	//
 	// The acquisition outlives the call: repeating the request, at any gateway, keeps
 	// the queue position and returns the same token. When wait_ms elapses the call
@@ -642,7 +642,10 @@ type ReleaseRequest struct {
 	Token           int64                  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// Grants the lock to the first waiter whose session has this label. If there
 	// is none, the lock stays held and the call fails with FAILED_PRECONDITION.
-	Successor     string `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor string `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Numbers a grant's attempts to release to a successor, from 0. A rejection is final for
+	// its sequence and all lower ones, so the next attempt needs a higher one.
+	Sequence      uint32 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +713,13 @@ func (x *ReleaseRequest) GetSuccessor() string {
 		return x.Successor
 	}
 	return ""
+}
+
+func (x *ReleaseRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type ReleaseResponse struct {
@@ -1298,13 +1308,14 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\x10additional_locks\x18\x03 \x03(\tR\x0fadditionalLocks\x12\x1d\n" +
 	"\n" +
 	"acquire_id\x18\x04 \x01(\x04R\tacquireId\"\x10\n" +
-	"\x0eCancelResponse\"\x9d\x01\n" +
+	"\x0eCancelResponse\"\xb9\x01\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04lock\x18\x02 \x01(\tR\x04lock\x12)\n" +
 	"\x10additional_locks\x18\x03 \x03(\tR\x0fadditionalLocks\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x03R\x05token\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\tR\tsuccessor\"\x11\n" +
+	"\tsuccessor\x18\x05 \x01(\tR\tsuccessor\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\rR\bsequence\"\x11\n" +
 	"\x0fReleaseResponse\"\x87\x01\n" +
 	"\x0fProclaimRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +

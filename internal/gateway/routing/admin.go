@@ -87,6 +87,10 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		startedAt:  router.now,
 	}
 	response := a.resolveRecipients(call)
+	if response == nil && !protocol.IsAdminQuery(request) && !request.RequestTicket && request.Ticket == 0 {
+		response = newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT,
+			"ticket must be set and not 0, so that a delayed copy of the call has no effect: first send the same action with request_ticket")
+	}
 	if response == nil && !a.hasCapacity(connection) {
 		response = newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the gateway has too many admin requests in progress (%d)", len(a.calls))
 	}
@@ -266,10 +270,8 @@ func (a *adminRelay) handleMemberReply(call *adminCall, member string, reply *pe
 		a.lastVoter = member
 	}
 	switch status := reply.Response.GetStatus(); {
-	case reply.Response == nil && call.request.RequestTicket:
-		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Ticket: reply.Ticket}}
 	case reply.Response == nil:
-		a.setTicket(call, member, reply.Ticket)
+		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Ticket: reply.Ticket}}
 	case status == meridianv1.Status_STATUS_UNAVAILABLE: // Another copy may have taken effect.
 	case status != meridianv1.Status_STATUS_OK && call.request.Ticket != 0:
 		rejection := reply.Response.CloneVT()
@@ -280,18 +282,6 @@ func (a *adminRelay) handleMemberReply(call *adminCall, member string, reply *pe
 		return rejection
 	}
 	return reply.Response
-}
-
-// setTicket sends call again, to the member that issued ticket. It keeps the
-// first ticket: with a second one, the call could take effect twice.
-func (a *adminRelay) setTicket(call *adminCall, member string, ticket uint64) {
-	if call.message.Ticket != 0 || ticket == 0 || call.connection.isClosed {
-		return
-	}
-	call.message = call.message.CloneVT()
-	call.message.Ticket = ticket
-	call.attemptCount = max(0, slices.Index(call.recipients, member))
-	a.sendCall(call)
 }
 
 // handleCall answers a call from another gateway.

@@ -83,19 +83,27 @@ func TestGatewayAnswersForItself(t *testing.T) {
 	require.Equal(t, "east-1", replies[0].GetAdminReply().Response.Admin.NodeStatus.Node)
 }
 
-func TestCallKeepsItsFirstTicket(t *testing.T) {
+func TestActionNeedsTheTicketOfItsCaller(t *testing.T) {
 	f := newFixture(t)
-	f.connect().send(newDirectoryQuery(false))
-	first := f.takeAdminCalls()[0].GetAdminCall()
-	for _, ticket := range []uint64{7, 8} {
-		reply := &peerpb.AdminReply{Id: first.Id, Ticket: ticket}
-		f.receive(&peerpb.Envelope{From: "west-1", Body: &peerpb.Envelope_AdminReply{AdminReply: reply}})
-	}
+	client := f.connect()
+	deletion := &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: "east", Force: true}}}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: deletion}
+	client.send(request)
+	client.requireResponse(meridianv1.Status_STATUS_INVALID_ARGUMENT, "request_ticket")
+	require.Empty(t, f.takeAdminCalls())
+
+	deletion.RequestTicket = true
+	client.send(request)
+	reply := &peerpb.AdminReply{Id: f.takeAdminCalls()[0].GetAdminCall().Id, Ticket: 7}
+	f.receive(&peerpb.Envelope{From: "west-1", Body: &peerpb.Envelope_AdminReply{AdminReply: reply}})
+	require.Empty(t, f.takeAdminCalls())
+
+	deletion.RequestTicket, deletion.Ticket = false, client.requireResponse(meridianv1.Status_STATUS_OK, "").Admin.Ticket
+	client.send(request)
 	f.advanceClock(adminRetryInterval)
 	calls := f.takeAdminCalls()
 	require.Equal(t, []string{"west-1", "east-2"}, listRecipients(calls))
 	for _, call := range calls {
 		require.EqualValues(t, 7, call.GetAdminCall().Ticket)
 	}
-	require.Zero(t, first.Ticket, "a sent message must not be modified")
 }

@@ -61,6 +61,14 @@ type batch struct {
 	isRetransmitted bool
 }
 
+func (b *batch) isUnansweredWrite() bool {
+	return b.message != nil && b.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE
+}
+
+func (b *batch) getExpiryTime() clock.Instant {
+	return b.createdAt.Add(flowcontrol.RequestTimeout - b.backlogDelay)
+}
+
 func newGroup(router *Router, entry *meridianv1.Group) *group {
 	g := &group{router: router, name: entry.Name, region: entry.Region}
 	g.heardAt, g.flow = router.now, flowcontrol.NewController(!g.isLocal())
@@ -188,12 +196,10 @@ func (g *group) sendBatches(isSelected func(peerpb.BatchKind) bool) {
 	}
 }
 
-// getOldestBatchID returns an ID below which every batch is finished.
+// getOldestBatchID returns an ID below which every write batch is finished.
 func (g *group) getOldestBatchID() uint64 {
-	for _, batch := range g.batches {
-		if batch.message != nil {
-			return batch.message.Id
-		}
+	if index := slices.IndexFunc(g.batches, (*batch).isUnansweredWrite); index >= 0 {
+		return g.batches[index].message.Id
 	}
 	return g.router.lastID + 1
 }
@@ -259,7 +265,7 @@ func (g *group) rejectPendingRequests() {
 		}
 	}
 	for _, batch := range g.batches {
-		if batch.message != nil && g.isRejected(batch.message.Kind) {
+		if batch.message != nil && g.isRejected(batch.message.Kind) && !g.mayBeAdmitted(batch) {
 			g.rejectBatch(batch, g.describeUnreachable)
 		}
 	}

@@ -40,6 +40,7 @@ type leaderState struct {
 	// linkEpoch is the latest LeaderInfo.link_epoch of term. It arrived at linkEpochAt.
 	linkEpoch   int64
 	linkEpochAt clock.Instant
+	writeDeadline
 }
 
 // getRecipient returns the replica that gets batches of kind, or "".
@@ -78,12 +79,15 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	}
 	g.flow.SetDemand(flowcontrol.Demand{IsShared: info.IsShared, IsUncontended: info.IsUncontended, BulkGatewayCount: int(info.BulkGatewayCount)})
 	if from != g.leader || info.Term != g.term {
-		g.linkEpoch, g.linkEpochAt = info.LinkEpoch, g.heardAt
+		g.linkEpoch, g.linkEpochAt, g.writeDeadline = info.LinkEpoch, g.heardAt, writeDeadline{}
 		g.setLeader(from, info.Term)
 	} else if info.LinkEpoch > g.linkEpoch || info.LinkEpoch < g.linkEpoch && isCurrent {
 		// A later query gets a lower epoch if a rolled-back leader repeats its term after a reboot.
-		g.linkEpoch, g.linkEpochAt = info.LinkEpoch, g.heardAt
+		g.linkEpoch, g.linkEpochAt, g.writeDeadline = info.LinkEpoch, g.heardAt, writeDeadline{}
 		g.sendBatches(func(kind peerpb.BatchKind) bool { return kind == peerpb.BatchKind_BATCH_KIND_WRITE })
+	}
+	if info.LinkEpoch == g.linkEpoch {
+		g.recordLeaderInfo(info, g.heardAt)
 	}
 }
 
@@ -121,6 +125,7 @@ func (g *group) checkLeader() {
 	}
 	switch {
 	case g.isUnreachable:
+		g.rejectPendingRequests()
 		if sinceQuery >= unreachableSearchInterval {
 			g.queryReplicas()
 		}
@@ -128,7 +133,7 @@ func (g *group) checkLeader() {
 		if sinceQuery >= max(searchInterval, g.flow.GetControlInterval()) {
 			g.queryReplicas()
 		}
-	case sinceQuery >= leaderQueryInterval:
+	case sinceQuery >= leaderQueryInterval || g.isWriteDeadlineOutdated():
 		g.sendQueries(g.leader)
 		// Without a global quorum, restarted voters may publish an older directory than a group has applied.
 		g.router.follower.Query(g.leader, meridianv1.Role_ROLE_REPLICA, g.name)
@@ -140,6 +145,7 @@ func (g *group) queryReplicas() { g.sendQueries(g.router.environment.Config().Li
 func (g *group) sendQueries(replicas ...string) {
 	g.queriedAt = g.router.environment.Now()
 	body := &peerpb.Envelope_LeaderQuery{LeaderQuery: &peerpb.LeaderQuery{SentAt: int64(g.queriedAt), OldestBatchId: g.getOldestBatchID()}}
+	g.reportWriteDeadline(body.LeaderQuery)
 	for _, replica := range replicas {
 		g.router.environment.Send(&peerpb.Envelope{To: replica, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: g.name, Body: body})
 	}

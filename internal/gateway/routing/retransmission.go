@@ -24,7 +24,7 @@ func (g *group) checkBatches() {
 		kind, age := batch.message.Kind, now.Sub(batch.createdAt)
 		queue := &g.queues[kind]
 		isOvertaken := queue.highestAnsweredID > batch.lastIDAtSend
-		if batch.backlogDelay+age >= flowcontrol.RequestTimeout || isOvertaken && batch.requestCount == 0 {
+		if now >= batch.getExpiryTime() || isOvertaken && batch.requestCount == 0 {
 			g.rejectBatch(batch, g.describeUnreachable)
 			continue
 		}

@@ -66,7 +66,7 @@ func TestAttestationIsRejectedWhileANodeAnswers(t *testing.T) {
 		client := f.connect()
 		request := &meridianv1.Request{
 			Operation: meridianv1.Operation_OPERATION_ADMIN,
-			Admin:     &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: attestation}},
+			Admin:     &meridianv1.AdminRequest{RequestTicket: true, Action: &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: attestation}},
 		}
 		client.send(request)
 		f.advanceClock(attestationProbeDuration - actor.TickInterval)
@@ -108,7 +108,7 @@ func TestDeletionWithoutForceNeedsAnOwnerWithoutLocks(t *testing.T) {
 	// requestDeletion answers the first probe from node, and reports whether the deletion was sent.
 	requestDeletion := func(node string, lockCount uint64) bool {
 		action := &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: &meridianv1.DeleteNamespace{Name: "west"}}
-		client.send(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: &meridianv1.AdminRequest{Action: action}})
+		client.send(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: &meridianv1.AdminRequest{RequestTicket: true, Action: action}})
 		status := &meridianv1.NodeStatus{
 			Consensus: &meridianv1.ConsensusStatus{Leader: "west-1"}, Namespaces: []*meridianv1.NamespaceStatus{{Name: "west", Serving: true, LockCount: lockCount}},
 		}

@@ -3,19 +3,22 @@ package rpcadapter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const maxWait = time.Hour
 
 var (
 	errWaitElapsed      = errors.New("wait_ms has elapsed")
-	errAcquisitionEnded = errors.New("the acquisition was aborted, canceled, released or removed from the queue; use a new acquire_id")
+	errAcquisitionEnded = fmt.Errorf("the acquisition was aborted, canceled, released or removed from the queue, or its acquire_id is below "+
+		"the session's %d highest ranges of used IDs; take a new acquire_id from a counter", protocol.MaxAcquireIDRanges)
 )
 
 // Acquire implements LockService.

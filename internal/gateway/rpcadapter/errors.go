@@ -20,6 +20,7 @@ import (
 const (
 	statusKey     = "Meridian-Status"
 	retryAfterKey = "Meridian-Retry-After-Ms"
+	ticketKey     = "Meridian-Ticket"
 )
 
 var codesByStatus = map[meridianv1.Status]connect.Code{
@@ -43,6 +44,11 @@ func convertRejection(rejection *meridianv1.Response) error {
 	err.Meta().Set(statusKey, rejection.Status.String())
 	if rejection.RetryAfterMs > 0 {
 		err.Meta().Set(retryAfterKey, strconv.Itoa(int(rejection.RetryAfterMs)))
+	}
+	if rejection.Admin.GetTicketExpired() {
+		err.Meta().Set(ticketKey, "expired")
+	} else if rejection.Admin.GetTicket() != 0 {
+		err.Meta().Set(ticketKey, "rejected")
 	}
 	return err
 }

@@ -13,6 +13,9 @@ func (*Service) Release(ctx context.Context, call *meridianv1.ReleaseRequest) (*
 		return nil, err
 	}
 	request.Token, request.Successor = call.Token, call.Successor
+	if call.Successor != "" {
+		request.ValueSequence = uint64(call.Sequence) + 1
+	}
 	_, err = getCaller(ctx).sessions.execute(ctx, request)
 	return &meridianv1.ReleaseResponse{}, err
 }

@@ -43,7 +43,6 @@ func (*Service) List(ctx context.Context, call *meridianv1.ListRequest) (*meridi
 
 // Admin implements LockService.
 func (*Service) Admin(ctx context.Context, call *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
-	call = protocol.AddCreationID(call, generateID())
 	response, err := getCaller(ctx).queries.execute(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: call})
 	return cmp.Or(response.GetAdmin(), &meridianv1.AdminResponse{}), err
 }

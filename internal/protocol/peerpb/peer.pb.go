@@ -1274,8 +1274,12 @@ type LeaderQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's clock, which the answer echoes.
 	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	// The gateway no longer waits for any batch with a lower ID.
+	// The gateway no longer waits for any write batch with a lower ID.
 	OldestBatchId uint64 `protobuf:"fixed64,2,opt,name=oldest_batch_id,json=oldestBatchId,proto3" json:"oldest_batch_id,omitempty"`
+	// If not 0, no other write batch times out at the gateway before this instant, on the clock
+	// of the leader that reported link_epoch.
+	WriteDeadline int64 `protobuf:"fixed64,3,opt,name=write_deadline,json=writeDeadline,proto3" json:"write_deadline,omitempty"`
+	LinkEpoch     int64 `protobuf:"fixed64,4,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1328,20 @@ func (x *LeaderQuery) GetOldestBatchId() uint64 {
 	return 0
 }
 
+func (x *LeaderQuery) GetWriteDeadline() int64 {
+	if x != nil {
+		return x.WriteDeadline
+	}
+	return 0
+}
+
+func (x *LeaderQuery) GetLinkEpoch() int64 {
+	if x != nil {
+		return x.LinkEpoch
+	}
+	return 0
+}
+
 // LeaderInfo answers a LeaderQuery. A new leader also sends it to every gateway.
 // The global leader sends it to the replicas, each time that a quorum confirms it.
 type LeaderInfo struct {
@@ -1337,8 +1355,10 @@ type LeaderInfo struct {
 	// The other fields are set by a leader. See flowcontrol.Demand for these two.
 	IsShared         bool   `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	BulkGatewayCount uint32 `protobuf:"varint,6,opt,name=bulk_gateway_count,json=bulkGatewayCount,proto3" json:"bulk_gateway_count,omitempty"`
-	// Rises after a long period of inactivity of the gateway. Write batches of an earlier epoch are discarded.
+	// Rises when the gateway may have failed its write batches. Those of an earlier epoch are discarded.
 	LinkEpoch int64 `protobuf:"fixed64,7,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
+	// The leader's clock, for LeaderQuery.write_deadline.
+	LeaderTime int64 `protobuf:"fixed64,8,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// See flowcontrol.Demand.
 	IsUncontended bool `protobuf:"varint,100,opt,name=is_uncontended,json=isUncontended,proto3" json:"is_uncontended,omitempty"`
 	// Set by the global leader. It changes with the term, and with the configured set of replicas.
@@ -1422,6 +1442,13 @@ func (x *LeaderInfo) GetBulkGatewayCount() uint32 {
 func (x *LeaderInfo) GetLinkEpoch() int64 {
 	if x != nil {
 		return x.LinkEpoch
+	}
+	return 0
+}
+
+func (x *LeaderInfo) GetLeaderTime() int64 {
+	if x != nil {
+		return x.LeaderTime
 	}
 	return 0
 }
@@ -2693,10 +2720,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
 	"\rearlier_count\x18d \x01(\x04R\fearlierCount\x12=\n" +
 	"\x0eearlier_states\x18e \x03(\v2\x16.meridian.v1.LockStateR\rearlierStates\x12\x19\n" +
-	"\bhas_more\x18f \x01(\bR\ahasMore\"N\n" +
+	"\bhas_more\x18f \x01(\bR\ahasMore\"\x94\x01\n" +
 	"\vLeaderQuery\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12&\n" +
-	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\"\xa3\x02\n" +
+	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\x12%\n" +
+	"\x0ewrite_deadline\x18\x03 \x01(\x10R\rwriteDeadline\x12\x1d\n" +
+	"\n" +
+	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\xc4\x02\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -2706,7 +2736,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tis_shared\x18\x05 \x01(\bR\bisShared\x12,\n" +
 	"\x12bulk_gateway_count\x18\x06 \x01(\rR\x10bulkGatewayCount\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\x12%\n" +
+	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\x12\x1f\n" +
+	"\vleader_time\x18\b \x01(\x10R\n" +
+	"leaderTime\x12%\n" +
 	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12)\n" +
 	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xa1\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +

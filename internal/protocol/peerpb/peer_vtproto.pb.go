@@ -487,6 +487,8 @@ func (m *LeaderQuery) CloneVT() *LeaderQuery {
 	r := new(LeaderQuery)
 	r.SentAt = m.SentAt
 	r.OldestBatchId = m.OldestBatchId
+	r.WriteDeadline = m.WriteDeadline
+	r.LinkEpoch = m.LinkEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -510,6 +512,7 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.IsShared = m.IsShared
 	r.BulkGatewayCount = m.BulkGatewayCount
 	r.LinkEpoch = m.LinkEpoch
+	r.LeaderTime = m.LeaderTime
 	r.IsUncontended = m.IsUncontended
 	r.ReportChallenge = m.ReportChallenge
 	if len(m.unknownFields) > 0 {
@@ -1894,6 +1897,12 @@ func (this *LeaderQuery) EqualVT(that *LeaderQuery) bool {
 	if this.OldestBatchId != that.OldestBatchId {
 		return false
 	}
+	if this.WriteDeadline != that.WriteDeadline {
+		return false
+	}
+	if this.LinkEpoch != that.LinkEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1929,6 +1938,9 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 		return false
 	}
 	if this.LinkEpoch != that.LinkEpoch {
+		return false
+	}
+	if this.LeaderTime != that.LeaderTime {
 		return false
 	}
 	if this.IsUncontended != that.IsUncontended {
@@ -3800,6 +3812,18 @@ func (m *LeaderQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LinkEpoch))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.WriteDeadline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteDeadline))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.OldestBatchId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldestBatchId))
@@ -3863,6 +3887,12 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.LeaderTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderTime))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.LinkEpoch != 0 {
 		i -= 8
@@ -5624,6 +5654,12 @@ func (m *LeaderQuery) SizeVT() (n int) {
 	if m.OldestBatchId != 0 {
 		n += 9
 	}
+	if m.WriteDeadline != 0 {
+		n += 9
+	}
+	if m.LinkEpoch != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5655,6 +5691,9 @@ func (m *LeaderInfo) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BulkGatewayCount))
 	}
 	if m.LinkEpoch != 0 {
+		n += 9
+	}
+	if m.LeaderTime != 0 {
 		n += 9
 	}
 	if m.IsUncontended {
@@ -8545,6 +8584,26 @@ func (m *LeaderQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OldestBatchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDeadline", wireType)
+			}
+			m.WriteDeadline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteDeadline = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEpoch", wireType)
+			}
+			m.LinkEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8746,6 +8805,16 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTime", wireType)
+			}
+			m.LeaderTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 100:
 			if wireType != 0 {
@@ -13715,6 +13784,26 @@ func (m *LeaderQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OldestBatchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDeadline", wireType)
+			}
+			m.WriteDeadline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteDeadline = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEpoch", wireType)
+			}
+			m.LinkEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13924,6 +14013,16 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LinkEpoch = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTime", wireType)
+			}
+			m.LeaderTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 100:
 			if wireType != 0 {

@@ -2,6 +2,7 @@ package lockstate
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -14,6 +15,9 @@ const idRangeSize = 16
 // lockedEndsIDVersion is the first format version in which an ACQUIRE that gets
 // LOCKED also uses its ID.
 const lockedEndsIDVersion = 3
+
+// joinedIDRangesVersion is the first format version in which a used ID never becomes unused.
+const joinedIDRangesVersion = 5
 
 func decodeIDRange(data []byte) (first, last uint64) {
 	return binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[idRangeSize/2:])
@@ -42,7 +46,7 @@ func (t *rules) isUsedID(sessionIndex sessionSlot, acquireID uint64) bool {
 }
 
 // recordUsedID makes the range of acquireID, which is positive, the most recent.
-// Beyond protocol.MaxAcquireIDRanges it evicts the least recent.
+// Beyond protocol.MaxAcquireIDRanges it joins two ranges, or before joinedIDRangesVersion evicts the least recent.
 func (t *rules) recordUsedID(sessionIndex sessionSlot, acquireID uint64) {
 	ranges, mergedFirst, mergedLast := t.readUsedIDs(sessionIndex), acquireID, acquireID
 	for offset := len(ranges) - idRangeSize; offset >= 0; offset -= idRangeSize {
@@ -52,8 +56,29 @@ func (t *rules) recordUsedID(sessionIndex sessionSlot, acquireID uint64) {
 		}
 	}
 	ranges = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(ranges, mergedFirst), mergedLast)
+	if len(ranges) > protocol.MaxAcquireIDRanges*idRangeSize && *t.version >= joinedIDRangesVersion {
+		ranges = joinLowestIDRanges(ranges)
+	}
 	t.idRangeBuffer = ranges
 	t.storeUsedIDs(sessionIndex, ranges[max(0, len(ranges)-protocol.MaxAcquireIDRanges*idRangeSize):])
+}
+
+// joinLowestIDRanges marks the IDs between the two lowest ranges as used. A counter has passed them.
+func joinLowestIDRanges(ranges []byte) []byte {
+	offset := findLowestIDRange(ranges)
+	first, _ := decodeIDRange(ranges[offset:])
+	ranges = slices.Delete(ranges, offset, offset+idRangeSize)
+	binary.LittleEndian.PutUint64(ranges[findLowestIDRange(ranges):], first)
+	return ranges
+}
+
+func findLowestIDRange(ranges []byte) (lowestOffset int) {
+	for offset := idRangeSize; offset < len(ranges); offset += idRangeSize {
+		if binary.LittleEndian.Uint64(ranges[offset:]) < binary.LittleEndian.Uint64(ranges[lowestOffset:]) {
+			lowestOffset = offset
+		}
+	}
+	return lowestOffset
 }
 
 // recordCancellation completes a CANCEL with single_use. It counts as a

@@ -55,9 +55,31 @@ func TestLockedUsesTheIDFromVersion3(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLeastRecentIDRangeIsEvicted(t *testing.T) {
+func TestUsedIDStaysUsedBeyondTheRangeLimit(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	acquireIDs := make([]uint64, protocol.MaxAcquireIDRanges+100)
+	for i := range acquireIDs {
+		acquireIDs[i] = random.Uint64()
+		require.Equal(t, statusOK, f.cancelSingleUse(acquireIDs[i]))
+	}
+	for _, acquireID := range acquireIDs {
+		require.Equal(t, statusNotHeld, f.cycleSingleUse(acquireID))
+	}
+	require.Len(t, f.getTable().readUsedIDs(f.getTable().findSession(1)), protocol.MaxAcquireIDRanges*idRangeSize)
+}
+
+func TestCounterWithGapsWorksBeyondTheRangeLimit(t *testing.T) {
+	f := newFixture(t)
+	for index := range uint64(protocol.MaxAcquireIDRanges) {
+		require.Equal(t, statusOK, f.cycleSingleUse(10*index+5))
+		require.Equal(t, statusOK, f.cycleSingleUse(10*index+2), "an overtaken call")
+	}
+}
+
+func TestVersion4EvictsOnlyTheLeastRecentIDRange(t *testing.T) {
 	const scatteredID = 1 << 32
 	f := newFixture(t)
+	f.state.version = 4
 	for index := range uint64(2 * protocol.MaxAcquireIDRanges) {
 		require.Equal(t, statusOK, f.cycleSingleUse(1+index))
 	}
@@ -86,9 +108,9 @@ func TestFullGroupRejectsOnlyCancellationsOfUnusedIDs(t *testing.T) {
 
 // BenchmarkUsedIDs times what single_use adds to an ACQUIRE.
 func BenchmarkUsedIDs(b *testing.B) {
-	for name, stride := range map[string]uint64{"consecutive": 1, "scattered": 0x9e3779b97f4a7c15} {
+	for name, stride := range map[string]uint64{"consecutive": 1, "scattered": 2} {
 		b.Run(name, func(b *testing.B) {
-			table := newTable()
+			table := newFixture(b).getTable()
 			sessionIndex := table.createSession(1, 1, "")
 			for acquireID := stride; b.Loop(); acquireID += stride {
 				if table.isUsedID(sessionIndex, acquireID) {

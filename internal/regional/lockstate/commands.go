@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -237,12 +238,33 @@ func (t *rules) releaseLocks(c *command, sessionIndex sessionSlot) {
 		if index == 0 {
 			continue
 		}
-		if label := c.request.Successor; label != "" && !t.promoteSuccessor(index, label) {
-			c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", label, name)
+		if c.request.Successor != "" && !t.admitHandover(c, index) {
 			return
 		}
 		t.releaseLock(index)
 	}
+}
+
+// admitHandover promotes the successor of a RELEASE, or rejects the request. The holder may use its grant
+// after a rejection, so that is final for every copy with the same ValueSequence, unless this is 0.
+func (t *rules) admitHandover(c *command, index lockSlot) bool {
+	var sequence uint32
+	if c.version >= rejectedReleaseVersion {
+		sequence = uint32(min(c.request.ValueSequence, math.MaxUint32))
+	}
+	switch {
+	case sequence != 0 && sequence <= t.locks.get(index).rejectedReleaseSequence:
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"a release of %q with this sequence or a higher one was rejected, and the call may be a delayed copy; increase sequence to try again", c.request.Name)
+	case t.promoteSuccessor(index, c.request.Successor):
+		return true
+	default:
+		if sequence != 0 {
+			t.editLock(index).rejectedReleaseSequence = sequence
+		}
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", c.request.Successor, c.request.Name)
+	}
+	return false
 }
 
 func (t *rules) cancelAcquisition(c *command, sessionIndex sessionSlot) {

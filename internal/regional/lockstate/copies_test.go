@@ -51,3 +51,41 @@ func TestVersion2StateIgnoresAMalformedLaterField(t *testing.T) {
 	f.write(request)
 	require.True(t, f.getLock("a").Held)
 }
+
+func (f *fixture) releaseToSuccessor(token int64, sequence uint64) meridianv1.Status {
+	request := buildRelease(1, token, "a")
+	request.Successor, request.ValueSequence = getSessionLabel(2), sequence
+	return f.write(request).Status
+}
+
+func TestRejectedReleaseIsFinalForItsCopies(t *testing.T) {
+	const statusRejected = meridianv1.Status_STATUS_FAILED_PRECONDITION
+	f := newFixture(t)
+	f.acquire(1, "a")
+	for range 2 { // The next grant of the lock starts without a rejection.
+		token := f.getLock("a").Token
+		require.Equal(t, statusRejected, f.releaseToSuccessor(token, 2))
+		require.Contains(t, f.response.Message, "no connected session")
+		f.acquire(2, "a")
+		var err error
+		f.state, err = Restore(encodeSnapshot(t, f.state), f.context.Now)
+		require.NoError(t, err)
+		require.Equal(t, statusRejected, f.releaseToSuccessor(token, 1))
+		require.Equal(t, statusRejected, f.releaseToSuccessor(token, 2))
+		require.Equal(t, token, f.getLock("a").Token)
+
+		require.Equal(t, statusOK, f.releaseToSuccessor(token, 3))
+		require.EqualValues(t, 2, f.getLock("a").SessionId)
+		f.acquire(1, "a")
+		f.releaseHolder("a")
+	}
+}
+
+func TestVersion4StateIgnoresTheSequenceOfARelease(t *testing.T) {
+	f := newFixture(t)
+	f.state.version = 4
+	token := f.acquire(1, "a").Token
+	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.releaseToSuccessor(token, 1))
+	f.acquire(2, "a")
+	require.Equal(t, statusOK, f.releaseToSuccessor(token, 1))
+}

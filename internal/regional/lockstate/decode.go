@@ -106,6 +106,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < remoteTurnVersion && record.Lock != nil {
 			record.Lock.RemoteTurnCount = 0
 		}
+		if version < rejectedReleaseVersion && record.Lock != nil {
+			record.Lock.RejectedReleaseSequence = 0
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -160,6 +163,7 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 		record := t.editLock(index)
 		record.valueSequence, record.isRevoked = encoded.ValueSequence, encoded.Revoked
+		record.rejectedReleaseSequence = encoded.RejectedReleaseSequence
 	}
 	if encoded.RemoteTurnCount != 0 {
 		t.editLock(index).remoteTurnCount = uint8(min(encoded.RemoteTurnCount, maxRemoteTurns))

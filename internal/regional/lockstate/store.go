@@ -50,6 +50,8 @@ type lock struct {
 	// an equal record describe the same state.
 	version  uint32
 	nameHash uint32
+	// rejectedReleaseSequence is the highest Request.ValueSequence of the current grant's rejected releases.
+	rejectedReleaseSequence uint32
 	// isUrgent is set once the current grant has had a value or a waiter.
 	isUrgent bool
 	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
@@ -209,7 +211,7 @@ func (t *store) clearHolder(index lockSlot) {
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
 	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false
-	record.isRevoked = false
+	record.isRevoked, record.rejectedReleaseSequence = false, 0
 	t.onLockChange(index)
 }
 

@@ -28,6 +28,8 @@ const (
 	singleUseVersion   = 2
 	// valueSequenceVersion adds both fields named value_sequence.
 	valueSequenceVersion = 3
+	// rejectedReleaseVersion adds Lock.rejected_release_sequence.
+	rejectedReleaseVersion = 5
 	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
 	knownFieldsVersion = 3
 	// lastTermCountVersion is the last version that counts unstable terms.

@@ -58,6 +58,7 @@ func TestElectionLifecycle(t *testing.T) {
 	requireStatus(t, err, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_FAILED_PRECONDITION)
 	awaitGrant := api.startWait(ctx, successor, 1)
 	api.waitForWaiterCount(1)
+	release.Sequence++
 	api.releaseLock(release)
 	grant, err := awaitGrant()
 	require.NoError(t, err)

@@ -993,8 +993,10 @@ type Lock struct {
 	Revoked bool `protobuf:"varint,90,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The number of missed turns that later acquisitions from other regions may take. From version 4.
 	RemoteTurnCount uint32 `protobuf:"varint,100,opt,name=remote_turn_count,json=remoteTurnCount,proto3" json:"remote_turn_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest Request.value_sequence of the grant's rejected releases. From version 5.
+	RejectedReleaseSequence uint32 `protobuf:"varint,110,opt,name=rejected_release_sequence,json=rejectedReleaseSequence,proto3" json:"rejected_release_sequence,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
@@ -1086,6 +1088,13 @@ func (x *Lock) GetRevoked() bool {
 func (x *Lock) GetRemoteTurnCount() uint32 {
 	if x != nil {
 		return x.RemoteTurnCount
+	}
+	return 0
+}
+
+func (x *Lock) GetRejectedReleaseSequence() uint32 {
+	if x != nil {
+		return x.RejectedReleaseSequence
 	}
 	return 0
 }
@@ -1320,7 +1329,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05stale\x18< \x01(\bR\x05stale\x122\n" +
 	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\x120\n" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
-	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\x89\x02\n" +
+	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\xc5\x02\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1332,7 +1341,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12%\n" +
 	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\x12\x18\n" +
 	"\arevoked\x18Z \x01(\bR\arevoked\x12*\n" +
-	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\"\xa9\x01\n" +
+	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\x12:\n" +
+	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\"\xa9\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

@@ -392,6 +392,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.ValueSequence = m.ValueSequence
 	r.Revoked = m.Revoked
 	r.RemoteTurnCount = m.RemoteTurnCount
+	r.RejectedReleaseSequence = m.RejectedReleaseSequence
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1135,6 +1136,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if this.RemoteTurnCount != that.RemoteTurnCount {
+		return false
+	}
+	if this.RejectedReleaseSequence != that.RejectedReleaseSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2209,6 +2213,13 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RejectedReleaseSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedReleaseSequence))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RemoteTurnCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteTurnCount))
 		i--
@@ -2876,6 +2887,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.RemoteTurnCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemoteTurnCount))
+	}
+	if m.RejectedReleaseSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedReleaseSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5178,6 +5192,25 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemoteTurnCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedReleaseSequence", wireType)
+			}
+			m.RejectedReleaseSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectedReleaseSequence |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7829,6 +7862,25 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemoteTurnCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedReleaseSequence", wireType)
+			}
+			m.RejectedReleaseSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectedReleaseSequence |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
