@@ -10,12 +10,20 @@ import (
 	"github.com/cinderholt/meridian/internal/cli/backup"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/server"
 )
 
+// restoreFlags describe the cluster that init replaces.
+type restoreFlags struct {
+	backupPath     string
+	destroyedNodes []string
+	tokenFloor     int64
+}
+
 func newInitCommand() *cobra.Command {
 	var flags nodeFlags
-	var backupPath string
+	var restore restoreFlags
 	var isReplicaOnly bool
 	command := &cobra.Command{
 		Use:   "init --config FILE --node NAME [--from-backup FILE | --replica-only]",
@@ -26,7 +34,7 @@ A node that joins or returns to an existing group needs no init: start it with a
 To restore a cluster, run this command with --from-backup on every voter. With or without a backup, voters that
 were initialized grant nothing until every group has reported to them and all earlier grants have expired.`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			cfg, err := config.Load(flags.configPath)
 			if err != nil {
 				return err
@@ -34,7 +42,7 @@ were initialized grant nothing until every group has reported to them and all ea
 			if isReplicaOnly {
 				return server.InitializeReplica(cfg, flags.node)
 			}
-			previous, err := describePreviousCluster(cfg, backupPath)
+			previous, err := restore.describePreviousCluster(cfg, command.Flags().Changed)
 			if err != nil {
 				return err
 			}
@@ -42,24 +50,52 @@ were initialized grant nothing until every group has reported to them and all ea
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&backupPath, "from-backup", "", `a file written by "meridian backup"`)
+	command.Flags().StringVar(&restore.backupPath, "from-backup", "", `a file written by "meridian backup"`)
+	command.Flags().StringSliceVar(&restore.destroyedNodes, "destroyed", nil, "members in the backup that the configuration omits, and that can never run again with their data")
+	command.Flags().Int64Var(&restore.tokenFloor, "token-floor", 0, "issue only tokens above this value; it must be equal on every voter")
 	command.Flags().BoolVar(&isReplicaOnly, "replica-only", false, "format only the node's replica, for a new or emptied group in a running cluster")
 	command.MarkFlagsMutuallyExclusive("from-backup", "replica-only")
+	command.MarkFlagsMutuallyExclusive("token-floor", "replica-only")
 	return command
 }
 
 // describePreviousCluster returns the argument of server.Initialize. A tool that has just
 // created a cluster's authority knows that it has no predecessor. An operator cannot
 // carry that claim over to production, because it is accepted only under one cluster name.
-func describePreviousCluster(cfg *config.Config, backupPath string) (previous *meridianv1.Directory, err error) {
-	isFirstStart := os.Getenv(devcluster.FirstStartVariable) != ""
+func (f *restoreFlags) describePreviousCluster(cfg *config.Config, isFlagSet func(name string) bool) (*meridianv1.Directory, error) {
+	isFirstStart, hasTokenFloor := os.Getenv(devcluster.FirstStartVariable) != "", isFlagSet("token-floor")
 	switch {
-	case isFirstStart && (cfg.Cluster != devcluster.ClusterName || backupPath != ""):
-		err = fmt.Errorf("%s is only for a new cluster called %q, without --from-backup: unset it", devcluster.FirstStartVariable, devcluster.ClusterName)
-	case backupPath != "":
-		previous, err = backup.Read(backupPath)
-	case !isFirstStart:
-		previous = &meridianv1.Directory{}
+	case isFlagSet("from-backup") && f.backupPath == "":
+		return nil, newUsageError("--from-backup must name a file; omit the flag to initialize without a backup")
+	case len(f.destroyedNodes) > 0 && f.backupPath == "":
+		return nil, newUsageError("--destroyed requires --from-backup")
+	case f.tokenFloor < 0 || f.tokenFloor > delegation.MaxTokenFloor:
+		return nil, newUsageError("--token-floor (%d) must be from 0 to %d", f.tokenFloor, int64(delegation.MaxTokenFloor))
+	case isFirstStart && (cfg.Cluster != devcluster.ClusterName || f.backupPath != "" || hasTokenFloor):
+		return nil, fmt.Errorf("%s is only for a new cluster called %q, without --from-backup or --token-floor: unset it", devcluster.FirstStartVariable, devcluster.ClusterName)
+	case isFirstStart:
+		return nil, nil //nolint:nilnil // A nil directory means that there is no predecessor.
 	}
-	return previous, err
+	previous, err := f.readBackup(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if generation := max(cfg.Generation, previous.Generation); generation > delegation.MaxWallClockGeneration && !hasTokenFloor {
+		return nil, fmt.Errorf(`generation (%d) exceeds %d, so the wall clock cannot raise the tokens above those of an earlier cluster
+Add --token-floor with a value that no earlier token exceeds, or with 0 if there was no earlier cluster`, generation, delegation.MaxWallClockGeneration)
+	}
+	previous.TokenLimit = max(previous.TokenLimit, f.tokenFloor)
+	return previous, nil
+}
+
+// readBackup returns an empty directory if there is no backup.
+func (f *restoreFlags) readBackup(cfg *config.Config) (*meridianv1.Directory, error) {
+	if f.backupPath == "" {
+		return &meridianv1.Directory{}, nil
+	}
+	saved, err := backup.Read(f.backupPath, cfg.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	return saved, checkOmittedMembers(cfg, saved, f.destroyedNodes)
 }

@@ -112,7 +112,7 @@ func TestBackupIsCompleteOrRejected(t *testing.T) {
 	require.NoFileExists(t, path)
 
 	startCommand(t, answer, "backup", path).requireExit(0)
-	saved, err := backup.Read(path)
+	saved, err := backup.Read(path, "")
 	require.NoError(t, err)
 	require.Equal(t, "east", saved.Namespaces[0].Group)
 }

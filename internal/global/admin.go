@@ -53,7 +53,7 @@ func (v *Voter) findAdminResult(call *peerpb.AdminCall) *meridianv1.Response {
 }
 
 func (v *Voter) newDirectoryResponse() *meridianv1.Response {
-	return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: v.Directory()}}
+	return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: v.Directory(), Cluster: v.environment.Config().Cluster}}
 }
 
 func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {

@@ -26,9 +26,25 @@ func GetStoreDirectory(node *config.Node, group string) string {
 // Initialize makes node a founding member of each of its groups that has no store yet.
 // It fails if all of them have one.
 func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node) error {
+	return visitNewStores(node, func(group string) error { return createStore(fs, cfg, node, group, cfg.ListReplicas(group)) })
+}
+
+// CheckUninitialized returns the error with which Initialize would reject node, and formats nothing.
+func CheckUninitialized(fs vfs.FS, cfg *config.Config, node *config.Node) error {
+	return visitNewStores(node, func(group string) error {
+		return replication.CheckUninitialized(fs, GetStoreDirectory(node, group), newStoreIdentity(cfg, node, group))
+	})
+}
+
+func newStoreIdentity(cfg *config.Config, node *config.Node, group string) storage.Identity {
+	return storage.Identity{Cluster: cfg.Cluster, Generation: cfg.Generation, Group: group, Node: node.Name}
+}
+
+// visitNewStores calls visit for each group of node. It ignores replication.ErrInitialized unless every call returns it.
+func visitNewStores(node *config.Node, visit func(group string) error) error {
 	var rejections []error
 	for _, group := range node.ListGroups() {
-		if err := createStore(fs, cfg, node, group, cfg.ListReplicas(group)); errors.Is(err, replication.ErrInitialized) {
+		if err := visit(group); errors.Is(err, replication.ErrInitialized) {
 			rejections = append(rejections, err)
 		} else if err != nil {
 			return err
@@ -84,6 +100,5 @@ func createStore(fs vfs.FS, cfg *config.Config, node *config.Node, group string,
 	if err := lockstate.New().CaptureSnapshot()(&state); err != nil {
 		return err
 	}
-	identity := storage.Identity{Cluster: cfg.Cluster, Generation: cfg.Generation, Group: group, Node: node.Name}
-	return replication.Initialize(fs, GetStoreDirectory(node, group), identity, founders, state.Bytes())
+	return replication.Initialize(fs, GetStoreDirectory(node, group), newStoreIdentity(cfg, node, group), founders, state.Bytes())
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -13,19 +12,24 @@ import (
 
 // Initialize formats the data directory of a founding member. delegation.NewState
 // describes previous. A node that is only a gateway has no
-// state, so nothing is done for it.
+// state, so nothing is done for it. If it rejects one store, it formats none.
 func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory) error {
 	node, err := findNode(cfg, name)
 	if err != nil {
 		return err
 	}
+	if err := regional.CheckUninitialized(vfs.OS, cfg, node); err != nil {
+		return err
+	}
 	if node.Voter {
-		err = global.Initialize(vfs.OS, cfg, node, previous)
+		if err := global.Initialize(vfs.OS, cfg, node, previous); err != nil {
+			return err
+		}
 	}
-	if node.IsReplica() {
-		err = errors.Join(err, regional.Initialize(vfs.OS, cfg, node))
+	if err := regional.Initialize(vfs.OS, cfg, node); err != nil {
+		return fmt.Errorf("data directory %s may be partly formatted: %w", node.DataDirectory, err)
 	}
-	return err
+	return nil
 }
 
 // InitializeReplica is Initialize for a regional group that is new to a running
@@ -37,6 +41,9 @@ func InitializeReplica(cfg *config.Config, name string) error {
 	}
 	if !node.IsReplica() {
 		return fmt.Errorf("node %q is not a replica", name)
+	}
+	if err := regional.CheckUninitialized(vfs.OS, cfg, node); err != nil {
+		return err
 	}
 	return regional.Initialize(vfs.OS, cfg, node)
 }

@@ -103,8 +103,10 @@ func (r *release) checkInvalidValues() {
 func (r *release) checkVariants() {
 	r.editConfig("witness.toml", `client_address = ":7401"`, "")
 	for flags, expectedText := range map[string]string{
-		"--set initialize=group": "--replica-only",
-		"--set backup=text":      "--from-backup",
+		"--set initialize=group":                      "--replica-only",
+		"--set backup=text":                           "--from-backup",
+		"--set backup=text,destroyedNodes[0]=old-1":   "--destroyed=old-1",
+		"--set-string tokenFloor=1799472384799054501": "--token-floor=1799472384799054501",
 		"--set initialize=,markerHostPath=/dev/shm,storage.className=fast --set-file config=witness.toml": "/dev/shm",
 	} {
 		objects := r.runCommand(strings.Replace(installCommand, "install", "template", 1) + " " + flags)

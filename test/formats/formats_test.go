@@ -86,10 +86,14 @@ func decodeGlobalState(t *testing.T, snapshot []byte) *delegation.State {
 	return state
 }
 
-var creationTime = regexp.MustCompile(`"created_at": "[^"]*"`)
+var (
+	creationTime  = regexp.MustCompile(`"created_at": "[^"]*"`)
+	checksumField = regexp.MustCompile(`"sha256": "[^"]*",`)
+)
 
+// resetCreationTime also removes the checksum, which covers the time.
 func resetCreationTime(file []byte) []byte {
-	return creationTime.ReplaceAll(file, []byte(`"created_at": "2026-01-01T00:00:00Z"`))
+	return creationTime.ReplaceAll(checksumField.ReplaceAll(file, nil), []byte(`"created_at": "2026-01-01T00:00:00Z"`))
 }
 
 func TestBackupsMatchTheReleasedFiles(t *testing.T) {
@@ -97,11 +101,11 @@ func TestBackupsMatchTheReleasedFiles(t *testing.T) {
 	checkFixtures(t, "global", func(t *testing.T, transition *Transition) {
 		released, expected := resetCreationTime(transition.Backup), decodeGlobalState(t, transition.After).Directory
 		require.NoError(t, os.WriteFile(path, released, 0o600))
-		actual, err := backup.Read(path)
+		actual, err := backup.Read(path, "")
 		require.NoError(t, err)
 		require.True(t, expected.EqualVT(actual), "read {%v}, expected {%v}", actual, expected)
 
-		require.NoError(t, backup.Write(path, expected))
+		require.NoError(t, backup.Write(path, "", expected))
 		written, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.JSONEq(t, string(released), string(resetCreationTime(written)))

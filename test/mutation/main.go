@@ -50,7 +50,7 @@ func main() {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(safetyMutations, livenessMutations, unitTestMutations, restoreMutations)
+	return slices.Concat(safetyMutations, livenessMutations, unitTestMutations, restoreMutations, moveMutations)
 }
 
 func (r *run) checkMutations() error {
@@ -126,7 +126,7 @@ func (r *run) detectMutation(m mutation) (detection, error) {
 	if err != nil {
 		return detection{}, err
 	}
-	if slices.Contains(unitTestMutations, m) || slices.Contains(restoreMutations, m) {
+	if slices.Contains(unitTestMutations, m) || slices.Contains(restoreMutations, m) || slices.Contains(moveMutations, m) {
 		return findFailingTest(overlayPath, listTestPackages(m.file), r.detectors[m.name])
 	}
 	executable, err := buildSimulator(overlayPath, buildDirectory)

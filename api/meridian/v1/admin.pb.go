@@ -1213,6 +1213,8 @@ type AdminResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Directory  *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	NodeStatus *NodeStatus            `protobuf:"bytes,2,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
+	// The name of the cluster. Set with a directory that a voter returns.
+	Cluster string `protobuf:"bytes,170,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Answers request_ticket. With an error status, it means that no copy with this ticket takes effect.
 	Ticket uint64 `protobuf:"fixed64,130,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The request was not evaluated, and needs a new ticket.
@@ -1265,6 +1267,13 @@ func (x *AdminResponse) GetNodeStatus() *NodeStatus {
 	return nil
 }
 
+func (x *AdminResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 func (x *AdminResponse) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
@@ -1305,6 +1314,8 @@ type NodeStatus struct {
 	Promises []*LeaseStatus `protobuf:"bytes,140,rep,name=promises,proto3" json:"promises,omitempty"`
 	// Set by the global leader while a recovery waits only for earlier grants to expire.
 	RecoveryRemainingMs uint32 `protobuf:"varint,141,opt,name=recovery_remaining_ms,json=recoveryRemainingMs,proto3" json:"recovery_remaining_ms,omitempty"`
+	// Set by the global leader while a restore could not exceed Directory.token_limit by the wall clock alone.
+	TokensAheadOfClock bool `protobuf:"varint,170,opt,name=tokens_ahead_of_clock,json=tokensAheadOfClock,proto3" json:"tokens_ahead_of_clock,omitempty"`
 	// Answers GetNodeStatus.identity_id, if that identity has connected to the gateway.
 	IdentityName string `protobuf:"bytes,142,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
 	// Set by a regional leader: the share of the recent time in which its one thread processed requests.
@@ -1450,6 +1461,13 @@ func (x *NodeStatus) GetRecoveryRemainingMs() uint32 {
 		return x.RecoveryRemainingMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetTokensAheadOfClock() bool {
+	if x != nil {
+		return x.TokensAheadOfClock
+	}
+	return false
 }
 
 func (x *NodeStatus) GetIdentityName() string {
@@ -2153,13 +2171,14 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12 \n" +
 	"\videntity_id\x18\x8c\x01 \x01(\x06R\n" +
 	"identityId\"\x13\n" +
-	"\x11AttestDiskCurrent\"\xc0\x01\n" +
+	"\x11AttestDiskCurrent\"\xdb\x01\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
-	"nodeStatus\x12\x17\n" +
+	"nodeStatus\x12\x19\n" +
+	"\acluster\x18\xaa\x01 \x01(\tR\acluster\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
-	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xa1\a\n" +
+	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xd5\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2180,7 +2199,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x125\n" +
 	"\bpromises\x18\x8c\x01 \x03(\v2\x18.meridian.v1.LeaseStatusR\bpromises\x123\n" +
-	"\x15recovery_remaining_ms\x18\x8d\x01 \x01(\rR\x13recoveryRemainingMs\x12$\n" +
+	"\x15recovery_remaining_ms\x18\x8d\x01 \x01(\rR\x13recoveryRemainingMs\x122\n" +
+	"\x15tokens_ahead_of_clock\x18\xaa\x01 \x01(\bR\x12tokensAheadOfClock\x12$\n" +
 	"\ridentity_name\x18\x8e\x01 \x01(\tR\fidentityName\x12!\n" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
 	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +

@@ -464,6 +464,7 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r := new(AdminResponse)
 	r.Directory = m.Directory.CloneVT()
 	r.NodeStatus = m.NodeStatus.CloneVT()
+	r.Cluster = m.Cluster
 	r.Ticket = m.Ticket
 	r.TicketExpired = m.TicketExpired
 	if len(m.unknownFields) > 0 {
@@ -491,6 +492,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.LogId = m.LogId
 	r.StateSize = m.StateSize.CloneVT()
 	r.RecoveryRemainingMs = m.RecoveryRemainingMs
+	r.TokensAheadOfClock = m.TokensAheadOfClock
 	r.IdentityName = m.IdentityName
 	r.BusyPercent = m.BusyPercent
 	r.DominantNamespace = m.DominantNamespace
@@ -1502,6 +1504,9 @@ func (this *AdminResponse) EqualVT(that *AdminResponse) bool {
 	if this.TicketExpired != that.TicketExpired {
 		return false
 	}
+	if this.Cluster != that.Cluster {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1652,6 +1657,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.IdentityName != that.IdentityName {
+		return false
+	}
+	if this.TokensAheadOfClock != that.TokensAheadOfClock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3121,6 +3129,15 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Cluster) > 0 {
+		i -= len(m.Cluster)
+		copy(dAtA[i:], m.Cluster)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cluster)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.TicketExpired {
 		i--
 		if m.TicketExpired {
@@ -3193,6 +3210,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokensAheadOfClock {
+		i--
+		if m.TokensAheadOfClock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.IdentityName) > 0 {
 		i -= len(m.IdentityName)
@@ -4421,6 +4450,10 @@ func (m *AdminResponse) SizeVT() (n int) {
 	if m.TicketExpired {
 		n += 3
 	}
+	l = len(m.Cluster)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4515,6 +4548,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.IdentityName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokensAheadOfClock {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7217,6 +7253,38 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TicketExpired = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7905,6 +7973,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdentityName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokensAheadOfClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokensAheadOfClock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11911,6 +11999,42 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TicketExpired = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Cluster = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12623,6 +12747,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdentityName = stringValue
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokensAheadOfClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokensAheadOfClock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

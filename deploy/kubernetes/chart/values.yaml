@@ -16,6 +16,9 @@ certificateSecret: ""
 initialize: ""
 # For a restore, with initialize=cluster: --set-file backup=directory.backup
 backup: ""
+# The values of init's --destroyed and --token-floor: --set 'destroyedNodes={a,b}' --set-string tokenFloor=TOKEN
+destroyedNodes: []
+tokenFloor: ""
 
 storage:
   # Empty selects the default class. Every acquire waits for a sync, so prefer local SSDs.

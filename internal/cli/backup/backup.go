@@ -5,6 +5,8 @@
 package backup
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,19 +28,47 @@ const (
 )
 
 type document struct {
-	Format    string          `json:"format"`
-	Version   int             `json:"version"`
-	CreatedAt time.Time       `json:"created_at"`
+	Format    string    `json:"format"`
+	Version   int       `json:"version"`
+	CreatedAt time.Time `json:"created_at"`
+	// Cluster is empty if the directory came from a release before 0.6.0.
+	Cluster string `json:"cluster,omitempty"`
+	// Checksum is nil in the files of releases before 0.6.0.
+	Checksum  *string         `json:"sha256,omitempty"`
 	Directory json.RawMessage `json:"directory"`
 }
 
-// Write replaces the file at path with a backup of directory, atomically and durably.
-func Write(path string, directory *meridianv1.Directory) error {
+// computeChecksum hashes the compact encoding of the other fields, so white space does not affect it.
+func (d document) computeChecksum() (string, error) {
+	d.Checksum = nil
+	data, err := json.Marshal(d)
+	return fmt.Sprintf("%x", sha256.Sum256(data)), err
+}
+
+func (d document) verifyChecksum() error {
+	if d.Checksum == nil {
+		return nil
+	}
+	actual, err := d.computeChecksum()
+	if err == nil && actual != *d.Checksum {
+		err = fmt.Errorf("the file is damaged or was edited: sha256 (%q) differs from the checksum of its content (%q); use another copy", *d.Checksum, actual)
+	}
+	return err
+}
+
+// Write replaces the file at path with a backup of the directory of cluster, atomically and durably.
+func Write(path, cluster string, directory *meridianv1.Directory) error {
 	encodedDirectory, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(directory)
 	if err != nil {
 		return fmt.Errorf("encode directory: %w", err)
 	}
-	data, err := json.MarshalIndent(document{formatName, max(int(directory.GetVersion()), 1), time.Now().UTC(), encodedDirectory}, "", "  ")
+	content := document{Format: formatName, Version: max(int(directory.GetVersion()), 1), CreatedAt: time.Now().UTC(), Cluster: cluster, Directory: encodedDirectory}
+	checksum, err := content.computeChecksum()
+	if err != nil {
+		return fmt.Errorf("compute checksum: %w", err)
+	}
+	content.Checksum = &checksum
+	data, err := json.MarshalIndent(content, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode backup: %w", err)
 	}
@@ -48,20 +78,20 @@ func Write(path string, directory *meridianv1.Directory) error {
 	return nil
 }
 
-// Read returns the directory in the backup at path.
-func Read(path string) (*meridianv1.Directory, error) {
+// Read returns the directory in the backup at path. It rejects a backup that names a cluster other than cluster.
+func Read(path, cluster string) (*meridianv1.Directory, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read backup: %w", err)
 	}
-	directory, err := decodeDocument(data)
+	directory, err := decodeDocument(data, cluster)
 	if err != nil {
 		return nil, fmt.Errorf("read backup %s: %w", path, err)
 	}
 	return directory, nil
 }
 
-func decodeDocument(data []byte) (*meridianv1.Directory, error) {
+func decodeDocument(data []byte, cluster string) (*meridianv1.Directory, error) {
 	var decoded document
 	if err := json.Unmarshal(data, &decoded); err != nil {
 		return nil, fmt.Errorf("invalid JSON: %w", err)
@@ -71,6 +101,18 @@ func decodeDocument(data []byte) (*meridianv1.Directory, error) {
 	}
 	if decoded.Version < 1 || decoded.Version > latestVersion {
 		return nil, fmt.Errorf("version (%d) must be from 1 to %d; use the release that wrote the file", decoded.Version, latestVersion)
+	}
+	// A damaged field name must not make the file look like one without a checksum.
+	strictDecoder := json.NewDecoder(bytes.NewReader(data))
+	strictDecoder.DisallowUnknownFields()
+	if err := strictDecoder.Decode(new(document)); err != nil {
+		return nil, fmt.Errorf("the file is damaged or was edited: %w", err)
+	}
+	if err := decoded.verifyChecksum(); err != nil {
+		return nil, err
+	}
+	if decoded.Cluster != "" && decoded.Cluster != cluster {
+		return nil, fmt.Errorf("cluster (%q) differs from that of the configuration (%q)", decoded.Cluster, cluster)
 	}
 	if now := time.Now().UTC(); decoded.CreatedAt.Sub(now) > maxClockLag {
 		return nil, fmt.Errorf("created_at (%s) is after this machine's wall clock (%s); a restored cluster takes its tokens from that clock, so correct whichever is wrong",

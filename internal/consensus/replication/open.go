@@ -19,16 +19,11 @@ var ErrInitialized = errors.New("already initialized")
 // Initialize creates the store of a founding member. Every founder must pass the
 // same nodes, in any order, and the same state.
 func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []string, state []byte) (err error) {
-	store, recovered, err := storage.Open(storage.Options{
-		FS: fs, Directory: directory, Identity: identity, SegmentSize: Tuning{}.applyDefaults().SegmentSize,
-	})
+	store, err := openEmptyStore(fs, directory, identity)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	if recovered.HardState.MemberID != 0 {
-		return fmt.Errorf("%s is %w", directory, ErrInitialized)
-	}
 
 	hardState := storage.HardState{Term: 1, Commit: foundingIndex}
 	membership := &peerpb.Membership{Index: foundingIndex, Nodes: slices.Sorted(slices.Values(nodes))}

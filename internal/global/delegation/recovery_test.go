@@ -93,7 +93,7 @@ func TestNewLogOutlastsWhatASurvivorReports(t *testing.T) {
 
 func TestReleasedBackupIsRestoredTwiceWithRisingTokens(t *testing.T) {
 	for _, generation := range []uint32{0, 20} {
-		saved, err := backup.Read("testdata/backup-v1.json")
+		saved, err := backup.Read("testdata/backup-v1.json", "")
 		require.NoError(t, err)
 		saved.Generation = generation
 		f, highest := newStartingFixture(t, "a"), int64(getGenerationLimit(generation))

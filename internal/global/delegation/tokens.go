@@ -41,6 +41,12 @@ const (
 	// of all tokens to a cluster whose clocks were once far in the future.
 	minWallClock = 1_767_225_600e9
 	maxWallClock = 3 << 61
+
+	// MaxTokenFloor is the highest token that a new log can be told to exceed. It leaves room for 1,024 ranges.
+	MaxTokenFloor = maxTokenLimit - 1024*maxRangeSize
+	// MaxWallClockGeneration is the highest generation in which getClockToken advances until the
+	// year 2099. Each further generation costs 4.6 years.
+	MaxWallClockGeneration = 31
 )
 
 // IsPlausibleWallClock reports whether a reading in Unix nanoseconds may set token ranges.

@@ -48,6 +48,12 @@ spec:
             {{- else if $.Values.backup }}
             - --from-backup=/etc/meridian/directory.backup
             {{- end }}
+            {{- range $.Values.destroyedNodes }}
+            - {{ print "--destroyed=" . | quote }}
+            {{- end }}
+            {{- with $.Values.tokenFloor }}
+            - --token-floor={{ . }}
+            {{- end }}
           volumeMounts:
             - {name: config, mountPath: /etc/meridian, readOnly: true}
             - {name: data, mountPath: /var/lib/meridian}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/cli/backup"
+)
+
+// initFixture is the only node, east-1, of a cluster called exchange. It is a voter and a replica.
+type initFixture struct {
+	t         *testing.T
+	directory string
+}
+
+func newInitFixture(t *testing.T, generation int) initFixture {
+	f := initFixture{t, t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "meridian.toml"), fmt.Appendf(nil, `cluster = "exchange"
+generation = %d
+[tls]
+directory = "certs"
+[[node]]
+name = "east-1"
+region = "east"
+group = "east"
+voter = true
+peer_address = "127.0.0.1:7400"
+client_address = "127.0.0.1:7401"
+data_directory = "data"
+`, generation), 0o600))
+	return f
+}
+
+func (f initFixture) runInit(expectedCode int, flags ...string) string {
+	f.t.Helper()
+	return startCommand(f.t, nil, append([]string{"init", "--config", filepath.Join(f.directory, "meridian.toml"), "--node", "east-1"}, flags...)...).requireExit(expectedCode)
+}
+
+// writeBackup adds the voter east-1 to saved, and returns the flag that selects the file.
+func (f initFixture) writeBackup(cluster string, saved *meridianv1.Directory) string {
+	path := filepath.Join(f.directory, "backup")
+	saved.Voters = append(saved.Voters, &meridianv1.Voter{Node: "east-1", Region: "east"})
+	require.NoError(f.t, backup.Write(path, cluster, saved))
+	return "--from-backup=" + path
+}
+
+func TestInitRejectsOmittedMembersUnlessDestroyed(t *testing.T) {
+	f := newInitFixture(t, 0)
+	backupFlag := f.writeBackup("exchange", &meridianv1.Directory{
+		Voters: []*meridianv1.Voter{{Node: "old-voter"}, {Node: "attested-voter", Destroyed: true}},
+		Groups: []*meridianv1.Group{
+			{Name: "east", Region: "east", Members: &meridianv1.GroupMembers{Nodes: []string{"east-1", "east-2"}}, Founders: []string{"east-3"}},
+			{Name: "west", Region: "west", Members: &meridianv1.GroupMembers{Nodes: []string{"west-1"}}},
+		},
+	})
+	require.Contains(t, f.runInit(exitFailure, backupFlag), "--destroyed east-2,east-3,old-voter\n")
+	require.Contains(t, f.runInit(exitFailure, backupFlag, "--destroyed", "east-2,east-3"), "--destroyed old-voter\n")
+	require.Contains(t, f.runInit(exitUsage, backupFlag, "--destroyed", "east-1,east-2,east-3,old-voter"), `"east-1"`)
+	f.runInit(0, backupFlag, "--destroyed", "east-2,east-3", "--destroyed", "old-voter")
+}
+
+func TestInitRejectsInvalidRestoreFlags(t *testing.T) {
+	f := newInitFixture(t, 0)
+	require.Contains(t, f.runInit(exitFailure, f.writeBackup("staging", &meridianv1.Directory{})), `cluster ("staging")`)
+	require.Contains(t, f.runInit(exitUsage, "--from-backup", ""), "must name a file")
+	require.Contains(t, f.runInit(exitUsage, "--destroyed", "east-2"), "requires --from-backup")
+	require.Contains(t, f.runInit(exitUsage, "--token-floor=-1"), "must be from 0")
+	require.Contains(t, f.runInit(exitUsage, "--token-floor=9223372036854775807"), "must be from 0")
+	f.runInit(0)
+}
+
+func TestInitOfHighGenerationRequiresTokenFloor(t *testing.T) {
+	f := newInitFixture(t, 47)
+	require.Contains(t, f.runInit(exitFailure), "--token-floor")
+	f.runInit(0, "--token-floor=0")
+
+	f = newInitFixture(t, 0)
+	require.Contains(t, f.runInit(exitFailure, f.writeBackup("exchange", &meridianv1.Directory{Generation: 32})), "--token-floor")
+	f.runInit(0, f.writeBackup("exchange", &meridianv1.Directory{Generation: 31}))
+}
+
+func TestRejectedInitFormatsNoStore(t *testing.T) {
+	for emptyStore, existingStore := range map[string]string{"global": "regional", "regional": "global"} {
+		f := newInitFixture(t, 0)
+		f.runInit(0)
+		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "data", emptyStore)))
+		require.Contains(t, f.runInit(exitFailure), existingStore+" is already initialized")
+		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "data", existingStore)))
+		f.runInit(0)
+	}
+}

@@ -1,0 +1,11 @@
+package main
+
+// moveMutations remove the guards of init, token ranges, moves and deletions. The tests of the mutated package must fail.
+var moveMutations = []mutation{
+	{"init-omitted-voter", "cli/init_check.go", "!slices.Contains(cfg.ListVoters(), voter.Node)", "false"},
+	{"init-omitted-replica", "cli/init_check.go", "!slices.Contains(replicas, node)", "false"},
+	{"init-high-generation", "cli/init.go", " && !hasTokenFloor {", " && false {"},
+	{"init-empty-backup-path", "cli/init.go", `isFlagSet("from-backup")`, "false"},
+	{"init-backup-checksum", "cli/backup/backup.go", "actual != *d.Checksum", "false"},
+	{"init-backup-cluster", "cli/backup/backup.go", "decoded.Cluster != cluster", "false"},
+}
