@@ -112,9 +112,10 @@ func connectClient(ctx context.Context, command *cobra.Command) (*client.Client,
 	if shouldWait, _ := command.Flags().GetBool(waitForAvailabilityFlag); shouldWait && errors.Is(err, client.ErrUnavailable) {
 		printDiagnostic(command.ErrOrStderr(), "waiting for a gateway: %v", err)
 		connected, err = client.Connect(ctx, config, client.WithWaitForAvailability())
-		if err != nil && ctx.Err() != nil {
-			return nil, &exitError{exitTimeout, fmt.Errorf("timed out: %w", err)}
-		}
+	}
+	// A socket's deadline can pass before ctx ends.
+	if deadline, hasDeadline := ctx.Deadline(); errors.Is(err, client.ErrUnavailable) && hasDeadline && !time.Now().Before(deadline) {
+		return nil, &exitError{exitTimeout, fmt.Errorf("timed out: %w", err)}
 	}
 	if errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrResourceExhausted) {
 		return nil, &exitError{exitUnavailable, fmt.Errorf(

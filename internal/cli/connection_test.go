@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"net"
 	"testing"
 
@@ -23,4 +24,15 @@ func TestElectWaitsForGatewayOnRequest(t *testing.T) {
 	output := process.requireExit(0)
 	require.Contains(t, output, "executed")
 	require.Contains(t, output, "waiting for a gateway")
+}
+
+// The listener accepts nothing, as that of a paused gateway.
+func TestTimeoutWhileConnectingHasTheTimeoutExitCode(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	for _, commandLine := range []string{"lock %s ns/a -- true", "elect %s ns/a value", "get %s ns/a"} {
+		output := runCommandLine(t, nil, fmt.Sprintf(commandLine, "--timeout 100ms --endpoints "+listener.Addr().String()), exitTimeout)
+		require.Contains(t, output, "no gateway is reachable")
+	}
 }
