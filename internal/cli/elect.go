@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +35,7 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 			return requirePathArguments(2)(command, args)
 		},
 	}
+	command.SetErr(timeoutWriter{os.Stderr})
 	holder.addFlags(command)
 	command.Flags().StringVar(&successor, "successor", "", "resign to the candidate with this label, if there is one")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
@@ -41,7 +44,7 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 		if err != nil {
 			return err
 		}
-		err = leadElection(call, &holder, grant)
+		err = leadElection(&holder, grant)
 		holder.releaseLocks(call, func(ctx context.Context) error {
 			return resignLeadership(ctx, call, &client.Leadership{Grant: grant}, successor)
 		})
@@ -49,8 +52,8 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 	})
 }
 
-func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) error {
-	if err := call.printResult("%d", grant.Token()); err != nil {
+func leadElection(holder *lockHolder, grant *client.Grant) error {
+	if _, err := fmt.Fprintln(timeoutWriter{os.Stdout}, grant.Token()); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
 	if len(holder.commandLine) > 0 {
@@ -70,7 +73,7 @@ func resignLeadership(ctx context.Context, call *invocation, leadership *client.
 		if err == nil {
 			return nil
 		}
-		printDiagnostic(call.stderr, "resigning to the next candidate instead of --successor: %v", err)
+		defer printDiagnostic(call.stderr, "resigning to the next candidate instead of --successor: %v", err)
 	}
 	return leadership.Resign(ctx)
 }

@@ -93,8 +93,8 @@ type commandProcess struct {
 	stderr strings.Builder
 }
 
-// startCommand starts `meridian args...` against its own mock gateway.
-func startCommand(t *testing.T, handle requestHandler, args ...string) *commandProcess {
+// newCommandProcess prepares `meridian args...` with its own mock gateway.
+func newCommandProcess(t *testing.T, handle requestHandler, args ...string) *commandProcess {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	process := &commandProcess{Cmd: exec.CommandContext(ctx, os.Args[0], args...), t: t}
@@ -102,6 +102,12 @@ func startCommand(t *testing.T, handle requestHandler, args ...string) *commandP
 		runAsCommandVariable + "=1", "PATH=" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + t.TempDir(),
 		endpointsVariable + "=" + startMockGateway(t, handle),
 	}
+	return process
+}
+
+// startCommand starts a newCommandProcess, and captures its output.
+func startCommand(t *testing.T, handle requestHandler, args ...string) *commandProcess {
+	process := newCommandProcess(t, handle, args...)
 	stdout, err := process.StdoutPipe()
 	require.NoError(t, err)
 	process.stdout, process.Stderr = bufio.NewReader(stdout), &process.stderr

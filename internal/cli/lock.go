@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,7 @@ before the release.`,
 			return validatePaths(holder.paths...)
 		},
 	}
+	command.SetErr(timeoutWriter{os.Stderr})
 	holder.addFlags(command)
 	command.Flags().DurationVar(&minHoldTime, "min-hold", 0, "keep the lock for at least this long, even if COMMAND ends sooner")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {

@@ -28,8 +28,8 @@ func TestLockRunsCommandAndReleases(t *testing.T) {
 
 func TestMinHoldDelaysTheReleaseHoweverTheCommandEnds(t *testing.T) {
 	for script, expectedCode := range map[string]int{
-		"exit 3": 3, "exit 128": 128, "exit 143": 143, "exit 255": 255, "kill -KILL $$": 137,
-		"trap '' USR1; kill -USR1 $(ps -o ppid= $PPID); sleep 0.1": 0,
+		"exit 3": 3, "exit 128": 128, "exit 143": 143, "exit 255": 255, "kill -KILL $$": 137, "kill -INT $$": -1,
+		"trap '' USR1; kill -USR1 $(ps -o ppid= $(ps -o ppid= $PPID)); sleep 0.1": 0,
 	} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()

@@ -24,7 +24,10 @@ func Run(args []string) int {
 	if _, hasCode := errors.AsType[*exitError](err); err != nil && !hasStarted && !hasCode {
 		err = &exitError{exitUsage, fmt.Errorf("%w\nSee `%s --help`", err, command.CommandPath())}
 	}
-	return reportError(os.Stderr, err)
+	if name := command.Name(); name == "server" || name == "agent" {
+		command.SetErr(timeoutWriter{os.Stderr}) // A service manager restarts it only after its exit.
+	}
+	return reportError(command.ErrOrStderr(), err)
 }
 
 // recordStart sets hasStarted when command or a subcommand runs. Cobra's errors

@@ -36,6 +36,7 @@ func prepareScanner() (err error) {
 	if !isProcComplete() {
 		scanner.cursor, err = openIDCursor()
 	}
+	scanner.listDescendants() // Only the first scan reads every process, so it runs before the command can delay it.
 	return err
 }
 
@@ -121,6 +122,9 @@ func readProcess(id int) (found process, err error) {
 // killDescendants reaches other process groups and sessions too, which timeout(1),
 // runuser(1) and shells with job control create.
 func killDescendants() {
+	for id := range scanner.listDescendants() { // This scan skips the unrelated processes, so it is the fastest.
+		_ = unix.Kill(id, unix.SIGKILL)
+	}
 	scanner.forgetUnrelated()
 	descendants := scanner.listDescendants()
 	if len(descendants) == 0 {

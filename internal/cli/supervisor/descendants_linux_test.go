@@ -39,8 +39,15 @@ func runDescendantScripts(t *testing.T, endCommand func(*supervisedScript)) {
 	}
 }
 
-// stopSupervisorAndWatchdog keeps each from reacting to what happens to the other.
+// killReaper leaves the supervisor and the kernel to react to what happens to the watchdog.
+func (s *supervisedScript) killReaper() {
+	require.NoError(s.t, unix.Kill(s.getReaper(), unix.SIGKILL))
+	require.Eventually(s.t, func() bool { return s.getReaper() == s.supervisor.Process.Pid }, testTimeout, time.Millisecond)
+}
+
+// stopSupervisorAndWatchdog leaves only the kernel to react.
 func (s *supervisedScript) stopSupervisorAndWatchdog() {
+	s.killReaper()
 	s.signalSupervisor(unix.SIGSTOP)
 	_, err := unix.Wait4(s.supervisor.Process.Pid, nil, unix.WUNTRACED, nil)
 	require.NoError(s.t, err)
@@ -80,6 +87,7 @@ func TestKilledWatchdogEndsNoInheritedChild(t *testing.T) {
 	input, err := supervisor.StdinPipe()
 	require.NoError(t, err)
 	script := startSupervisor(t, supervisor)
+	script.killReaper()
 	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
 	require.NoError(t, unix.Waitid(unix.P_PID, supervisor.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
 	_, err = input.Write([]byte("still running\n"))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -39,8 +40,9 @@ func isGroupEmpty(group int) bool {
 // released while one of them runs.
 func killAndWait(group int, ownsDescendants bool) {
 	warning := time.AfterFunc(killWarningDelay, func() {
-		fmt.Fprintf(os.Stderr, "meridian: a descendant of process %d has survived SIGKILL; waiting for it. "+
-			"It may run as another user or be blocked in the kernel.\n", group)
+		signal.Ignore(unix.SIGTTOU) // With stty tostop, the write would stop this process.
+		fmt.Fprintln(os.Stderr, "meridian: a process of the command has survived SIGKILL; waiting for it. "+
+			"It may run as another user or be blocked in the kernel.")
 	})
 	defer warning.Stop()
 	groupExists := true

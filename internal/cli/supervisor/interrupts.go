@@ -20,8 +20,10 @@ const observerName = "lock-interrupt-observer-v1"
 // miss them. The observer is another instance of this executable, which joins the
 // command's group and reports them. The zero value observes nothing.
 type interruptObserver struct {
-	input   io.Closer
+	input io.Closer
+	// signals starts with 0, when the observer has joined the group.
 	signals <-chan syscall.Signal
+	isReady bool
 }
 
 // startInterruptObserver returns the zero value after a failure, which the command
@@ -36,7 +38,7 @@ func startInterruptObserver(group int) interruptObserver {
 	if err != nil || inputErr != nil || outputErr != nil || child.Start() != nil {
 		return interruptObserver{}
 	}
-	return interruptObserver{input, receiveMessages[syscall.Signal](output)}
+	return interruptObserver{input: input, signals: receiveMessages[syscall.Signal](output)}
 }
 
 // stop makes o.signals close after the signals that have already arrived.
@@ -47,7 +49,7 @@ func (o interruptObserver) stop() {
 }
 
 // runObserverIfRequested returns at once, unless this process is an observer. Then it
-// prints the number of each SIGINT and SIGQUIT until its input ends, and exits.
+// prints 0 and the number of each SIGINT and SIGQUIT until its input ends, and exits.
 func runObserverIfRequested() {
 	if len(os.Args) != 2 || os.Args[0] != observerName {
 		return
@@ -58,6 +60,7 @@ func runObserverIfRequested() {
 	if group, err := strconv.Atoi(os.Args[1]); err != nil || unix.Setpgid(0, group) != nil {
 		os.Exit(1) // The group has already ended.
 	}
+	_ = json.NewEncoder(os.Stdout).Encode(0)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		waitForPendingSignals()

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,9 @@ const (
 	maxScanInterval = 500 * time.Millisecond
 	scanCostFactor  = 50
 )
+
+// reservedDescriptorCount descriptors are not used for kill pipes, so that scans keep working.
+const reservedDescriptorCount = 32
 
 // killPipe is a pipe whose closing makes the kernel send SIGKILL to a target.
 //
@@ -46,43 +50,74 @@ func (p killPipe) close() {
 	_ = unix.Close(p[1])
 }
 
-// killDescendantsOnExit makes the kernel kill group when this process ends in any
-// way. In the background, it does the same for the groups that descendants create.
-func killDescendantsOnExit(group int) error {
-	pipe, err := openKillPipe(-group)
-	if err != nil {
-		return fmt.Errorf("bind process group %d to the watchdog's lifetime: %w", group, err)
-	}
-	go registerDescendants(map[int]killPipe{-group: pipe})
-	return nil
+// killPipeSet has a killPipe for each known process group of the command.
+type killPipeSet struct {
+	mutex sync.Mutex
+	// pipesByTarget is nil after killTargets.
+	pipesByTarget map[int]killPipe
 }
 
-func registerDescendants(pipesByTarget map[int]killPipe) {
-	ownSession, _ := unix.Getsid(0)
+// killDescendantsOnExit makes the kernel kill group when this process ends in any way, or calls
+// killRegistered. In the background, it does the same for the groups that descendants create.
+func killDescendantsOnExit(group int) (killRegistered func(), err error) {
+	pipe, err := openKillPipe(-group)
+	if err != nil {
+		return nil, fmt.Errorf("bind process group %d to the watchdog's lifetime: %w", group, err)
+	}
+	set := &killPipeSet{pipesByTarget: map[int]killPipe{-group: pipe}}
+	go set.registerDescendants()
+	return set.killTargets, nil
+}
+
+func (s *killPipeSet) killTargets() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, pipe := range s.pipesByTarget {
+		pipe.close()
+	}
+	s.pipesByTarget = nil
+}
+
+func (s *killPipeSet) registerDescendants() {
 	// Most groups are created as the command starts, so the first intervals are shorter.
 	for interval := 2 * time.Millisecond; ; {
 		time.Sleep(interval)
-		for target, pipe := range pipesByTarget {
-			if errors.Is(unix.Kill(target, 0), unix.ESRCH) {
-				pipe.close()
-				delete(pipesByTarget, target)
-			}
-		}
 		startedAt := time.Now()
 		descendants := scanner.listDescendants()
 		interval = min(2*interval, max(scanCostFactor*time.Since(startedAt), minScanInterval), maxScanInterval)
-		for target, descendant := range descendants {
-			// Within this session, a descendant can join a group of unrelated processes.
-			if _, hasOwnLeader := descendants[descendant.group]; hasOwnLeader || descendant.session != ownSession {
-				target = -descendant.group
-			}
-			if _, isRegistered := pipesByTarget[target]; isRegistered {
-				continue
-			}
-			// After an error the target has ended, or the next scan tries again.
-			if pipe, err := openKillPipe(target); err == nil {
-				pipesByTarget[target] = pipe
-			}
+		if !s.updateTargets(descendants) {
+			return
 		}
 	}
+}
+
+func (s *killPipeSet) updateTargets(descendants map[int]process) (isOpen bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pipesByTarget == nil {
+		return false
+	}
+	for target, pipe := range s.pipesByTarget {
+		if errors.Is(unix.Kill(target, 0), unix.ESRCH) {
+			pipe.close()
+			delete(s.pipesByTarget, target)
+		}
+	}
+	ownSession, _ := unix.Getsid(0)
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource.
+	for target, descendant := range descendants {
+		// Within this session, a descendant can join a group of unrelated processes.
+		if _, hasOwnLeader := descendants[descendant.group]; hasOwnLeader || descendant.session != ownSession {
+			target = -descendant.group
+		}
+		if _, isRegistered := s.pipesByTarget[target]; isRegistered || uint64(2*len(s.pipesByTarget)+reservedDescriptorCount) > limit.Cur {
+			continue
+		}
+		// After an error the target has ended, or the next scan tries again.
+		if pipe, err := openKillPipe(target); err == nil {
+			s.pipesByTarget[target] = pipe
+		}
+	}
+	return true
 }

@@ -22,11 +22,9 @@ const (
 	reprobeDuration = time.Second
 )
 
-// hideFromProc makes this process non-dumpable until restore is called, for isProcComplete.
-func hideFromProc() (restore func()) {
-	previous, _ := unix.PrctlRetInt(unix.PR_GET_DUMPABLE, 0, 0, 0, 0)
+// hideFromProc makes this process non-dumpable, for its child's isProcComplete.
+func hideFromProc() {
 	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0) // It fails only for a value above 1.
-	return func() { _ = unix.Prctl(unix.PR_SET_DUMPABLE, uintptr(previous), 0, 0, 0) }
 }
 
 // isProcComplete reports whether /proc shows the parent, which has called hideFromProc.

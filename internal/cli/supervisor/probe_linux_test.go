@@ -41,6 +41,8 @@ func TestDescendantThatProcOmitsEnds(t *testing.T) {
 			"supervisor killed": "kill -KILL $supervisor",
 			"watchdog killed":   "kill -KILL $watchdog",
 			"both killed":       "kill -STOP $supervisor; sleep 0.1; kill -KILL $watchdog $supervisor",
+			// The reaper is among the IDs between the two, and the only one there to lead a process group.
+			"all killed": "kill -STOP $supervisor; sleep 0.1; for ((id = supervisor + 1; id <= watchdog; id++)); do kill -KILL -- -$id; done; kill -KILL $supervisor",
 		} {
 			t.Run(setupName+"/"+faultName, func(t *testing.T) {
 				t.Parallel()

@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"os"
-	"syscall"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
@@ -11,7 +10,9 @@ func getExecutable() (string, error) { return os.Executable() }
 
 // Darwin has no parent-death signal, and launchd adopts and reaps every orphan.
 
-func setParentDeathSignal(*syscall.SysProcAttr) {}
+func setParentDeathSignal() {}
+
+const canAdoptOrphans = false
 
 func adoptOrphans() error { return nil }
 
@@ -19,11 +20,11 @@ func killDescendants() {}
 
 func prepareScanner() error { return nil }
 
-func hideFromProc() (restore func()) { return func() {} }
+func hideFromProc() {}
 
 // Darwin has neither F_SETSIG nor timer_create.
 
-func killDescendantsOnExit(int) error { return nil }
+func killDescendantsOnExit(int) (killRegistered func(), err error) { return func() {}, nil }
 
 type resumeTimer struct{}
 

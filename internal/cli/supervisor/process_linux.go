@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"os"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +16,11 @@ func getExecutable() (string, error) {
 	return path, err
 }
 
-func setParentDeathSignal(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = unix.SIGKILL }
+func setParentDeathSignal() {
+	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0) // It fails only for an invalid signal.
+}
+
+const canAdoptOrphans = true
 
 // adoptOrphans makes this process the parent of its orphaned descendants. A
 // container's init process may never reap them.

@@ -1,16 +1,15 @@
 // Package supervisor runs a command for no longer than a lease lasts.
 //
-// Three processes take part, each in its own process group:
+// Four processes take part, each in its own process group and the child of the one before:
 //
-//	supervisor --deadlines, signals--> watchdog --fork, signals--> command
+//	supervisor --> reaper --> watchdog --> command
 //
-// The supervisor is the caller of Run, which renews the lease. The watchdog is a
-// second instance of the same executable, and the only one to enforce deadlines,
-// so a killed or stopped supervisor looks like a lease that is not renewed. The
-// watchdog is the command's parent: at no instant does the command run without
-// it. In turn, the supervisor resumes a stopped watchdog, and kills the command
-// if the watchdog dies. On Linux, the kernel does both if the two processes are
-// stopped or killed together: see resumeTimer and killPipe.
+// The supervisor is the caller of Run, which renews the lease, and sends deadlines and
+// signals to the watchdog. The watchdog is another instance of the same executable, and
+// the only one to enforce deadlines, so a killed or stopped supervisor looks like a lease
+// that is not renewed. At no instant does the command run without it. The reaper resumes
+// a stopped watchdog, and kills the command if the watchdog dies. On Linux, the kernel does
+// both if all three are stopped or killed together: see resumeTimer and killPipe.
 package supervisor
 
 import (
@@ -19,9 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -64,7 +61,9 @@ type Options struct {
 
 // NotifySignals catches the signals that a command should get in place of its
 // supervisor. An ignored SIGHUP stays ignored, so that nohup covers the command.
+// A write to a closed stdout or stderr then fails instead of ending the process.
 func NotifySignals() <-chan os.Signal {
+	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // The command would inherit signal.Ignore.
 	caught := []os.Signal{unix.SIGINT, unix.SIGTERM, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2}
 	if !signal.Ignored(unix.SIGHUP) {
 		caught = append(caught, unix.SIGHUP)
@@ -90,20 +89,24 @@ func Run(options Options) (ExitStatus, error) {
 	hasInheritedChildren := reapChildren()
 	terminal := openTerminal()
 	defer terminal.close()
-	watchdog, instructions, events, err := startWatchdog(options)
+	reaper := newChild(reaperName)
+	reaper.Env = append(os.Environ(), options.Environment...)
+	instructions, events, err := startConnectedChild(reaper)
 	if err != nil {
-		return ExitStatus{}, fmt.Errorf("start the watchdog process: %w", err)
+		return ExitStatus{}, fmt.Errorf("start the reaper process: %w", err)
 	}
 	defer instructions.Close()
 	defer events.Close()
 
-	last := superviseWatchdog(options, watchdog.Process, terminal, instructions, receiveMessages[event](events))
-	waitErr := watchdog.Wait()
+	last := superviseWatchdog(options, reaper.Process, terminal, instructions, receiveMessages[event](events))
+	waitErr := reaper.Wait()
 	switch {
 	case last.Outcome == nil:
-		// The orphans of an inherited child are indistinguishable from the command's.
-		// The kernel has already killed the groups that the watchdog had registered.
-		killAndWait(last.Group, !hasInheritedChildren)
+		if waitErr != nil || !canAdoptOrphans {
+			// The orphans of an inherited child are indistinguishable from the command's.
+			// The kernel has already killed the groups that the watchdog had registered.
+			killAndWait(last.Group, !hasInheritedChildren)
+		}
 		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
 	case last.Outcome.LeaseLost:
 		return ExitStatus{}, ErrLeaseLost
@@ -113,50 +116,10 @@ func Run(options Options) (ExitStatus, error) {
 	return last.Outcome.ExitStatus, nil
 }
 
-// startWatchdog returns the watchdog and the supervisor's ends of its pipes.
-func startWatchdog(options Options) (watchdog *exec.Cmd, instructions, events *os.File, err error) {
-	executable, err := getExecutable()
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	instructionReader, instructions, err := os.Pipe()
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	defer instructionReader.Close()
-	events, eventWriter, err := os.Pipe()
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	defer eventWriter.Close()
-
-	// The pipes keep their descriptor numbers. Cmd.ExtraFiles would overwrite
-	// descriptors 3 and 4, which the user may have opened for the command.
-	arguments := []string{watchdogName}
-	for _, file := range []*os.File{instructionReader, eventWriter} {
-		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFD, 0); err != nil {
-			return nil, nil, nil, err
-		}
-		arguments = append(arguments, strconv.Itoa(int(file.Fd())))
-	}
-	watchdog = &exec.Cmd{
-		Path:        executable,
-		Args:        append(arguments, options.Arguments...),
-		Env:         append(os.Environ(), options.Environment...),
-		Stdin:       os.Stdin,
-		Stdout:      os.Stdout,
-		Stderr:      os.Stderr,
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
-	}
-	return watchdog, instructions, events, watchdog.Start()
-}
-
-// superviseWatchdog sends deadlines and signals until the watchdog ends, and
-// returns its last event. A failed write is ignored: either the lease is lost,
+// superviseWatchdog sends deadlines and signals until the watchdog and the reaper end, and
+// returns the last event. A failed write is ignored: either the lease is lost,
 // or the watchdog has ended and events is about to close.
-func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
-	// The watchdog calls prepareScanner between the first instruction and its first event.
-	restoreVisibility := hideFromProc()
+func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
 	encoder := json.NewEncoder(instructions)
 	current := instruction{TTL: options.TTL, HasTerminal: terminal.descriptor >= 0, Foreground: terminal.isInteractive()}
 	extendDeadline := func() {
@@ -166,7 +129,11 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 			_ = encoder.Encode(current)
 		}
 	}
+	for _, argument := range options.Arguments {
+		current.Arguments = append(current.Arguments, []byte(argument))
+	}
 	extendDeadline()
+	current.Arguments = nil
 
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
@@ -177,7 +144,7 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 	for {
 		select {
 		case <-ticker.C:
-			_ = watchdog.Signal(unix.SIGCONT)
+			_ = reaper.Signal(unix.SIGCONT)
 			extendDeadline()
 		case <-lost:
 			lost = nil
@@ -189,16 +156,16 @@ func superviseWatchdog(options Options, watchdog *os.Process, terminal *terminal
 			}
 			delete(relayed, received)
 		case received, isOpen := <-events:
-			restoreVisibility()
 			if !isOpen {
 				return last
 			}
-			if last = received; last.Outcome != nil {
-				return last
+			if last.Outcome != nil {
+				continue
 			}
-			if received.Interrupt != 0 {
+			last = received
+			if received.Interrupt != 0 && terminal.relayInterrupt(received.Group, received.Interrupt) {
 				options.ObserveSignal(received.Interrupt)
-				relayed[received.Interrupt] = terminal.relayInterrupt(received.Group, received.Interrupt)
+				relayed[received.Interrupt] = true
 			}
 			if received.StopSignal != 0 && lost != nil {
 				terminal.handleStop(received.Group, received.StopSignal)

@@ -291,3 +291,9 @@ func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptOfCommandAloneIsNotRelayed(t *testing.T) {
+	runInTerminal(t, [][2]string{
+		{`PS1='code=$? '; sh -c 'trap "exit 9" INT; $SUPERVISE sh -c "kill -INT \$\$"; exit 7'` + "\n", "code=7"},
+	})
+}

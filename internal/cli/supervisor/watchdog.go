@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"os/exec"
 	"runtime"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -20,28 +18,21 @@ import (
 const pollInterval = 20 * time.Millisecond
 
 // RunWatchdogIfRequested returns at once, unless Run started this process as a
-// watchdog or as its observer. Then it does that job and exits.
+// watchdog, reaper, launcher or observer. Then it does that job and exits.
 func RunWatchdogIfRequested() {
+	runReaperIfRequested()
+	runLauncherIfRequested()
 	runObserverIfRequested()
-	if len(os.Args) < 4 || os.Args[0] != watchdogName {
+	if len(os.Args) != 3 || os.Args[0] != watchdogName {
 		return
 	}
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	NotifySignals()        // A service manager signals every process; the supervisor forwards its copy.
 	instructions := receiveMessages[instruction](openInheritedPipe(os.Args[1]))
 	w := watchdog{instructions: instructions, events: openInheritedPipe(os.Args[2]), forwarded: map[syscall.Signal]bool{}}
-	result := w.runCommand(os.Args[3:])
+	result := w.runCommand()
 	w.sendEvent(event{Outcome: &result})
 	os.Exit(0)
-}
-
-func openInheritedPipe(argument string) *os.File {
-	descriptor, err := strconv.Atoi(argument)
-	if err != nil {
-		panic(err)
-	}
-	unix.CloseOnExec(descriptor)
-	return os.NewFile(uintptr(descriptor), "pipe")
 }
 
 type watchdog struct {
@@ -51,6 +42,7 @@ type watchdog struct {
 	lease       instruction
 	group       int
 	resumeTimer resumeTimer
+	launcher    launcher
 	observer    interruptObserver
 	// forwarded has the signals that were sent to group, and that observer has yet to report.
 	forwarded map[syscall.Signal]bool
@@ -64,7 +56,8 @@ func (w *watchdog) sendEvent(message event) {
 	_ = json.NewEncoder(w.events).Encode(message)
 }
 
-func (w *watchdog) runCommand(arguments []string) outcome {
+func (w *watchdog) runCommand() outcome {
+	var arguments []string
 	// A grant that follows a wait can arrive with little time left.
 	for clock.Now() >= w.lease.getTerminationTime() {
 		received, isOpen := <-w.instructions
@@ -75,6 +68,9 @@ func (w *watchdog) runCommand(arguments []string) outcome {
 			return outcome{ExitStatus: GetSignalStatus(received.Signal)}
 		}
 		w.lease = received
+		for _, argument := range received.Arguments {
+			arguments = append(arguments, string(argument))
+		}
 	}
 
 	var timerErr error
@@ -83,18 +79,18 @@ func (w *watchdog) runCommand(arguments []string) outcome {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
 	w.resumeTimer.setExpiry(w.lease.getTerminationTime())
-	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: w.lease.Foreground, Ctty: unix.Stdin}
-	setParentDeathSignal(command.SysProcAttr)
-	if err := command.Start(); err != nil {
+	var err error
+	if w.launcher, err = startLauncher(arguments, w.lease.Foreground); err != nil {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
-	w.group = command.Process.Pid
+	w.group = w.launcher.processID
 	defer killAndWait(w.group, true)
-	if err := killDescendantsOnExit(w.group); err != nil {
+	killRegistered, err := killDescendantsOnExit(w.group)
+	if err != nil {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
+	// This precedes the scan of killAndWait, which needs descriptors, and competes with the command for the CPU.
+	defer killRegistered()
 	w.sendEvent(event{})
 	if w.lease.HasTerminal {
 		w.observer = startInterruptObserver(w.group)
@@ -110,23 +106,31 @@ func (w *watchdog) runCommand(arguments []string) outcome {
 func (w *watchdog) enforceDeadlines(statuses <-chan ExitStatus) outcome {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	isTerminating, interrupts := false, w.observer.signals
-	// result is set once the command has ended, and waits for the observer's last reports.
+	isTerminating, wasObserved := false, false
+	// result is set once the command has ended, and waits for the last reports of its group.
 	var result *outcome
-	for result == nil || interrupts != nil {
+	for result == nil || w.observer.signals != nil || w.launcher.reports != nil {
 		var forwarded syscall.Signal
 		select {
 		case status := <-statuses:
+			wasObserved = w.observer.isReady && !w.launcher.isWaiting()
 			w.observer.stop()
 			if !isTerminating {
 				// After a suspend, the command may have run past its deadline.
 				result = &outcome{ExitStatus: status, LeaseLost: clock.Now() >= w.lease.Deadline}
 			}
-		case received, isOpen := <-interrupts:
-			if isOpen {
+		case failure, isOpen := <-w.launcher.reports:
+			if failure != "" {
+				return outcome{StartError: &StartError{failure}}
+			}
+			if w.launcher.isReady = isOpen; !isOpen {
+				w.launcher.reports = nil
+			}
+		case received, isOpen := <-w.observer.signals:
+			if w.observer.isReady = isOpen; !isOpen {
+				w.observer.signals = nil
+			} else if received != 0 {
 				w.reportInterrupt(received)
-			} else {
-				interrupts = nil
 			}
 		case received, isOpen := <-w.instructions:
 			if !isOpen {
@@ -150,14 +154,19 @@ func (w *watchdog) enforceDeadlines(statuses <-chan ExitStatus) outcome {
 			isTerminating = true
 			w.resumeTimer.setExpiry(w.lease.getKillTime())
 			signalGroup(w.group, unix.SIGTERM)
+		case isTerminating || !w.launcher.isWaiting():
+		case forwarded != 0 && forwarded != unix.SIGCONT:
+			return outcome{ExitStatus: GetSignalStatus(forwarded)}
+		case w.launcher.isReady && (w.observer.isReady || w.observer.signals == nil):
+			w.launcher.executeCommand()
 		}
 		if forwarded != 0 {
 			w.forwarded[forwarded] = true
 			signalGroup(w.group, forwarded)
 		}
 	}
-	if result.Signal == unix.SIGINT && !w.wasInterrupted {
-		w.reportInterrupt(unix.SIGINT) // It may have come before the observer was ready.
+	if result.Signal == unix.SIGINT && !w.wasInterrupted && !wasObserved {
+		w.reportInterrupt(unix.SIGINT) // The whole group may have got it.
 	}
 	return *result
 }

@@ -1,0 +1,10 @@
+package main
+
+// Without these, the command of `meridian lock` would outlive its lock.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"reaper-kills-orphans", "cli/supervisor/reaper.go", "killAndWait(0, true)", ""},
+		{"kill-before-scan", "cli/supervisor/watchdog.go", "defer killRegistered()", "_ = killRegistered"},
+		{"caught-sigpipe", "cli/supervisor/supervisor.go", "signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)", ""},
+	}...)
+}
