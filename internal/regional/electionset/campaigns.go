@@ -4,7 +4,7 @@ package electionset
 
 import "slices"
 
-// campaigners are an election's target, standby and previous standby. Each may be nil.
+// campaigners are an election's target, standby and previous or temporary standby. Each may be nil.
 type campaigners [3]*member
 
 func (e *election) setCampaigners(next campaigners) {

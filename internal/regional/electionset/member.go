@@ -53,8 +53,10 @@ type member struct {
 	targets []*election
 	// load is their number. The member has yet to queue for unreadyCount of them.
 	load, unreadyCount int64
-	// heldCount and queuedCount are for operators.
-	heldCount, queuedCount int
+	// heldCount and queuedCount count the prepared campaigns. preparedCount is their sum in the last pass.
+	heldCount, queuedCount, preparedCount int
+	// preparedAt is when a pass last saw that the member had finished a preparation, or had none left.
+	preparedAt clock.Instant
 	// standbyVersion is renewed when standbyTier or catalog changes.
 	standbyTier    int
 	standbyVersion uint64

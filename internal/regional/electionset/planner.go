@@ -31,6 +31,8 @@ type pass struct {
 	evenShare float64
 	// isShareReserved limits the recipients of balancing to an even share.
 	isShareReserved bool
+	// preparedMembers has the available members that have a prepared campaign, and are not stalled.
+	preparedMembers []*member
 }
 
 // runPass returns the delay that the pass adds to later ones of the same identity.
@@ -62,6 +64,7 @@ func (p *pass) repairPlan() {
 	p.assignTargets()
 	p.balanceLoads()
 	p.assignStandbys()
+	p.observePreparations()
 	p.needsPass = !p.hasBudget() || p.needsBalancing
 	// Part of a first plan would withdraw the standbys that an earlier planner has queued.
 	if p.hasPlan = p.hasPlan || p.hasBudget(); p.hasPlan {

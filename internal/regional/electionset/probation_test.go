@@ -122,6 +122,33 @@ func TestHungPreparationsLeaveNoElectionWithoutALeader(t *testing.T) {
 	require.Equal(t, []int{60, 0, 0}, f.listLoads())
 }
 
+func TestHungPreparationsDelayNoFailover(t *testing.T) {
+	for _, hasPreparedBefore := range []bool{false, true} {
+		f, elections := startFleet(t, 2, 48)
+		for range 4 {
+			f.addInstances(1, elections).isNeverReady = !hasPreparedBefore
+		}
+		f.runFor(settleTime)
+		for _, i := range f.instances[2:] {
+			i.isNeverReady = true
+		}
+		// The elections that these two share lose their leader and their standby.
+		f.removeInstance(f.instances[2])
+		f.removeInstance(f.instances[0])
+		f.runFor(4 * time.Second)
+		require.Zero(t, f.countQueuesShorterThan(1), "elections without a leader")
+	}
+}
+
+func TestHungMemberIsNotTheOnlyStandby(t *testing.T) {
+	f, elections := startFleet(t, 1, 48)
+	for _, isNeverReady := range []bool{true, true, false} {
+		f.addInstances(1, elections).isNeverReady = isNeverReady
+		f.runFor(settleTime)
+	}
+	require.Zero(t, f.countQueuesShorterThan(2), "elections without a prepared standby")
+}
+
 func TestSetStaysVisibleAfterAllMembersHaveCrashed(t *testing.T) {
 	f, _ := startFleet(t, 1, 10)
 	f.removeInstance(f.instances[0])

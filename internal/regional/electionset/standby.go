@@ -4,6 +4,7 @@ package electionset
 // and a new planner chooses the standbys that are already queued.
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ import (
 // standbyTimeout is how long the standby of an election without a leader may prepare before
 // another is tried. The target continues, so a long preparation is not restarted.
 const standbyTimeout = 30 * time.Second
+
+// stallTimeout is how long a member may finish none of its preparations before it is stalled.
+const stallTimeout = 2 * time.Second
 
 // The tiers of standbys, best first.
 const (
@@ -117,6 +121,49 @@ func (p *pass) selectCampaigners(e *election) campaigners {
 		if index := slices.IndexFunc(e.waiters, func(m *member) bool { return m != e.target && e.isCandidate(m) }); index >= 0 {
 			return campaigners{e.target, e.standby, e.waiters[index]}
 		}
+		return campaigners{e.target, e.standby, p.selectTemporaryStandby(e)}
 	}
 	return campaigners{e.target, e.standby}
+}
+
+func (p *pass) observePreparations() {
+	for _, m := range p.members {
+		previousCount := m.preparedCount
+		if m.preparedCount = m.heldCount + m.queuedCount; m.preparedCount > previousCount || m.preparedCount >= len(m.campaignIndexes) {
+			m.preparedAt = p.now
+		}
+		if m.isAvailable && m.preparedCount > 0 && !p.isStalled(m) {
+			p.preparedMembers = append(p.preparedMembers, m)
+		}
+	}
+}
+
+func (p *pass) isStalled(m *member) bool { return m != nil && p.now.Sub(m.preparedAt) >= stallTimeout }
+
+// selectTemporaryStandby returns a third campaigner if e depends on stalled members, or else nil. A hung
+// preparation cannot be distinguished from a long one, so none is canceled, and the choice does not change.
+func (p *pass) selectTemporaryStandby(e *election) (best *member) {
+	isEligible := func(m *member) bool { return m != e.target && m != e.standby && m != e.holder && e.isCandidate(m) }
+	if current := e.campaigners[2]; isEligible(current) {
+		return current
+	}
+	if !p.isStalled(e.standby) || !p.hasBudget() {
+		return nil
+	}
+	if isLeaderless := !e.isHeld && p.isStalled(e.target); !isLeaderless && e.standby.preparedCount > 0 {
+		return nil
+	}
+	p.comparisonCount += len(p.preparedMembers)
+	for _, m := range p.preparedMembers {
+		if isEligible(m) && (best == nil || e.compareTemporaryStandbys(m, best) > 0) {
+			best = m
+		}
+	}
+	return best
+}
+
+// compareTemporaryStandbys is positive if a is better than b.
+func (e *election) compareTemporaryStandbys(a, b *member) int {
+	return cmp.Or(cmp.Compare(e.getAvoidance(b), e.getAvoidance(a)), cmp.Compare(b.standbyTier, a.standbyTier),
+		cmp.Compare(a.rank, b.rank), cmp.Compare(e.hashMember(a), e.hashMember(b)))
 }
