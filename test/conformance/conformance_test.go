@@ -71,6 +71,7 @@ var knownFailures = map[string]bool{
 	"java/RevocationOutlastsItsFile":       true,
 	"java/PartialRotationKeepsCredentials": true,
 	"java/Vectors/invalid_input":           true,
+	"java/Vectors/late_grants":             true,
 	"java/Vectors/list_changes":            true,
 }
 

@@ -104,7 +104,8 @@ export class Acquisition implements Dependent, Waiter {
 
   #handleResponse(response: Response): void {
     if (response.status === Status.OK) {
-      this.acceptGrant(response.token);
+      if (this.#namespaceSession.isNearlyExpired(response.validityMs)) this.transmit();
+      else this.acceptGrant(response.token);
     } else if (response.status === Status.QUEUED) {
       this.#wasQueued = true;
       this.#call.park();

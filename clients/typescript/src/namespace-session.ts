@@ -82,6 +82,11 @@ export class NamespaceSession {
     return this.endCause ? 0 : remainingMs;
   }
 
+  /** Returns whether so little of validityMs is left that a new grant might end before its first renewal. */
+  isNearlyExpired(validityMs: number): boolean {
+    return this.#endsAt - readClock() < Math.min(validityMs, this.options.ttlMs) / RENEWALS_PER_TTL;
+  }
+
   /** Returns an unsent session command. handlers receive a response only if the namespace session is valid after it. */
   createCall(handlers: CallHandlers): Call {
     let sentIncarnation = 0n;

@@ -135,6 +135,8 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 		a.handleReleaseResponse(response)
 	case a.phase == phaseCanceling:
 		a.abandon(nil, false)
+	case response.Status == meridianv1.Status_STATUS_OK && a.namespaceSession.isNearlyExpired(response.ValidityMs):
+		a.core.transmit(&a.call)
 	case response.Status == meridianv1.Status_STATUS_OK:
 		a.acceptGrant(response.Token)
 	case response.Status == meridianv1.Status_STATUS_QUEUED:

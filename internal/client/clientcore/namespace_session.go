@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // expiryMargin is how long before its deadline a namespace session is due to end, to
@@ -129,6 +130,11 @@ func (c *Core) extendDeadline(a *namespaceSession, sentAt clock.Instant, validit
 	if a.deadline <= c.now.Add(expiryMargin) {
 		c.endNamespaceSession(a, errDeadlinePassed)
 	}
+}
+
+// isNearlyExpired reports that so little of validityMs is left that a new grant might end before its first renewal.
+func (a *namespaceSession) isNearlyExpired(validityMs uint32) bool {
+	return a.deadline.Sub(a.session.core.now) < min(clock.FromMilliseconds(validityMs), a.session.ttl)/protocol.RenewalsPerTTL
 }
 
 // endNamespaceSession ends a's grants with cause, and restarts its acquisitions on a

@@ -63,7 +63,9 @@ class Acquisition(Command):
             self._result.set_result(self._grant)
 
     def handle_outcome(self, response: wire.Response) -> None:
-        if response.status == wire.STATUS_OK:
+        if response.status == wire.STATUS_OK and self.namespace_session.is_nearly_expired(response.validity_ms):
+            self.transmit()
+        elif response.status == wire.STATUS_OK:
             self.accept_grant(response.token)
         elif response.status == wire.STATUS_QUEUED:
             self._was_queued = True

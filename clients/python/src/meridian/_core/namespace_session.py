@@ -111,6 +111,10 @@ class NamespaceSession:
             self.end(cause)
         return self.end_cause is None
 
+    def is_nearly_expired(self, validity_ms: int) -> bool:
+        """Returns whether so little of validity_ms is left that a new grant might end before its first renewal."""
+        return self.deadline.get_remaining() < min(validity_ms / 1000, self.ttl) / RENEWALS_PER_TTL
+
     def end(self, cause: MeridianError) -> None:
         """Ends the namespace session only locally: the application may rely on the deadline while it stops."""
         if self.end_cause:
