@@ -42,7 +42,8 @@ func runAgent(command *cobra.Command, socketPath, socketGroup string) error {
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+	logger, flush := newServiceLogger(command.ErrOrStderr(), slog.LevelInfo)
+	defer flush()
 	hostAgent, err := agent.New(gatewaylink.Config(config), logger)
 	if err != nil {
 		return &exitError{exitUsage, err}

@@ -43,7 +43,9 @@ SIGHUP reloads the file.
 A node whose data directory is empty joins its groups through their leaders; see "meridian init" for a new group.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runServer(command.Context(), flags, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)))
+			logger, flush := newServiceLogger(command.ErrOrStderr(), slog.LevelInfo)
+			defer flush()
+			return runServer(command.Context(), flags, logger)
 		},
 	}
 	flags.register(command)

@@ -3,7 +3,6 @@ package cli
 import (
 	"io"
 	"log/slog"
-	"os"
 	"os/signal"
 	"slices"
 	"syscall"
@@ -35,15 +34,15 @@ Once it grants locks, it prints one line of JSON with "endpoint", "http_url" and
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
-			// A write to the pipe of a parent that has exited must not skip the cleanup.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			if stopsOnEOF {
 				go func() {
 					_, _ = io.Copy(io.Discard, command.InOrStdin()) // An error also ends the input.
 					stop()
 				}()
 			}
-			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
+			logger, flush := newServiceLogger(command.ErrOrStderr(), slog.LevelError)
+			defer flush()
+			options.Logger = logger
 			return testserver.Run(ctx, options, func(ready testserver.Description) error { return printJSON(command.OutOrStdout(), ready) })
 		},
 	}

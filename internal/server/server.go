@@ -137,6 +137,7 @@ func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
 }
 
 // Reload applies changes to the other nodes, this node's additional groups, the access rules and the limits.
+// After an error, nothing of cfg applies.
 func (s *Server) Reload(cfg *config.Config) error {
 	current, node := s.config.Load(), cfg.FindNode(s.node.Name)
 	if node == nil || needsRestart(*s.node, *node) || cfg.Cluster != current.Cluster || cfg.Generation != current.Generation ||
@@ -149,7 +150,10 @@ func (s *Server) Reload(cfg *config.Config) error {
 	if s.gateway != nil {
 		s.gateway.SetConfig(cfg)
 	}
-	return s.setReplicas(node.ListGroups())
+	if err := s.setReplicas(node.ListGroups()); err != nil {
+		s.logger.Error("applied the configuration, but a replica did not start or stop; reload to try again", "error", err)
+	}
+	return nil
 }
 
 func needsRestart(previous, next config.Node) bool {

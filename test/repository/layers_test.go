@@ -18,7 +18,7 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 // layers lists packages from the lowest layer to the highest. A pattern that ends in "/..."
 // is a directory tree. Outside its tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
-	{"api/...", "fence/...", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
+	{"api/...", "fence/...", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
 	{"internal/cli/backup", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
 	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/prefixlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/gatewaylink", "internal/transport/redundancy"},
