@@ -87,6 +87,9 @@ func (c *client) open(identity string, owner outputOwner) error {
 		CanRead:       func(namespace string) bool { return c.identity.Rights().CanRead(namespace) },
 		FinishAdmin:   c.finishAdmin,
 	}
+	if socketOwner, hasSocket := owner.(*connection); hasSocket {
+		options.Abort = socketOwner.abort
+	}
 	c.route = c.gateway.router.NewConnection(options)
 	return nil
 }

@@ -61,6 +61,13 @@ func GetLeaseRenewalInterval(duration time.Duration) time.Duration {
 // ResponseTimeout is how long a client waits for a response before it sends the request again.
 const ResponseTimeout = 12 * time.Second
 
+// MaxGatewayPause is the longest pause of a gateway after which it still forwards the writes of its old connections.
+const MaxGatewayPause = 20 * time.Second
+
+// TombstoneRetention is the least time for which a table rejects the commands of an ended session. It exceeds the
+// time that a request can spend in a stalled connection, a paused gateway and an unanswered batch together.
+const TombstoneRetention = 3 * MaxGatewayPause
+
 // MaxDataLaneSize is the size of a node's queue of log entries, batches and replies for one peer.
 const MaxDataLaneSize = 64 << 20
 

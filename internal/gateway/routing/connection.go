@@ -41,6 +41,8 @@ type ConnectionOptions struct {
 	// AddStream may reject a new stream or change its options, and RemoveStream reverses its success. Any goroutine may call them.
 	AddStream    func(options *ConnectionOptions) error
 	RemoveStream func()
+	// Abort closes the client's socket. It may be called repeatedly, and Router.Disconnect follows.
+	Abort func()
 	// IsCongested reports that the client is behind, so watch updates are coalesced.
 	IsCongested func() bool
 	// GetWatchLimit bounds the watches of all connections with this Identity.
@@ -62,6 +64,8 @@ type Connection struct {
 	carrier  *Connection
 	streamID uint64
 	streams  streamSet
+	// longPauseCount is that of the router when the client connected.
+	longPauseCount uint32
 
 	// The other fields belong to the router's thread.
 
@@ -98,7 +102,7 @@ type namespaceSession struct {
 
 // NewConnection returns an open connection. Any goroutine may call it.
 func (r *Router) NewConnection(options ConnectionOptions) *Connection {
-	return &Connection{options: options, router: r}
+	return &Connection{options: options, router: r, longPauseCount: r.longPauseCount.Load()}
 }
 
 // Deliver passes response items to the client. It must run on the router's thread.

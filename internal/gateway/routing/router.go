@@ -29,12 +29,15 @@ type Router struct {
 	environment actor.Environment
 	region      string
 	// now is the time of the last Tick. No timeout here affects safety, so the
-	// request path reads the clock only to measure the latency of a batch.
+	// request path reads the clock only once for each submission and batch.
 	now clock.Instant
 	// resumedAt is the first tick after the last long pause of this process.
 	resumedAt clock.Instant
 	lastID    uint64
 	follower  *directory.Follower
+	// longPauseCount counts the pauses beyond protocol.MaxGatewayPause, up to activeAt. New connections read it on other threads.
+	longPauseCount atomic.Uint32
+	activeAt       clock.Instant
 	// clusterVersion is a protocol.ClusterVersion, which connections read on other threads.
 	clusterVersion atomic.Uint32
 	// views are the local groups' parts of directories that are newer than the follower's.
@@ -71,6 +74,7 @@ func NewRouter(environment actor.Environment) *Router {
 		environment: environment,
 		region:      environment.Node().Region,
 		now:         environment.Now(),
+		activeAt:    environment.Now(),
 		lastID:      environment.Random().Uint64() >> 1,
 		follower:    directory.NewFollower(environment),
 		balancer:    steering.NewBalancer(environment),
@@ -85,6 +89,7 @@ func NewRouter(environment actor.Environment) *Router {
 // Submit routes the requests in submission, and does not retain it.
 func (r *Router) Submit(submission *Submission) {
 	data, sessionUpdates := submission.data, submission.sessionUpdates
+	r.recordActivity(r.environment.Now())
 	for i := range submission.runs {
 		run := &submission.runs[i]
 		if later := i + submissionLookahead; later < len(submission.runs) {
@@ -115,6 +120,11 @@ func (r *Router) SubmitFrame(connection *Connection, frame []byte) error {
 
 func (r *Router) submitRun(run *run, namespace, items []byte, sessionUpdates []sessionUpdate) {
 	connection := run.connection
+	if run.kind == peerpb.BatchKind_BATCH_KIND_WRITE && connection.longPauseCount != r.longPauseCount.Load() && connection.options.Abort != nil {
+		// The run may have waited for longer than the tombstone of its session lasts. A live client sends it again.
+		connection.options.Abort()
+		return
+	}
 	if connection.id == 0 {
 		connection.id = protocol.ConnectionID(r.allocateID())
 		r.connections[connection.id] = connection
@@ -196,6 +206,7 @@ func (r *Router) Tick() {
 	if r.now = r.environment.Now(); r.now.Sub(previous) >= r.environment.Config().Timing.UnreachableTimeout/2 {
 		r.resumedAt = r.now
 	}
+	r.recordActivity(r.now)
 	r.follower.Tick()
 	r.expireUnrouted()
 	for _, group := range r.groups {
@@ -209,6 +220,13 @@ func (r *Router) Tick() {
 	r.admin.tick()
 	r.balancer.Tick(r.now, r.describeRoutes())
 	r.tickDrain()
+}
+
+func (r *Router) recordActivity(now clock.Instant) {
+	if now.Sub(r.activeAt) > protocol.MaxGatewayPause {
+		r.longPauseCount.Add(1)
+	}
+	r.activeAt = now
 }
 
 // Flush implements actor.Actor.

@@ -333,3 +333,24 @@ func buildBenchmarkFrame(requestCount int) []byte {
 	request.Id, request.Name = 1<<30, "instrument/0123456789"
 	return slices.Repeat(protocol.AppendItem(nil, request), requestCount)
 }
+
+func TestWritesFromBeforeALongPauseAreNotForwarded(t *testing.T) {
+	for pause, isLong := range map[time.Duration]bool{protocol.MaxGatewayPause: false, protocol.MaxGatewayPause + 1: true} {
+		f := newFixture(t)
+		abortCount := 0
+		connectSocket := func() *testClient {
+			client := f.connect()
+			client.connection.options.Abort = func() { abortCount++ }
+			return client
+		}
+		earlier := connectSocket()
+		f.now = f.now.Add(pause)
+		earlier.send(newAcquire("east"))
+		require.Equal(t, isLong, len(f.takeBatches()) == 0)
+
+		connectSocket().send(newAcquire("east"))
+		f.advanceClock(actor.TickInterval)
+		require.Len(t, f.takeBatches(), 1)
+		require.Equal(t, isLong, abortCount == 1)
+	}
+}

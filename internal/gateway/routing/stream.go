@@ -75,7 +75,7 @@ func (c *Connection) openStream(id uint64) (*Connection, error) {
 	if set.isClosed {
 		return nil, errors.New("the connection is closed")
 	}
-	stream := &Connection{options: c.options, router: c.router, carrier: c, streamID: id}
+	stream := &Connection{options: c.options, router: c.router, carrier: c, streamID: id, longPauseCount: c.longPauseCount}
 	selector := protocol.AppendItem(nil, &meridianv1.Response{StreamId: id})
 	stream.options.Deliver = func(items []byte) {
 		// One call, so that no response of the reader's goroutine separates selector from items.

@@ -10,6 +10,7 @@ import (
 const (
 	sessionOverhead = 112
 	lockOverhead    = 48
+	tombstoneSize   = 16
 
 	// maxGroupSize bounds the memory of a replica, and the time to replace one. It is
 	// part of the rules for applying an entry, so a change needs a new format version.
@@ -75,9 +76,13 @@ func (s *State) recountCapacity() {
 func (t *store) addSize(sessionIndex sessionSlot, size int) {
 	identity := t.sessions.get(sessionIndex).identity
 	t.sizesByIdentity.addSize(identity, size)
+	t.capacity.sizesByIdentity.addSize(identity, size)
+	t.addTotalSize(size)
+}
+
+func (t *store) addTotalSize(size int) {
 	t.size += size
 	t.capacity.size += size
-	t.capacity.sizesByIdentity.addSize(identity, size)
 }
 
 func (t *store) getSessionSize(record *session) int {

@@ -94,7 +94,7 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 	isAttaching := request.Incarnation == 0 && request.Attach != nil
 	index := t.findSession(request.SessionId)
 	if index == 0 {
-		if isAttaching {
+		if isAttaching && !t.tombstones.containsKey(getTombstoneKey(request.SessionId, request.Attach.Nonce)) {
 			return t.attachSession(c)
 		}
 		c.rejectExpired()

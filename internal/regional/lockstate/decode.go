@@ -109,6 +109,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if version < rejectedReleaseVersion && record.Lock != nil {
 			record.Lock.RejectedReleaseSequence = 0
 		}
+		if version < tombstoneVersion && record.TableEnd != nil {
+			record.TableEnd.FirstTombstoneIndex, record.TableEnd.Tombstones = 0, nil
+		}
 		return t.loadRecord(record)
 	})
 }
@@ -229,5 +232,9 @@ func (t *Table) loadEnd(encoded *statepb.TableEnd) error {
 	}
 	t.revision, t.urgentSessions, t.remainingSessions = protocol.Token(encoded.Revision), slices.Clip(indexes[:urgentCount]), indexes[urgentCount:]
 	t.rebuildTentativeWaiters()
+	t.dropTombstones(encoded.FirstTombstoneIndex)
+	for _, key := range encoded.Tombstones {
+		t.appendTombstone(key)
+	}
 	return nil
 }

@@ -46,13 +46,14 @@ type TableCapture struct {
 	waiters                           pages[waiter]
 	cells                             pages[cell]
 	urgentSessions, remainingSessions []sessionSlot
+	tombstones                        tombstoneList
 }
 
 // Capture copies one pointer for each page of records.
 func (t *Table) Capture() *TableCapture {
 	return &TableCapture{
 		t.revision, t.sessions.capture(), t.locks.capture(), t.waiters.capture(), t.cells.capture(),
-		slices.Clone(t.urgentSessions), slices.Clone(t.remainingSessions),
+		slices.Clone(t.urgentSessions), slices.Clone(t.remainingSessions), t.tombstones.tombstoneList,
 	}
 }
 

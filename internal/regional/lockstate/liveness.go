@@ -185,7 +185,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	if len(expired) > 0 {
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}})
 	}
-	return commands
+	return t.appendTrimCommand(commands, context.Now)
 }
 
 // checkUnexpiredSession sends the probes that are due, and schedules the next check.

@@ -56,9 +56,12 @@ func (t *rules) reclaimSessions(isUrgent bool, budget int) int {
 		*queue, budget = (*queue)[1:], budget-1
 		if isUrgent {
 			t.remainingSessions = append(t.remainingSessions, index)
-		} else {
-			t.deleteSession(index)
+			continue
 		}
+		if record := t.sessions.get(index); *t.version >= tombstoneVersion {
+			t.appendTombstone(getTombstoneKey(record.id, record.nonce))
+		}
+		t.deleteSession(index)
 	}
 	return budget
 }

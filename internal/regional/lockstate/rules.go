@@ -22,6 +22,7 @@ type rules struct {
 	// Each ended session passes through urgentSessions, then remainingSessions.
 	urgentSessions, remainingSessions []sessionSlot
 	tentative                         tentativeWaiters
+	tombstones                        tombstoneSet
 
 	// These are empty between commands.
 	pendingLocks []lockSlot

@@ -124,6 +124,8 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.applyToSessions(kind.SetStale, func(table *Table, index sessionSlot) { table.sessions.edit(index).isStale = true }, func(*Table, sessionSlot) {})
 	case *statepb.Command_Reclaim:
 		s.reclaimSessions(context, int(kind.Reclaim))
+	case *statepb.Command_TrimTombstones:
+		s.trimTombstones(kind.TrimTombstones)
 	case *statepb.Command_Freeze:
 		s.freezeTable(kind.Freeze)
 	case *statepb.Command_OwnershipRelease:

@@ -89,7 +89,7 @@ type store struct {
 	// requestName is the lock name of the request in progress.
 	requestName hashedName
 
-	// size is the sum of sizesByIdentity, and is included in capacity.size.
+	// size is the sum of sizesByIdentity and the tombstones, and is included in capacity.size.
 	size            int
 	sizesByIdentity identitySizes
 	capacity        *groupCapacity

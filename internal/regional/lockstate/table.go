@@ -23,6 +23,7 @@ type Table struct {
 	watchers     *watchers
 	// lastIncarnation is that of the latest feed.
 	lastIncarnation uint64
+	tombstoneAges   tombstoneAges
 
 	// worklist is nil until the state has listed the table, at heapIndex in its scans.
 	worklist  *worklist

@@ -12,9 +12,10 @@ import (
 // whole table. One thread at a time may use it.
 type TableEncoder struct {
 	capture, base *TableCapture
-	// lockOrder and sections are nil until the first write, which may be on another thread.
-	lockOrder []lockSlot
-	sections  []encoderSection
+	// These three are nil until the first write, which may be on another thread.
+	tombstones [][]uint64
+	lockOrder  []lockSlot
+	sections   []encoderSection
 	// These are reused for each record of their kind.
 	session statepb.Session
 	lock    statepb.Lock
@@ -44,8 +45,9 @@ func (e *TableEncoder) WriteChunks(destination io.Writer, chunkCount int) (isCom
 
 func (e *TableEncoder) writeRecords(writer *recordWriter, maxChunkCount int) (isComplete bool) {
 	if e.sections == nil {
-		e.lockOrder = e.capture.listLocksByHolder()
+		e.tombstones, e.lockOrder = e.listNewTombstones(), e.capture.listLocksByHolder()
 		e.sections = []encoderSection{
+			{itemCount: len(e.tombstones), writeItem: e.writeTombstones},
 			{itemCount: int(e.base.locks.getCapacity()), writeItem: e.writeRemovedLock},
 			{itemCount: int(e.base.sessions.getCapacity()), writeItem: e.writeRemovedSession},
 			{itemCount: int(e.capture.sessions.getCapacity()), writeItem: e.writeSession},
@@ -62,6 +64,10 @@ func (e *TableEncoder) writeRecords(writer *recordWriter, maxChunkCount int) (is
 		}
 	}
 	return true
+}
+
+func (e *TableEncoder) writeTombstones(writer *recordWriter, index int) {
+	writer.writeRecord(&statepb.Record{TableEnd: &statepb.TableEnd{FirstTombstoneIndex: e.capture.tombstones.firstIndex, Tombstones: e.tombstones[index]}})
 }
 
 func (e *TableEncoder) writeRemovedLock(writer *recordWriter, index int) {
@@ -130,5 +136,6 @@ func (e *TableEncoder) writeEnd(writer *recordWriter, _ int) {
 	c := e.capture
 	writer.writeRecord(&statepb.Record{TableEnd: &statepb.TableEnd{
 		Revision: int64(c.revision), UrgentSessionIds: c.listSessionIDs(c.urgentSessions), RemainingSessionIds: c.listSessionIDs(c.remainingSessions),
+		FirstTombstoneIndex: c.tombstones.firstIndex,
 	}})
 }

@@ -155,6 +155,7 @@ type Command struct {
 	//	*Command_Unfreeze
 	//	*Command_ReportInactivity
 	//	*Command_SetStale
+	//	*Command_TrimTombstones
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,6 +324,15 @@ func (x *Command) GetSetStale() *SessionList {
 	return nil
 }
 
+func (x *Command) GetTrimTombstones() *TombstoneTrim {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TrimTombstones); ok {
+			return x.TrimTombstones
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -394,6 +404,11 @@ type Command_SetStale struct {
 	SetStale *SessionList `protobuf:"bytes,61,opt,name=set_stale,json=setStale,proto3,oneof"`
 }
 
+type Command_TrimTombstones struct {
+	// From version 5.
+	TrimTombstones *TombstoneTrim `protobuf:"bytes,110,opt,name=trim_tombstones,json=trimTombstones,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
@@ -421,6 +436,8 @@ func (*Command_Unfreeze) isCommand_Kind() {}
 func (*Command_ReportInactivity) isCommand_Kind() {}
 
 func (*Command_SetStale) isCommand_Kind() {}
+
+func (*Command_TrimTombstones) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,6 +507,67 @@ func (x *SessionList) GetIncarnations() []uint64 {
 	return nil
 }
 
+type TombstoneTrim struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	TableId   uint64                 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// A table numbers its tombstones from 0. Those below this index are dropped.
+	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneTrim) Reset() {
+	*x = TombstoneTrim{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneTrim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneTrim) ProtoMessage() {}
+
+func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
+func (*TombstoneTrim) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TombstoneTrim) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *TombstoneTrim) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *TombstoneTrim) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 type MoveStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -500,7 +578,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +590,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +603,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -562,7 +640,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +652,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +665,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -659,7 +737,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +749,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +762,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -738,7 +816,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +828,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +841,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -831,7 +909,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +921,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +934,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1001,7 +1079,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1091,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1104,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1114,7 +1192,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1204,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1217,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -1190,13 +1268,18 @@ type TableEnd struct {
 	// The ended sessions, in the order in which they will be reclaimed.
 	UrgentSessionIds    []uint64 `protobuf:"fixed64,2,rep,packed,name=urgent_session_ids,json=urgentSessionIds,proto3" json:"urgent_session_ids,omitempty"`
 	RemainingSessionIds []uint64 `protobuf:"fixed64,3,rep,packed,name=remaining_session_ids,json=remainingSessionIds,proto3" json:"remaining_session_ids,omitempty"`
+	// Drop the tombstones below this index, and then append tombstones. From version 5.
+	// Further TableEnd records precede the sessions, to carry these in parts: a move's
+	// destination with an earlier version skips unknown fields, but not an unknown record.
+	FirstTombstoneIndex uint64   `protobuf:"varint,110,opt,name=first_tombstone_index,json=firstTombstoneIndex,proto3" json:"first_tombstone_index,omitempty"`
+	Tombstones          []uint64 `protobuf:"fixed64,111,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1291,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1304,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -1245,6 +1328,20 @@ func (x *TableEnd) GetRemainingSessionIds() []uint64 {
 	return nil
 }
 
+func (x *TableEnd) GetFirstTombstoneIndex() uint64 {
+	if x != nil {
+		return x.FirstTombstoneIndex
+	}
+	return 0
+}
+
+func (x *TableEnd) GetTombstones() []uint64 {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
 var File_internal_regional_lockstate_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
@@ -1253,7 +1350,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\x8a\x06\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xd8\x06\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -1274,14 +1371,20 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x11ownership_release\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\x10ownershipRelease\x12:\n" +
 	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12-\n" +
 	"\x11report_inactivity\x18< \x01(\fH\x00R\x10reportInactivity\x12>\n" +
-	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStaleB\x06\n" +
+	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStale\x12L\n" +
+	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstonesB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vsession_ids\x18\x03 \x03(\x06R\n" +
 	"sessionIds\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"A\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"i\n" +
+	"\rTombstoneTrim\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x9d\x03\n" +
@@ -1351,11 +1454,15 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"acquire_id\x18\x03 \x01(\x04R\tacquireId\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1b\n" +
-	"\tall_names\x18\x06 \x01(\fR\ballNames\"\x88\x01\n" +
+	"\tall_names\x18\x06 \x01(\fR\ballNames\"\xdc\x01\n" +
 	"\bTableEnd\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x12urgent_session_ids\x18\x02 \x03(\x06R\x10urgentSessionIds\x122\n" +
-	"\x15remaining_session_ids\x18\x03 \x03(\x06R\x13remainingSessionIds*V\n" +
+	"\x15remaining_session_ids\x18\x03 \x03(\x06R\x13remainingSessionIds\x122\n" +
+	"\x15first_tombstone_index\x18n \x01(\x04R\x13firstTombstoneIndex\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18o \x03(\x06R\n" +
+	"tombstones*V\n" +
 	"\tTermEvent\x12\x1a\n" +
 	"\x16TERM_EVENT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TERM_EVENT_STARTED\x10\x01\x12\x15\n" +
@@ -1374,50 +1481,52 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
 	(*Entry)(nil),              // 1: meridian.lockstate.Entry
 	(*Command)(nil),            // 2: meridian.lockstate.Command
 	(*SessionList)(nil),        // 3: meridian.lockstate.SessionList
-	(*MoveStep)(nil),           // 4: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 5: meridian.lockstate.Record
-	(*Header)(nil),             // 6: meridian.lockstate.Header
-	(*TableStart)(nil),         // 7: meridian.lockstate.TableStart
-	(*Session)(nil),            // 8: meridian.lockstate.Session
-	(*Lock)(nil),               // 9: meridian.lockstate.Lock
-	(*Waiter)(nil),             // 10: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 11: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 12: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 13: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 14: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 15: meridian.peer.ImportReply
+	(*TombstoneTrim)(nil),      // 4: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),           // 5: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 6: meridian.lockstate.Record
+	(*Header)(nil),             // 7: meridian.lockstate.Header
+	(*TableStart)(nil),         // 8: meridian.lockstate.TableStart
+	(*Session)(nil),            // 9: meridian.lockstate.Session
+	(*Lock)(nil),               // 10: meridian.lockstate.Lock
+	(*Waiter)(nil),             // 11: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 12: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 13: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 14: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 15: meridian.peer.ImportChunk
+	(*peerpb.ImportReply)(nil), // 16: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	2,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	12, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	13, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	13, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	14, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
 	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	4,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	14, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	5,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	15, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	4,  // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	4,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	5,  // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	5,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
 	3,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	6,  // 11: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	7,  // 12: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	8,  // 13: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	9,  // 14: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	10, // 15: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	11, // 16: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	13, // 17: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	15, // 18: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	7,  // 12: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	8,  // 13: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	9,  // 14: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	10, // 15: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	11, // 16: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	12, // 17: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	14, // 18: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	16, // 19: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -1440,6 +1549,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_Unfreeze)(nil),
 		(*Command_ReportInactivity)(nil),
 		(*Command_SetStale)(nil),
+		(*Command_TrimTombstones)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1447,7 +1557,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

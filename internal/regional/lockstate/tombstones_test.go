@@ -1,0 +1,79 @@
+package lockstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// closeSessions closes and reclaims count sessions with IDs from firstID. Like a host agent, it names them by their attach.
+func (f *fixture) closeSessions(firstID, count uint64) {
+	for id := range count {
+		require.Equal(f.t, statusOK, f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: firstID + id}).Status)
+	}
+	f.reclaim(1 << 20)
+}
+
+func TestDelayedAttachDoesNotReviveAnEndedSession(t *testing.T) {
+	for name, endSession := range map[string]func(*fixture){
+		"closed":                  func(f *fixture) { f.acquire(1, "a"); f.closeSessions(1, 1) },
+		"closed before a command": func(f *fixture) { f.closeSessions(1, 1) },
+		"expired":                 func(f *fixture) { f.acquire(1, "a"); f.apply(f.advanceClock(2 * testTTL)...); f.reclaim(100) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			delayed := buildAcquire(1, true, "a")
+			f.buildBatch(delayed)
+			endSession(f)
+			require.Zero(t, f.getTable().sessions.getCount())
+			var err error
+			f.state, err = Restore(encodeSnapshot(t, f.state), f.context.Now)
+			require.NoError(t, err)
+			require.Equal(t, statusExpired, f.write(delayed).Status)
+			require.False(t, f.getLock("a").Held)
+
+			delayed.Attach.Nonce++ // Another client has chosen the same session ID.
+			require.Equal(t, statusOK, f.write(delayed).Status)
+		})
+	}
+}
+
+func TestTombstonesAreDroppedOnlyAfterTheirRetention(t *testing.T) {
+	const sessionCount = 3 * tombstoneSliceSize
+	f := newFixture(t)
+	runFor := func(duration time.Duration) {
+		for range duration / scanInterval {
+			f.apply(f.advanceClock(scanInterval)...)
+		}
+	}
+	f.closeSessions(1, sessionCount)
+	runFor(protocol.TombstoneRetention)
+	require.Equal(t, statusExpired, f.acquire(1, "a").Status)
+	f.closeSessions(1+sessionCount, sessionCount)
+	runFor(protocol.TombstoneRetention)
+	require.Equal(t, statusExpired, f.acquire(1+sessionCount, "a").Status)
+	runFor(protocol.TombstoneRetention)
+	require.Len(t, f.getTable().tombstones.keySet, minTombstoneCount)
+	require.Equal(t, statusExpired, f.acquire(2*sessionCount, "a").Status)
+}
+
+func TestMoveCarriesTombstonesFromVersion5(t *testing.T) {
+	for _, droppedCount := range []uint64{0, 5, 20} {
+		f := newFixture(t)
+		f.closeSessions(1, 10)
+		base := f.getTable().Capture()
+		f.closeSessions(11, tombstoneSliceSize+20)
+		f.getTable().dropTombstones(droppedCount)
+		for version, expected := range map[uint32]tombstoneSet{4: {}, 5: f.getTable().tombstones} {
+			destination := newTable()
+			require.NoError(t, destination.loadRecords(encodeChanges(t, base, &TableCapture{}), version))
+			require.NoError(t, destination.loadRecords(encodeChanges(t, f.getTable().Capture(), base), version))
+			require.Equal(t, expected, destination.tombstones)
+			require.Equal(t, f.getTable().revision, destination.revision)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# A closed or expired session took its lock again
+
+An independent model-run test of the Go client paused a gateway for half a second, with a session's first acquisition unread. The client failed over,
+got the lock, released it and closed the session. When the gateway resumed, the closed session held the lock under a new token, for 1.22 TTLs.
+
+**Cause.** Only the session's record rejected delayed copies, and it was deleted when the session ended. The copy carried `attach`, which created the
+session again. The same followed an expiry, and a host agent's close.
+
+**Fix.** From regional format version 5, a deleted session leaves a tombstone that rejects its `attach`. Tombstones cannot last for ever, so the age of a
+request is bounded too: the only unbounded wait was in a paused gateway, which now discards the writes of its old connections after a pause of 20 s.
+No client changes.
+
+**Options not taken.** A fixed number of tombstones lasts only seconds in a mass expiry. An `attach` that names a recent revision costs each new session a round trip.
+
+**Costs and limits.** A tombstone takes 8 bytes in a snapshot or a move, and about 30 in memory, for one to two minutes. It counts as 16 against the group's
+capacity. Above 35,000 ended sessions per second in one namespace, tombstones last less than a minute. A takeover starts with none.
+
+**Tests.** `TestDelayedAttachDoesNotReviveAnEndedSession`, `TestTombstonesAreDroppedOnlyAfterTheirRetention`, `TestWritesFromBeforeALongPauseAreNotForwarded`.
