@@ -92,6 +92,26 @@ func TestDatabaseHasOneTable(t *testing.T) {
 		f.requireMark(tenant, 5)
 		require.ErrorIs(f, pgfence.Advance(f.Context(), owner, "other", 8), fence.ErrStaleToken)
 	})
+	runSubtest("merge keeps a logged table", func(f fixture, owner *pgx.Conn) {
+		f.runStatements("ALTER TABLE meridian_fence SET SCHEMA tenant", "CREATE UNLOGGED TABLE public.meridian_fence (LIKE tenant.meridian_fence INCLUDING ALL)")
+		require.NoError(f, pgfence.CreateTable(f.Context(), owner))
+		f.requireMark(owner, 5)
+	})
+	runSubtest("partitioned table is rejected", func(f fixture, owner *pgx.Conn) {
+		f.runStatements("DROP TABLE meridian_fence", createShadowTable+" PARTITION BY LIST (lock_name)", "CREATE TABLE marks PARTITION OF meridian_fence DEFAULT")
+		require.ErrorContains(f, pgfence.CreateTable(f.Context(), owner), "is partitioned")
+		require.ErrorContains(f, f.advanceMark(owner, 5), "is partitioned")
+	})
+	runSubtest("table with other columns is ignored", func(f fixture, owner *pgx.Conn) {
+		f.runStatements("CREATE TABLE tenant.meridian_fence (note text)")
+		require.NoError(f, pgfence.CreateTable(f.Context(), owner))
+		f.requireMark(owner, 5)
+	})
+	runSubtest("role without rights stops only itself", func(f fixture, _ *pgx.Conn) {
+		tenant := f.runStatements("REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable)
+		f.requireMark(f.runStatements("SET ROLE worker"), 5)
+		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
+	})
 	runSubtest("unlogged table is rejected", func(f fixture, _ *pgx.Conn) {
 		require.ErrorContains(f, f.advanceMark(f.runStatements("ALTER TABLE meridian_fence SET UNLOGGED"), 5), "SET LOGGED")
 	})
@@ -130,6 +150,36 @@ func TestAdvanceWaitsForSynchronousStandby(t *testing.T) {
 			require.ErrorContains(t, <-result, "canceling wait for synchronous replication")
 		}
 	})
+}
+
+func TestLockNameHasOneMarkInEveryEncoding(t *testing.T) {
+	t.Parallel()
+	const lock = "test/zürich"
+	url := postgrestest.StartForTest(t).URL
+	for _, test := range []struct{ name, server, client string }{
+		{"latin_server", "LATIN1", "LATIN1"}, {"latin_client", "UTF8", "LATIN1"}, {"unicode_client", "LATIN1", "UTF8"}, {"ascii", "SQL_ASCII", "SQL_ASCII"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			fixture{T: t, url: url}.runStatements("CREATE DATABASE " + test.name + " TEMPLATE template0 ENCODING " + test.server)
+			f := fixture{T: t, url: url + "&dbname=" + test.name}
+			connection, unicode := f.runStatements(pgfence.Schema, "SET client_encoding = "+test.client), f.runStatements("SET client_encoding = UTF8")
+			// The Java and Python fences send the name as unicode does, and version 0.5.0 as connection does.
+			for index, other := range []*pgx.Conn{unicode, connection} {
+				token := int64(10 * (index + 1))
+				require.NoError(t, pgfence.Advance(t.Context(), connection, lock, token))
+				result, err := other.Exec(t.Context(), "UPDATE meridian_fence SET token = token + 1 WHERE lock_name = $1 AND token = $2", lock, token)
+				require.NoError(t, err)
+				require.EqualValues(t, 1, result.RowsAffected())
+				require.ErrorIs(t, pgfence.Advance(t.Context(), connection, lock, token), fence.ErrStaleToken)
+			}
+			if err := pgfence.Advance(t.Context(), connection, "test/価格", 2); test.client == "UTF8" {
+				require.ErrorContains(t, err, "has no equivalent")
+			} else {
+				require.NoError(t, err)
+				require.ErrorIs(t, pgfence.Advance(t.Context(), connection, "test/価格", 1), fence.ErrStaleToken)
+			}
+		})
+	}
 }
 
 func TestFencingThroughPgBouncer(t *testing.T) {

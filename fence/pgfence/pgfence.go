@@ -5,8 +5,8 @@ package pgfence
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,20 +29,19 @@ type Database interface {
 	BeginTx(ctx context.Context, options pgx.TxOptions) (pgx.Tx, error)
 }
 
-var readCommitted = pgx.TxOptions{IsoLevel: pgx.ReadCommitted}
-
 // Check fences tx. Call it first in the transaction; inside a savepoint it fails.
 // It waits for other fenced transactions on lock, raises the mark to token, and
 // blocks other holders until tx ends. If token is below the mark, it returns
 // fence.ErrStaleToken.
 //
-// On any error it rolls tx back, so a caller that ignores the error cannot commit.
+// On any error it rolls back tx and the transactions that enclose it, so a caller
+// that ignores the error cannot commit.
 // Under REPEATABLE READ and SERIALIZABLE the error may be a serialization failure
 // (SQLSTATE 40001); retry the transaction as usual.
 func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error) {
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, tx.Rollback(ctx))
+			abortTransaction(ctx, tx)
 		}
 	}()
 	if err := fence.CompareToken(lock, token, 0); err != nil {
@@ -52,9 +51,26 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 	if err != nil {
 		return err
 	}
+	encodings, err := listNameEncodings(ctx, tx, lock)
+	if err != nil {
+		return fmt.Errorf("convert lock %q to the database's encoding: %w", lock, err)
+	}
+	for _, encoding := range encodings {
+		if err := checkMark(ctx, tx, table, lock, encoding, token); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkMark(ctx context.Context, tx pgx.Tx, table, lock, encoding string, token int64) error {
+	statement, arguments := raiseMark, []any{unpreparedMode, lock, token}
+	if encoding != "" {
+		statement, arguments = strings.Replace(raiseMark, "$1", "convert_from($1, $3)", 1), []any{unpreparedMode, []byte(lock), token, encoding}
+	}
 	var mark int64
 	var isInSavepoint bool
-	if err := tx.QueryRow(ctx, fmt.Sprintf(raiseMark, table), unpreparedMode, lock, token).Scan(&mark, &isInSavepoint); err != nil {
+	if err := tx.QueryRow(ctx, fmt.Sprintf(statement, table), arguments...).Scan(&mark, &isInSavepoint); err != nil {
 		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, token, err)
 	}
 	if isInSavepoint {
@@ -65,13 +81,14 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 
 // Advance commits Check in a transaction of its own. Once it has returned nil, no
 // fenced transaction with a lower token can commit. A new holder calls it before
-// any read that is not part of a fenced transaction that commits.
+// any read that is not part of a fenced transaction that commits. It fails if database
+// is in a transaction.
 //
 // The mark is then on disk, and the synchronous standbys that acknowledged it have
 // applied it, regardless of synchronous_commit. After an error other than
 // fence.ErrStaleToken the mark may or may not be raised; call Advance again.
 func Advance(ctx context.Context, database Database, lock string, token int64) error {
-	return pgx.BeginTxFunc(ctx, database, readCommitted, func(tx pgx.Tx) error {
+	return runTransaction(ctx, database, func(tx pgx.Tx) error {
 		if err := Check(ctx, tx, lock, token); err != nil {
 			return err
 		}

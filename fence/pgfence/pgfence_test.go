@@ -111,6 +111,8 @@ func TestFencing(t *testing.T) {
 			"rollback restores the mark":        testRollbackRestoresMark,
 			"concurrent holders write in order": testConcurrentHoldersWriteInOrder,
 			"savepoint is rejected":             testSavepointIsRejected,
+			"failure in a savepoint is final":   testFailureInSavepointAbortsTransaction,
+			"open transaction is not committed": testOpenTransactionIsNotCommitted,
 			"arguments":                         testArguments,
 		} {
 			t.Run(string(level)+"/"+name, func(t *testing.T) { test(fixture{t, setup.url, pgx.TxOptions{IsoLevel: level}}) })
@@ -178,6 +180,30 @@ func testSavepointIsRejected(f fixture) {
 		require.NoError(f, err)
 		require.ErrorIs(f, pgfence.Check(f.Context(), savepoint, lock, 1), fence.ErrInvalidArgument)
 	}
+}
+
+func testFailureInSavepointAbortsTransaction(f fixture) {
+	canceled, cancel := context.WithCancel(f.Context())
+	cancel()
+	for _, ctx := range []context.Context{f.Context(), canceled} {
+		tx := f.beginTransaction()
+		require.Error(f, pgx.BeginFunc(f.Context(), tx, func(outer pgx.Tx) error {
+			return pgx.BeginFunc(f.Context(), outer, func(inner pgx.Tx) error { return pgfence.Check(ctx, inner, f.Name(), 1) })
+		}))
+		require.Error(f, f.insertRow(tx, 1))
+		require.Error(f, tx.Commit(f.Context()))
+		require.Empty(f, f.readTokens())
+	}
+}
+
+func testOpenTransactionIsNotCommitted(f fixture) {
+	tx := f.beginTransaction()
+	require.NoError(f, f.insertFencedRow(tx, 1))
+	require.ErrorIs(f, pgfence.Advance(f.Context(), tx.Conn(), "other", 1), fence.ErrInvalidArgument)
+	require.ErrorIs(f, pgfence.CreateTable(f.Context(), tx.Conn()), fence.ErrInvalidArgument)
+	require.NoError(f, f.insertRow(tx, 1))
+	require.Error(f, pgfence.Advance(f.Context(), struct{ pgfence.Database }{tx.Conn()}, "other", 1))
+	require.Empty(f, f.readTokens())
 }
 
 func testArguments(f fixture) {

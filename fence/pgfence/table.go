@@ -9,13 +9,26 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// selectTables returns the quoted names of the database's mark tables, and whether
-// one is unlogged. It reads the catalog, so the result depends on neither
-// search_path nor the role. The first name is the table that a merge keeps.
-const selectTables = `SELECT array_agg(format('%I.%I', nspname, relname) ORDER BY nspname <> 'public', class.oid),
-		bool_or(relpersistence = 'u') IS TRUE
-	FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
-	WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'`
+// selectTables returns the quoted names of the database's mark tables, and why the first
+// is unusable, or NULL. The first is the table that a merge keeps. It reads the catalog,
+// so the result does not depend on search_path.
+//
+// The oldest table counts for every role, so no two roles use different ones. A later one
+// counts only if the caller can write it, or its owner can write the oldest.
+const selectTables = `WITH candidate AS (
+		SELECT class.oid, min(class.oid) OVER () AS oldest, relowner, nspname, format('%I.%I', nspname, relname) AS name,
+			relpersistence = 'u' AS is_unlogged, relkind = 'p' AS is_partitioned
+		FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
+		WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+			AND (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = class.oid AND attname IN ('lock_name', 'token')) = 2)
+	SELECT array_agg(name ORDER BY is_unlogged, is_partitioned, nspname <> 'public', oid), CASE
+		WHEN bool_and(is_unlogged) THEN
+			format('table %s is unlogged, so a crash would erase its marks; run ALTER TABLE %s SET LOGGED', min(name), min(name))
+		WHEN bool_and(is_unlogged OR is_partitioned) THEN
+			format('table %s is partitioned; replace it with an ordinary table that has its rows', min(name) FILTER (WHERE is_partitioned))
+		END
+	FROM candidate
+	WHERE (oid = oldest OR has_any_column_privilege(oid, 'INSERT, UPDATE') OR has_any_column_privilege(relowner, oldest, 'INSERT, UPDATE')) IS NOT FALSE`
 
 // keepHigherMark completes an INSERT into a table with the alias "mark".
 const keepHigherMark = `ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)`
@@ -24,6 +37,7 @@ const keepHigherMark = `ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(m
 const Schema = `DO $$
 DECLARE
 	tables text[];
+	defect text;
 	duplicate text;
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN
@@ -32,7 +46,10 @@ BEGIN
 	END IF;
 	-- Serializes concurrent calls. The key is "meridian" in ASCII.
 	PERFORM pg_advisory_xact_lock(x'6d6572696469616e'::bigint);
-	SELECT names INTO tables FROM (` + selectTables + `) AS found_tables (names);
+	SELECT * INTO tables, defect FROM (` + selectTables + `) AS found_tables;
+	IF defect IS NOT NULL THEN
+		RAISE USING MESSAGE = defect;
+	END IF;
 	IF tables IS NULL THEN
 		EXECUTE format('CREATE TABLE %I.meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))',
 			coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'));
@@ -55,9 +72,10 @@ END $$`
 // is none, it creates one in the first permanent schema of search_path. If there is
 // one in any schema, it changes nothing and needs no privilege. If there are
 // several, it merges their marks into the one in public, or else the oldest, and
-// drops the others. Concurrent calls are safe.
+// drops the others. It keeps no unlogged or partitioned table, and fails if there is
+// no other. Concurrent calls are safe. database must not be in a transaction.
 func CreateTable(ctx context.Context, database Database) error {
-	err := pgx.BeginTxFunc(ctx, database, readCommitted, func(tx pgx.Tx) error {
+	err := runTransaction(ctx, database, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, Schema)
 		return err
 	})
@@ -70,8 +88,8 @@ func CreateTable(ctx context.Context, database Database) error {
 // findTable returns the quoted, schema-qualified name of the only mark table.
 func findTable(ctx context.Context, tx pgx.Tx) (string, error) {
 	var tables []string
-	var isUnlogged bool
-	switch err := tx.QueryRow(ctx, selectTables, unpreparedMode).Scan(&tables, &isUnlogged); {
+	var defect *string
+	switch err := tx.QueryRow(ctx, selectTables, unpreparedMode).Scan(&tables, &defect); {
 	case err != nil:
 		return "", fmt.Errorf("find table meridian_fence: %w", err)
 	case len(tables) == 0:
@@ -79,8 +97,8 @@ func findTable(ctx context.Context, tx pgx.Tx) (string, error) {
 	case len(tables) > 1:
 		return "", fmt.Errorf("the database has several mark tables (%s), and each can lack a mark of another; pgfence.CreateTable merges them",
 			strings.Join(tables, ", "))
-	case isUnlogged:
-		return "", fmt.Errorf("table %s is unlogged, so a crash would erase its marks; run ALTER TABLE %[1]s SET LOGGED", tables[0])
+	case defect != nil:
+		return "", errors.New(*defect)
 	}
 	return tables[0], nil
 }

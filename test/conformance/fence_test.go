@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -26,16 +27,22 @@ const transactionAborted = "25P02"
 
 // fenceDrivers has the command lines of each language's fence drivers.
 var fenceDrivers = map[string]map[string][]string{
-	"java": {"jdbc": {"java", "-cp", "../../clients/java/target/*:../../clients/java/target/dependency/*", "io.github.cinderholt.meridian.tools.FenceDriver"}},
+	"java": {"jdbc": getJavaFenceDriver("never"), "autosave": getJavaFenceDriver("always"), "conservative": getJavaFenceDriver("conservative")},
 	"python": {
 		"blocking": {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "blocking"},
+		"ascii":    {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "ascii"},
 		"asyncio":  {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "asyncio"},
 	},
+}
+
+func getJavaFenceDriver(autosave string) []string {
+	return []string{"java", "-cp", "../../clients/java/target/*:../../clients/java/target/dependency/*", "io.github.cinderholt.meridian.tools.FenceDriver", autosave}
 }
 
 // fenceDriver is a process with one connection to PostgreSQL, without autocommit. It
 // executes each input line: "create", "check LOCK TOKEN", "advance LOCK TOKEN",
 // "autocommit", or SQL. It answers with OK, the client's error code, or an SQLSTATE.
+// Python's also takes "pipeline LOCK TOKEN", a check behind a pending statement.
 type fenceDriver struct {
 	t      *testing.T
 	input  io.Writer
@@ -52,9 +59,42 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 	d.checkMarksAreShared()
 	d.checkTransactionsAreSerialized()
 	d.checkUnsafeUseIsRejected()
+	d.checkFailureInSavepointIsFinal()
+	d.checkNoStatementIsPrepared()
+	isPython := strings.HasSuffix(arguments[0], "python")
+	if isPython {
+		d.requireResult("advance l 1e18", "INVALID_ARGUMENT")
+		d.executeLines("pipeline pipelined 2", "COMMIT")
+		d.requireResult("pipeline pipelined 1", "STALE_TOKEN")
+		d.requireResult("SELECT 1", transactionAborted)
+		d.executeLines("ROLLBACK")
+	}
 	d.checkCanceledReplicationIsReported()
 	d.executeLines("autocommit")
 	d.requireResult("check l 1", "INVALID_ARGUMENT")
+	if isPython {
+		d.requireResult("pipeline l 1", "INVALID_ARGUMENT")
+		d.executeLines("BEGIN", "pipeline l 1", "ROLLBACK")
+	}
+}
+
+func (d *fenceDriver) checkFailureInSavepointIsFinal() {
+	const invalidSavepoint = "3B001"
+	d.executeLines("SAVEPOINT nested")
+	d.requireResult("check l 1", "INVALID_ARGUMENT")
+	fmt.Fprintln(d.input, "ROLLBACK TO nested")
+	require.Contains(d.t, []string{invalidSavepoint, transactionAborted}, d.readResult())
+	d.requireResult("SELECT 1", transactionAborted)
+	d.executeLines("ROLLBACK")
+}
+
+// A pooler in transaction mode would share named statements among clients. Drivers name one at its fifth use.
+func (d *fenceDriver) checkNoStatementIsPrepared() {
+	d.executeLines("DEALLOCATE ALL", "COMMIT")
+	for range 10 {
+		d.executeLines("advance repeated 1")
+	}
+	d.executeLines("DO $$ BEGIN ASSERT NOT EXISTS (TABLE pg_prepared_statements); END $$", "ROLLBACK")
 }
 
 func (d *fenceDriver) checkMarksAreShared() {

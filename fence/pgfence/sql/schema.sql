@@ -1,6 +1,7 @@
 DO $$
 DECLARE
 	tables text[];
+	defect text;
 	duplicate text;
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN
@@ -9,10 +10,23 @@ BEGIN
 	END IF;
 	-- Serializes concurrent calls. The key is "meridian" in ASCII.
 	PERFORM pg_advisory_xact_lock(x'6d6572696469616e'::bigint);
-	SELECT names INTO tables FROM (SELECT array_agg(format('%I.%I', nspname, relname) ORDER BY nspname <> 'public', class.oid),
-		bool_or(relpersistence = 'u') IS TRUE
-	FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
-	WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't') AS found_tables (names);
+	SELECT * INTO tables, defect FROM (WITH candidate AS (
+		SELECT class.oid, min(class.oid) OVER () AS oldest, relowner, nspname, format('%I.%I', nspname, relname) AS name,
+			relpersistence = 'u' AS is_unlogged, relkind = 'p' AS is_partitioned
+		FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
+		WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+			AND (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = class.oid AND attname IN ('lock_name', 'token')) = 2)
+	SELECT array_agg(name ORDER BY is_unlogged, is_partitioned, nspname <> 'public', oid), CASE
+		WHEN bool_and(is_unlogged) THEN
+			format('table %s is unlogged, so a crash would erase its marks; run ALTER TABLE %s SET LOGGED', min(name), min(name))
+		WHEN bool_and(is_unlogged OR is_partitioned) THEN
+			format('table %s is partitioned; replace it with an ordinary table that has its rows', min(name) FILTER (WHERE is_partitioned))
+		END
+	FROM candidate
+	WHERE (oid = oldest OR has_any_column_privilege(oid, 'INSERT, UPDATE') OR has_any_column_privilege(relowner, oldest, 'INSERT, UPDATE')) IS NOT FALSE) AS found_tables;
+	IF defect IS NOT NULL THEN
+		RAISE USING MESSAGE = defect;
+	END IF;
 	IF tables IS NULL THEN
 		EXECUTE format('CREATE TABLE %I.meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))',
 			coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'));

@@ -1,4 +1,14 @@
-SELECT array_agg(format('%I.%I', nspname, relname) ORDER BY nspname <> 'public', class.oid),
-		bool_or(relpersistence = 'u') IS TRUE
-	FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
-	WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+WITH candidate AS (
+		SELECT class.oid, min(class.oid) OVER () AS oldest, relowner, nspname, format('%I.%I', nspname, relname) AS name,
+			relpersistence = 'u' AS is_unlogged, relkind = 'p' AS is_partitioned
+		FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
+		WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+			AND (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = class.oid AND attname IN ('lock_name', 'token')) = 2)
+	SELECT array_agg(name ORDER BY is_unlogged, is_partitioned, nspname <> 'public', oid), CASE
+		WHEN bool_and(is_unlogged) THEN
+			format('table %s is unlogged, so a crash would erase its marks; run ALTER TABLE %s SET LOGGED', min(name), min(name))
+		WHEN bool_and(is_unlogged OR is_partitioned) THEN
+			format('table %s is partitioned; replace it with an ordinary table that has its rows', min(name) FILTER (WHERE is_partitioned))
+		END
+	FROM candidate
+	WHERE (oid = oldest OR has_any_column_privilege(oid, 'INSERT, UPDATE') OR has_any_column_privilege(relowner, oldest, 'INSERT, UPDATE')) IS NOT FALSE

@@ -3,11 +3,12 @@
 import contextlib
 from collections.abc import Iterator
 from importlib import resources
+from numbers import Integral
 from typing import Any
 
 import psycopg
 from psycopg import AsyncConnection, Connection
-from psycopg.pq import TransactionStatus
+from psycopg.pq import PipelineStatus, TransactionStatus
 from psycopg.rows import tuple_row
 
 from meridian._wire import MAX_TOKEN, check_range
@@ -25,8 +26,9 @@ _SELECT_TABLES = _read_statement("select_tables")
 _RAISE_MARK = _read_statement("raise_mark")
 _READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
 _REQUIRE_REPLICATION = "SET LOCAL synchronous_commit = remote_apply; SET LOCAL client_min_messages = warning"
-# After a rollback, the caller's next statement would start a transaction that is not fenced.
-_ABORT_TRANSACTION = "DO $$ BEGIN RAISE 'the fencing check has failed'; END $$"
+# After a rollback, the caller's next statement would start a transaction that is not fenced. So these leave an
+# aborted transaction, without a savepoint from which it could continue.
+_ABORT_STATEMENTS = ("ROLLBACK AND CHAIN", "DO $$ BEGIN RAISE 'the fencing check has failed'; END $$")
 
 
 def check_token(connection: Connection[Any], lock: str, token: int) -> None:
@@ -38,13 +40,20 @@ def check_token(connection: Connection[Any], lock: str, token: int) -> None:
     """
     with psycopg.RawCursor(connection, row_factory=tuple_row) as cursor:
         try:
+            _sync_pipeline(connection)
             _check_arguments(connection, lock, token)
             # A pooler in transaction mode would share prepared statements among clients.
             statement = _format_raise_mark(*next(cursor.execute(_SELECT_TABLES, prepare=False)))
             _compare_token(lock, token, *next(cursor.execute(statement, (lock, token), prepare=False)))
         except BaseException:
             with contextlib.suppress(psycopg.Error):
-                cursor.execute(_ABORT_TRANSACTION, prepare=False)
+                _sync_pipeline(connection)
+            with contextlib.suppress(psycopg.Error):
+                try:
+                    for abort_statement in _list_abort_statements(connection):
+                        cursor.execute(abort_statement, prepare=False)
+                finally:
+                    _sync_pipeline(connection)
             raise
 
 
@@ -52,12 +61,19 @@ async def check_token_async(connection: AsyncConnection[Any], lock: str, token: 
     """Like check_token."""
     async with psycopg.AsyncRawCursor(connection, row_factory=tuple_row) as cursor:
         try:
+            await _sync_pipeline_async(connection)
             _check_arguments(connection, lock, token)
             statement = _format_raise_mark(*await anext(await cursor.execute(_SELECT_TABLES, prepare=False)))
             _compare_token(lock, token, *await anext(await cursor.execute(statement, (lock, token), prepare=False)))
         except BaseException:
             with contextlib.suppress(psycopg.Error):
-                await cursor.execute(_ABORT_TRANSACTION, prepare=False)
+                await _sync_pipeline_async(connection)
+            with contextlib.suppress(psycopg.Error):
+                try:
+                    for abort_statement in _list_abort_statements(connection):
+                        await cursor.execute(abort_statement, prepare=False)
+                finally:
+                    await _sync_pipeline_async(connection)
             raise
 
 
@@ -96,25 +112,56 @@ async def create_table_async(connection: AsyncConnection[Any]) -> None:
         await connection.execute(f"{_READ_COMMITTED}; {SCHEMA}", prepare=False)
 
 
+def _sync_pipeline(connection: Connection[Any]) -> None:
+    """Until a pipeline is synced, its transaction status is unknown, and it skips every statement after an error."""
+    if connection.info.pipeline_status != PipelineStatus.OFF:
+        with connection.pipeline():
+            pass
+
+
+async def _sync_pipeline_async(connection: AsyncConnection[Any]) -> None:
+    if connection.info.pipeline_status != PipelineStatus.OFF:
+        async with connection.pipeline():
+            pass
+
+
+def _list_abort_statements(connection: psycopg.BaseConnection[Any]) -> tuple[str, ...]:
+    """Returns one string, which no interruption can divide, unless a pipeline forbids that."""
+    is_pipelined = connection.info.pipeline_status != PipelineStatus.OFF
+    return _ABORT_STATEMENTS if is_pipelined else ("; ".join(_ABORT_STATEMENTS),)
+
+
 def _require_idle(connection: psycopg.BaseConnection[Any]) -> None:
-    if connection.info.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.INERROR):
+    if connection.info.transaction_status not in (TransactionStatus.IDLE, TransactionStatus.UNKNOWN):
         raise InvalidArgumentError("connection must not be in a transaction, because the call commits its own")
 
 
 def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str, token: int) -> None:
+    _check_integer(token)
     check_range("token", token, 1, MAX_TOKEN)
     if not lock:
         raise InvalidArgumentError("lock must not be empty")
-    if connection.autocommit and connection.info.transaction_status == TransactionStatus.IDLE:
+    status = connection.info.transaction_status
+    if connection.autocommit and status in (TransactionStatus.IDLE, TransactionStatus.ACTIVE):
         raise InvalidArgumentError("a connection with autocommit must be inside connection.transaction()")
+    is_unconverted = not lock.isascii() and connection.info.parameter_status("server_encoding") == "SQL_ASCII"
+    if is_unconverted and (encoding := connection.info.encoding) not in ("ascii", "utf-8"):
+        raise InvalidArgumentError(f"client_encoding ({encoding}) must be UTF8 for {lock!r} in a SQL_ASCII database")
 
 
-def _format_raise_mark(tables: list[str] | None, is_unlogged: bool) -> str:
+def _check_integer(token: object) -> None:
+    if isinstance(token, bool) or not isinstance(token, Integral):
+        raise InvalidArgumentError(f"token ({token!r}) must be an int, because other types round it")
+
+
+def _format_raise_mark(tables: list[str | bytes] | None, defect: str | bytes | None) -> str | bytes:
+    """With client_encoding SQL_ASCII, psycopg returns text as bytes."""
     if not tables or len(tables) > 1:
         raise FailedPreconditionError(f"the database needs one table meridian_fence, not {tables}; call create_table")
-    if is_unlogged:
-        raise FailedPreconditionError(f"a crash would erase the unlogged table; run ALTER TABLE {tables[0]} SET LOGGED")
-    return _RAISE_MARK % tables[0]
+    if defect:
+        raise FailedPreconditionError(defect.decode(errors="replace") if isinstance(defect, bytes) else defect)
+    (table,) = tables
+    return _RAISE_MARK.encode() % table if isinstance(table, bytes) else _RAISE_MARK % table
 
 
 def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool) -> None:

@@ -21,11 +21,19 @@ class Grant:
     def __init__(self, thread: LoopThread, grant: aio.Grant) -> None:
         self.token = grant.token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
-        self.path = grant.path
-        """The path of the first lock."""
         self._thread, self._grant = thread, grant
         self._ended = Latch()
         grant.add_end_callback(lambda _: self._ended.set())
+
+    @property
+    def paths(self) -> list[str]:
+        """The path of each lock, sorted, so that holders who fence them in this order cannot deadlock."""
+        return self._grant.paths
+
+    @property
+    def path(self) -> str:
+        """The path of the only lock. Raises FailedPreconditionError for several, because no one of them fences all."""
+        return self._grant.path
 
     def __enter__(self) -> Self:
         return self

@@ -11,7 +11,7 @@ from meridian._core.command import Cleanup, Command
 from meridian._core.namespace_session import NamespaceSession
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_LABEL_SIZE, LockNames, check_text, create_response_error, encode_value
-from meridian.errors import LockLostError, MeridianError, NotHeldError, ResourceExhaustedError
+from meridian.errors import FailedPreconditionError, LockLostError, MeridianError, NotHeldError, ResourceExhaustedError
 
 MAX_QUEUED_PROCLAMATIONS = 1024
 
@@ -47,8 +47,6 @@ class Grant:
     def __init__(self, namespace_session: NamespaceSession, names: LockNames, token: int) -> None:
         self.token = token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
-        self.path = f"{names.namespace}/{names.name}"
-        """The path of the first lock."""
         self._namespace_session, self._names = namespace_session, names
         self._end_cause: MeridianError | None = None
         self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()
@@ -56,6 +54,18 @@ class Grant:
         # Only the first is ever sent, so the retry of an older value cannot overwrite a newer one.
         self._proclamations: deque[_Proclamation] = deque()
         namespace_session.dependents[self] = None
+
+    @property
+    def paths(self) -> list[str]:
+        """The path of each lock, sorted, so that holders who fence them in this order cannot deadlock."""
+        return sorted(f"{self._names.namespace}/{name}" for name in (self._names.name, *self._names.additional_names))
+
+    @property
+    def path(self) -> str:
+        """The path of the only lock. Raises FailedPreconditionError for several, because no one of them fences all."""
+        if self._names.additional_names:
+            raise FailedPreconditionError(f"a grant of several locks has no path; use each of paths ({self.paths})")
+        return f"{self._names.namespace}/{self._names.name}"
 
     async def __aenter__(self) -> Self:
         return self

@@ -1,9 +1,15 @@
 package io.github.cinderholt.meridian;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A held lock, several that were acquired together, or a won election. It belongs to no thread. */
 public interface Grant extends Lease, AutoCloseable {
+  /** Returns each lock's path, sorted, so that fencing them in this order cannot deadlock. */
+  default List<String> getPaths() {
+    return List.of(getPath());
+  }
+
   /**
    * Returns why the grant ends: {@code LOCK_LOST} just before its deadline, {@code NOT_HELD} after
    * a release, or {@code CLOSED}.

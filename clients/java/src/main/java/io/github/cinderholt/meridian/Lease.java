@@ -14,7 +14,12 @@ public interface Lease {
    */
   long getToken();
 
-  /** Returns the path of the first lock. */
+  /**
+   * Returns the path of the only lock.
+   *
+   * @throws MeridianException with {@code FAILED_PRECONDITION} for several locks, because no one of
+   *     them fences all; see {@link Grant#getPaths}
+   */
   String getPath();
 
   /** Returns how long the lease lasts if no further renewal succeeds, or zero if it has ended. */

@@ -28,9 +28,12 @@ public final class PostgresFence {
   private static final String RAISE_MARK =
       readStatement("raise_mark.sql").replaceAll("\\$\\d", "?");
 
-  /** After a rollback, the caller's next statement would start a transaction that is not fenced. */
+  /**
+   * After a rollback, the caller's next statement would start a transaction that is not fenced. So
+   * this leaves an aborted transaction, without a savepoint from which it could continue.
+   */
   private static final String ABORT_TRANSACTION =
-      "DO $$ BEGIN RAISE 'the fencing check has failed'; END $$";
+      "ROLLBACK AND CHAIN; DO $$ BEGIN RAISE 'the fencing check has failed'; END $$";
 
   /** As a statement, the commit has warnings of its own. It leaves an empty transaction open. */
   private static final String COMMIT_REPLICATED =
@@ -56,9 +59,14 @@ public final class PostgresFence {
   public static void checkToken(Connection connection, String lock, long token)
       throws SQLException {
     Arguments.check(!connection.getAutoCommit(), "connection must not be in auto-commit mode");
+    DriverSettings.runWithOverrides(connection, () -> raiseMarkOrAbort(connection, lock, token));
+  }
+
+  private static void raiseMarkOrAbort(Connection connection, String lock, long token)
+      throws SQLException {
     try {
       raiseMark(connection, lock, token);
-    } catch (RuntimeException error) {
+    } catch (SQLException | RuntimeException | Error error) {
       try (Statement statement = connection.createStatement()) {
         statement.execute(ABORT_TRANSACTION);
       } catch (SQLException expected) {
@@ -104,6 +112,10 @@ public final class PostgresFence {
     Arguments.check(
         connection.getAutoCommit(),
         "connection must be in auto-commit mode, because the call commits its own transaction");
+    DriverSettings.runWithOverrides(connection, () -> commitWork(connection, work));
+  }
+
+  private static void commitWork(Connection connection, Work work) throws SQLException {
     connection.setAutoCommit(false);
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
@@ -111,8 +123,11 @@ public final class PostgresFence {
       connection.commit();
     } finally {
       if (!connection.isClosed()) {
-        connection.rollback();
-        connection.setAutoCommit(true);
+        try {
+          connection.rollback();
+        } finally {
+          connection.setAutoCommit(true);
+        }
       }
     }
   }
@@ -152,9 +167,9 @@ public final class PostgresFence {
             Code.FAILED_PRECONDITION,
             "the database needs one table meridian_fence, not " + tables + "; call createTable");
       }
-      if (row.getBoolean(2)) {
-        String detail = "a crash would erase the unlogged table; run ALTER TABLE %s SET LOGGED";
-        throw new MeridianException(Code.FAILED_PRECONDITION, detail.formatted(tables.get(0)));
+      String defect = row.getString(2);
+      if (defect != null) {
+        throw new MeridianException(Code.FAILED_PRECONDITION, defect);
       }
       return tables.get(0);
     }

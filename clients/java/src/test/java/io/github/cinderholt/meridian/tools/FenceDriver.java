@@ -9,16 +9,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 
-/**
- * Executes the lines of test/conformance/fence_test.go on the database whose port is the argument.
- */
+/** Executes the lines of test/conformance/fence_test.go: FenceDriver AUTOSAVE PORT. */
 public final class FenceDriver {
   private FenceDriver() {}
 
   public static void main(String[] arguments) throws SQLException {
     String url =
-        "jdbc:postgresql://127.0.0.1:" + arguments[0] + "/postgres?user=postgres&sslmode=disable";
-    try (Connection connection = DriverManager.getConnection(url)) {
+        "jdbc:postgresql://127.0.0.1:" + arguments[1] + "/postgres?user=postgres&sslmode=disable";
+    try (Connection connection = DriverManager.getConnection(url + "&autosave=" + arguments[0])) {
       connection.setAutoCommit(false);
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
           .lines()
@@ -33,7 +31,13 @@ public final class FenceDriver {
         case "autocommit" -> connection.setAutoCommit(true);
         case "check" -> PostgresFence.checkToken(connection, words[1], Long.parseLong(words[2]));
         case "create", "advance" -> runOwnTransaction(connection, words);
-        default -> connection.createStatement().execute(line);
+        default -> {
+          if (line.equals("ROLLBACK")) {
+            connection.rollback(); // With autosave, a SAVEPOINT would precede the statement.
+          } else {
+            connection.createStatement().execute(line);
+          }
+        }
       }
       return "OK";
     } catch (MeridianException error) {

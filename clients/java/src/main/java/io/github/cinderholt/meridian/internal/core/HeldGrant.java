@@ -5,9 +5,11 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
@@ -46,7 +48,20 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   @Override
   public String getPath() {
+    if (!names.additionalNames().isEmpty()) {
+      throw new MeridianException(
+          Code.FAILED_PRECONDITION,
+          "a grant of several locks has no path; use each of getPaths() " + getPaths());
+    }
     return names.namespace() + "/" + names.name();
+  }
+
+  @Override
+  public List<String> getPaths() {
+    return Stream.concat(Stream.of(names.name()), names.additionalNames().stream())
+        .map(name -> names.namespace() + "/" + name)
+        .sorted()
+        .toList();
   }
 
   @Override

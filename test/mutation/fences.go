@@ -1,0 +1,13 @@
+package main
+
+// Without these, a stale holder's write would commit in PostgreSQL.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"fence-aborts-enclosing", "../fence/pgfence/transaction.go", "ROLLBACK AND CHAIN; ", ""},
+		{"fence-own-transaction", "../fence/pgfence/transaction.go", ", BeginQuery: beginOwnTransaction", ""},
+		{"fence-converted-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{clientEncoding}"},
+		{"fence-misread-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{unicodeEncoding}"},
+		{"fence-logged-merge", "../fence/pgfence/table.go", "ORDER BY is_unlogged, ", "ORDER BY "},
+		{"fence-oldest-table", "../fence/pgfence/table.go", "oid = oldest OR has_any_column_privilege(oid, 'INSERT, UPDATE') OR ", "has_any_column_privilege(oid, 'INSERT, UPDATE') OR oid <> oldest AND "},
+	}...)
+}
