@@ -7,6 +7,7 @@ func init() {
 		{"elector-withdraws-no-work", "client/clientcore/elector_campaign.go", "case campaignWorking:", "case campaignWorking + 1:"},
 		{"elector-abandons-session", "client/clientcore/elector.go", "e.done = nil", "e.done = nil; e.session.Close(nil)"},
 		{"abandoned-session-ends-grants", "client/clientcore/elector.go", "found && len(e.campaigns) > 0", "found && false"},
+		{"poll-of-own-session", "regional/lockstate/electionsets.go", "t.sessions.get(index).identity != c.identity", "false"},
 		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if true {"},
 		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},

@@ -38,6 +38,10 @@ func (c *command) rejectExpired() {
 	c.reject(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", c.request.SessionId, c.request.Namespace)
 }
 
+func (c *command) rejectForeignSession(sessionID uint64) {
+	c.reject(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", sessionID)
+}
+
 func (c *command) listNames() []string {
 	c.names = append(append(c.names[:0], c.request.Name), c.request.AdditionalNames...)
 	return c.names
@@ -104,7 +108,7 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 	isSameNamespaceSession := record.incarnation == request.Incarnation || isAttaching && record.nonce == request.Attach.Nonce
 	switch {
 	case record.identity != c.identity:
-		c.reject(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", request.SessionId)
+		c.rejectForeignSession(request.SessionId)
 	case !isSameNamespaceSession || record.hasEnded || record.isRevoked && request.Operation != meridianv1.Operation_OPERATION_CLOSE_SESSION:
 		c.rejectExpired()
 	default:

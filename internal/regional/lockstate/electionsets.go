@@ -12,6 +12,11 @@ const maxPlannerQueueDepth = 64
 func (s *State) DropElectionSets() { s.electionSets.DropSets() }
 
 func (t *Table) pollElectionSet(c *call) {
+	// The planner attributes the locks of the poll's session to its member.
+	if index := t.findSession(c.request.ElectionSet.GetSessionId()); index != 0 && t.sessions.get(index).identity != c.identity {
+		c.rejectForeignSession(c.request.ElectionSet.SessionId)
+		return
+	}
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
 	reply, err := c.electionSets.AnswerPoll(c.Now, plannerView{t, c.Context}, sender, c.request)
 	if err != nil {
