@@ -119,6 +119,9 @@ func (o *certsOptions) issueNodeCertificates(names []string) error {
 	}
 	return o.issueCertificates(names, func(name string) error {
 		hosts := slices.Concat(o.config.FindNode(name).ListHosts(), o.hosts, []string{"localhost", "127.0.0.1", "::1"})
+		if len(o.hosts) == 0 {
+			hosts = append(hosts, pki.ListCertifiedHosts(o.directory, name)...)
+		}
 		slices.Sort(hosts)
 		return pki.IssueNodeCertificate(o.directory, name, slices.Compact(hosts), o.validity)
 	})

@@ -83,3 +83,21 @@ func TestCertsRevokesOnlyTheSelectedCertificates(t *testing.T) {
 	require.NoError(t, runCerts("revoke", "worker", "--serial", first, "--serial", second))
 	requireRevoked(second, first, third)
 }
+
+func TestReissueKeepsTheHostsUnlessOthersAreGiven(t *testing.T) {
+	directory := t.TempDir()
+	runCerts := newCertsRunner(directory)
+	verifyHost := func(host string) error {
+		credentials, err := pki.LoadNodeCredentials(directory, "us-1")
+		require.NoError(t, err)
+		certificate, err := credentials.ServerConfig().GetCertificate(nil)
+		require.NoError(t, err)
+		return certificate.Leaf.VerifyHostname(host)
+	}
+	require.NoError(t, runCerts("init", "--host", "locks.example", "--host", "192.0.2.1"))
+	require.NoError(t, runCerts("init", "--reissue", "--keep-previous"))
+	require.NoError(t, verifyHost("locks.example"))
+	require.NoError(t, verifyHost("192.0.2.1"))
+	require.NoError(t, runCerts("init", "--reissue", "--host", "other.example"))
+	require.Error(t, verifyHost("locks.example"))
+}

@@ -220,3 +220,14 @@ func TestQuarantineKeepsOnlyTheNewestCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedStoreOfAnotherMemberIsNotReportedAsCorrupt(t *testing.T) {
+	image := readGoldenImage(t)
+	image[snapshotName][headerPrefixSize] ^= 1
+	for range 2 {
+		_, err := openImage(t, image, Identity{Cluster: "other"})
+		require.ErrorIs(t, err, ErrIdentityMismatch)
+		require.NotErrorIs(t, err, ErrCorrupt)
+		delete(image, snapshotName)
+	}
+}

@@ -32,6 +32,9 @@ func Open(options Options) (*Store, Recovered, error) {
 	store := &Store{options: options, directoryLock: lock, isActiveHalfFull: true}
 	var recovered Recovered
 	if err := store.recoverState(&recovered); err != nil {
+		if errors.Is(err, ErrCorrupt) {
+			err = cmp.Or(store.findForeignSegment(), err)
+		}
 		return nil, Recovered{}, errors.Join(fmt.Errorf("open store %s: %w", options.Directory, err), store.Close())
 	}
 	store.snapshotIndex, store.lastIndex = recovered.Snapshot.Index, recovered.getLastIndex()
@@ -69,6 +72,21 @@ func (s *Store) recoverState(recovered *Recovered) error {
 		return err
 	}
 	return s.resumeSegment(last)
+}
+
+// findForeignSegment fails if an intact segment header has another identity or version. Such a store must not be moved aside.
+func (s *Store) findForeignSegment() error {
+	names, err := s.options.FS.ListDirectory(s.options.Directory)
+	for _, name := range names {
+		if _, isSegment := parseSegmentName(name); !isSegment {
+			continue
+		}
+		file, _ := s.options.FS.ReadFile(s.getPath(name)) // An unreadable file counts as corrupt.
+		if _, _, err := decodeHeader[segmentHeader](file, segmentMagic, s.options.Identity); err != nil && !errors.Is(err, ErrCorrupt) {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return err
 }
 
 // classifyFiles returns the highest sequence from startSequence on, or 0, and

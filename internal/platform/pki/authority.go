@@ -61,6 +61,19 @@ func IssueNodeCertificate(directory, node string, hosts []string, validity time.
 	return nil
 }
 
+// ListCertifiedHosts returns the hosts of node's certificate, or none if it is unreadable.
+func ListCertifiedHosts(directory, node string) []string {
+	chain, err := readCertificates(GetCertificatePath(directory, node))
+	if err != nil {
+		return nil
+	}
+	hosts := chain[0].DNSNames
+	for _, address := range chain[0].IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
+}
+
 // IssueClientCertificate writes or replaces identity's certificate and key. The
 // certificate expires no later than the authority.
 func IssueClientCertificate(directory, identity string, validity time.Duration) error {

@@ -35,8 +35,8 @@ type keyMaterial struct {
 	authorities  *x509.CertPool
 	certificate  tls.Certificate
 	clients      clientVerifier
-	// authorityExpiry is when the first of authorities expires.
-	authorityExpiry time.Time
+	// authorityExpiry is when the first of authorities expires, and chainExpiry the first of certificate's chain.
+	authorityExpiry, chainExpiry time.Time
 }
 
 // LoadCredentials reads PEM files. caFile may hold several authorities.
@@ -69,8 +69,8 @@ func (c *Credentials) Reload() error {
 	return c.readFiles()
 }
 
-// Expiry returns when the certificate in use expires.
-func (c *Credentials) Expiry() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
+// Expiry returns when the certificate in use, or one of its intermediates, expires.
+func (c *Credentials) Expiry() time.Time { return c.current.Load().chainExpiry }
 
 // CountRevocations returns the number of revoked certificates.
 func (c *Credentials) CountRevocations() int { return len(c.revocations.getSerials()) }
@@ -169,7 +169,7 @@ func (c *Credentials) readKeyMaterial() error {
 		return err
 	}
 	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities)}
-	material.authorityExpiry = slices.MinFunc(authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	material.authorityExpiry, material.chainExpiry = findEarliestExpiry(authorities), findEarliestExpiry(chain)
 	material.clients.authorities = material.authorities
 	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {
 		return fmt.Errorf("load %s with key %s: %w", c.certFile, c.keyFile, err)

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto/x509"
 	"slices"
 	"time"
 )
@@ -19,7 +20,7 @@ func (c *Credentials) ListExpiries() []CertificateExpiry {
 	var clients []CertificateExpiry
 	for _, value := range c.peers.Range {
 		if peer := value.(*trustedPeer); peer.connectionCount.Load() > 0 && !isNodeCertificate(peer.chain[0]) {
-			clients = append(clients, CertificateExpiry{"client", peer.chain[0].Subject.CommonName, peer.chain[0].NotAfter})
+			clients = append(clients, CertificateExpiry{"client", peer.chain[0].Subject.CommonName, findEarliestExpiry(peer.chain)})
 		}
 	}
 	if len(clients) == 0 {
@@ -28,4 +29,8 @@ func (c *Credentials) ListExpiries() []CertificateExpiry {
 	return append(expiries, slices.MinFunc(clients, func(a, b CertificateExpiry) int {
 		return cmp.Or(a.NotAfter.Compare(b.NotAfter), cmp.Compare(a.Name, b.Name))
 	}))
+}
+
+func findEarliestExpiry(certificates []*x509.Certificate) time.Time {
+	return slices.MinFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }

@@ -16,9 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var chainKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 // writeChain issues a certificate as an operator's own authority would, and returns it followed by issuers.
 func writeChain(t *testing.T, directory, name string, serial int64, validity time.Duration, issuers []*x509.Certificate) []*x509.Certificate {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, SerialNumber: big.NewInt(serial), NotAfter: time.Now().Add(validity),
 		BasicConstraintsValid: true, IsCA: len(issuers) < 2,
@@ -27,7 +28,7 @@ func writeChain(t *testing.T, directory, name string, serial int64, validity tim
 	if len(issuers) > 0 {
 		issuer = issuers[0]
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), key)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, chainKey.Public(), chainKey)
 	require.NoError(t, err)
 	certificate, err := x509.ParseCertificate(encoded)
 	require.NoError(t, err)
@@ -70,4 +71,19 @@ func TestConnectionClosesWhenItsIntermediateExpires(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Len(t, server.RecheckPeers(), 1)
 	})
+}
+
+func TestReportedExpiryCoversTheIntermediate(t *testing.T) {
+	directory := t.TempDir()
+	intermediate := writeChain(t, directory, "intermediate", 2, time.Hour, writeChain(t, directory, AuthorityName, 1, 9*time.Hour, nil))
+	chain := writeChain(t, directory, "reports", 3, 9*time.Hour, intermediate)
+	key, err := x509.MarshalPKCS8PrivateKey(chainKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(GetKeyPath(directory, "reports"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	credentials := loadByName(t, directory, "reports")
+	_, err = credentials.WatchPeer(tls.ConnectionState{PeerCertificates: chain}, func() {})
+	require.NoError(t, err)
+	expiries := credentials.ListExpiries()
+	require.Contains(t, expiries, CertificateExpiry{"node", "", intermediate[0].NotAfter})
+	require.Contains(t, expiries, CertificateExpiry{"client", "reports", intermediate[0].NotAfter})
 }
