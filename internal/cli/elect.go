@@ -44,7 +44,7 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 		if err != nil {
 			return err
 		}
-		err = leadElection(&holder, grant)
+		err = leadElection(call, &holder, grant)
 		holder.releaseLocks(call, func(ctx context.Context) error {
 			return resignLeadership(ctx, call, &client.Leadership{Grant: grant}, successor)
 		})
@@ -52,12 +52,12 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 	})
 }
 
-func leadElection(holder *lockHolder, grant *client.Grant) error {
+func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) error {
 	if _, err := fmt.Fprintln(timeoutWriter{os.Stdout}, grant.Token()); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
 	if len(holder.commandLine) > 0 {
-		return holder.runCommand(grant)
+		return holder.runCommand(call, grant)
 	}
 	select {
 	case <-holder.signals:

@@ -118,7 +118,9 @@ func (h *lockHolder) observeSignal(received os.Signal) {
 }
 
 // runCommand returns once the command and its descendants are gone.
-func (h *lockHolder) runCommand(grant *client.Grant) error {
+func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
+	ttl, ttlChanges := min(h.ttl, protocol.MaxValidity), make(chan time.Duration)
+	go watchEffectiveTTL(grant.Context(), call, grant, ttl, ttlChanges)
 	status, err := supervisor.Run(supervisor.Options{
 		Arguments: h.commandLine,
 		Environment: []string{
@@ -126,7 +128,8 @@ func (h *lockHolder) runCommand(grant *client.Grant) error {
 			"MERIDIAN_LOCK=" + strings.Join(h.paths, "\n"),
 		},
 		Lease:         grant,
-		TTL:           min(h.ttl, protocol.MaxValidity),
+		TTL:           ttl,
+		TTLChanges:    ttlChanges,
 		Signals:       h.signals,
 		ObserveSignal: h.observeSignal,
 	})

@@ -53,7 +53,7 @@ before the release.`,
 			return err
 		}
 		minHoldElapsed := time.After(minHoldTime)
-		err = holder.runCommand(grant)
+		err = holder.runCommand(call, grant)
 		// A command that started has run, however it ended.
 		if failure, ok := errors.AsType[*exitError](err); !ok || failure.code != exitCannotExecute {
 			holder.waitForMinHold(grant, minHoldElapsed)

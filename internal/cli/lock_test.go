@@ -104,6 +104,17 @@ func TestExpiredSessionEndsHolder(t *testing.T) {
 	leader.requireExit(exitLockLost)
 }
 
+// No renewal is valid for the 5 s that are a quarter of the TTL.
+func TestCommandSurvivesReductionOfDelegationDuration(t *testing.T) {
+	t.Parallel()
+	runCommandLine(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		response.ValidityMs, response.Admin = 4900, &meridianv1.AdminResponse{Directory: &meridianv1.Directory{DurationMs: 5000}}
+		if request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
+			response.ValidityMs = 10_000
+		}
+	}, "lock --ttl 20s ns/a -- sleep 7", 0)
+}
+
 func TestElectResignsOnSignal(t *testing.T) {
 	for candidate, expectedSuccessor := range map[string]string{"green": "green", "red": ""} {
 		record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)

@@ -53,6 +53,8 @@ type Options struct {
 	Lease       Lease
 	// TTL is the full duration of Lease. The termination margins scale with it.
 	TTL time.Duration
+	// TTLChanges, if set, has later values of TTL.
+	TTLChanges <-chan time.Duration
 	// Signals are forwarded to the command's process group. See NotifySignals.
 	Signals <-chan os.Signal
 	// ObserveSignal, if set, is called with each of Signals, and with each interrupt from the terminal.
@@ -146,6 +148,8 @@ func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, 
 		case <-ticker.C:
 			_ = reaper.Signal(unix.SIGCONT)
 			extendDeadline()
+		case current.TTL = <-options.TTLChanges:
+			_ = encoder.Encode(current)
 		case <-lost:
 			lost = nil
 			instructions.Close()

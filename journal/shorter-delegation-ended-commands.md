@@ -1,0 +1,12 @@
+# A shorter delegation duration terminated every command under `meridian lock`
+
+An independent model-run test of the operator's tools ran `delegation set-duration 5s`. All holders with the default TTL exited with 76. Renewals were
+now valid for 3.3 to 4.1 s, but the watchdog still sent SIGTERM 2.5 s before the deadline.
+
+When less than half of its TTL remains, `meridian lock` now reads the duration from the directory, and scales its margins with that if it is shorter.
+Scaling them with the validity of responses was rejected: it also falls while a cut-off region's lease runs out, when the command needs its full margin.
+
+Cost: up to about five reads of the directory by each `meridian lock` whose renewals are late, and one per TTL while the duration is the shorter.
+Not covered: a `max_clock_drift` of 0.5, which shortens validities too, was once seen to end a holder whose TTL equaled the duration.
+
+Test: `TestCommandSurvivesReductionOfDelegationDuration`.
