@@ -11,7 +11,8 @@ func init() {
 		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if true {"},
 		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},
-		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.notBefore)", "true"},
+		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.NotBefore)", "true"},
+		{"revocation-delays-handover", "regional/electionset/assignment.go", " || isDelayed", ""},
 		{"REVOCATION_INHERITS_VALIDITY", "regional/lockstate/renewals.go", "known.validatedAt = now", ""},
 		{"core-close-spares-electors", "client/clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)

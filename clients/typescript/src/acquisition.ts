@@ -1,5 +1,5 @@
 import type { NamespaceSession, Dependent, Waiter } from "./namespace-session.js";
-import { type Call, type CallOptions, UNAVAILABLE_TIMEOUT_MS } from "./call.js";
+import { type Call, type CallHandlers, type CallOptions, UNAVAILABLE_TIMEOUT_MS } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { addJitter, readClock } from "./clock.js";
 import { createResponseError, MeridianError } from "./errors.js";
@@ -22,6 +22,8 @@ export interface AcquisitionOptions extends CallOptions {
 /** One attempt to acquire locks. It restarts on a new namespace session if its namespace session ends. */
 export class Acquisition implements Dependent, Waiter {
   #namespaceSession!: NamespaceSession;
+  /** Set while a restarted try cancels its transmissions on this namespace session, which may hold the lock. */
+  #endedSession: NamespaceSession | undefined;
   #call!: Call;
   #wasQueued = false;
   #firstExpiryAt: number | undefined;
@@ -55,6 +57,8 @@ export class Acquisition implements Dependent, Waiter {
       this.options.reject(new MeridianError("UNAVAILABLE", detail));
       return;
     }
+    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !this.options.wait)
+      this.#endedSession ??= this.#namespaceSession;
     try {
       this.#bindNamespaceSession();
       this.#call.scheduleRetry();
@@ -75,12 +79,17 @@ export class Acquisition implements Dependent, Waiter {
   }
 
   #bindNamespaceSession(): void {
-    const { names, acquireId, wait, value, signal, waitForAvailability } = this.options;
+    const { acquireId, wait, signal } = this.options;
     this.#namespaceSession = this.options.getNamespaceSession();
     this.#namespaceSession.dependents.add(this);
     if (wait) this.#namespaceSession.waiters.set(acquireId, this);
     signal?.addEventListener("abort", this.#handleAbort);
-    this.#call = this.#namespaceSession.createCall({
+    this.#call = this.#createCall();
+  }
+
+  #createCall(): Call {
+    const { names, acquireId, wait, value, waitForAvailability } = this.options;
+    const handlers: CallHandlers = {
       buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
       cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
@@ -91,6 +100,17 @@ export class Acquisition implements Dependent, Waiter {
         if (isRejected)
           this.#namespaceSession.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
         if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRejected ? 1 : 0));
+      },
+    };
+    if (!this.#endedSession) return this.#namespaceSession.createCall(handlers);
+    return this.#endedSession.createCallAfterEnd({
+      ...handlers,
+      buildRequest: () => ({ operation: Operation.CANCEL, acquireId, existingOnly: true, ...names }),
+      handleResponse: () => {
+        this.#call.finish();
+        this.#endedSession = undefined;
+        this.#call = this.#createCall();
+        this.transmit();
       },
     });
   }

@@ -34,7 +34,6 @@ export class Campaign {
   grant: Grant | undefined;
   readonly #lifetime = new AbortController();
   readonly #work = new AbortController();
-  #releaseRevoked: (() => void) | undefined;
 
   constructor(
     private readonly election: string,
@@ -58,9 +57,8 @@ export class Campaign {
       const stopCause = this.#work.signal.reason as MeridianError | undefined;
       // NOT_HELD means that the work has released the grant unasked.
       const hasFailed = !signal.aborted && (!stopCause || stopCause.code === "NOT_HELD");
-      // A release retries by itself, and a lost grant needs none.
+      // A release retries by itself, and has no effect on a lost or revoked grant.
       grant.release({ successor: this.successor }).catch(() => undefined);
-      this.#releaseRevoked?.();
       return hasFailed;
     } catch (error) {
       if (signal.aborted) return false;
@@ -81,13 +79,10 @@ export class Campaign {
     const deadline = this.grant.getRemainingMs() + readClock() + CLOCK_RESOLUTION_MS;
     const sendRelease = Grant.revoke(this.grant);
     const timer = setInterval(() => {
-      if (readClock() > deadline) this.#releaseRevoked?.();
-    }, REVOCATION_CHECK_INTERVAL_MS).unref();
-    this.#releaseRevoked = () => {
-      this.#releaseRevoked = undefined;
+      if (readClock() <= deadline) return;
       clearInterval(timer);
       sendRelease(this.successor).catch(() => undefined);
-    };
+    }, REVOCATION_CHECK_INTERVAL_MS).unref();
   }
 
   async #runWork(lead: Lead, grant: Grant): Promise<void> {

@@ -111,6 +111,11 @@ export class NamespaceSession {
     return call;
   }
 
+  /** Returns an unsent command for a namespace session that has ended. Its response extends no deadline. */
+  createCallAfterEnd(handlers: CallHandlers): Call {
+    return new Call(this.channel, { ...handlers, buildRequest: () => this.#addressRequest(handlers.buildRequest()) });
+  }
+
   /** Applies this namespace session's element of Response.renewals. */
   handleRenewal(renewal: bigint, sentAt: number, validityMs: number): void {
     if (renewal === 0n) this.#expire("the session has expired or was revoked");

@@ -78,6 +78,7 @@ func (a *Acquisition) Cancel(cause error) {
 // abandon fails the acquisition with cause. needsCancel says that the server may
 // have queued or granted it.
 func (a *Acquisition) abandon(cause error, needsCancel bool) {
+	a.endedSession = nil
 	if !needsCancel {
 		a.setPhase(phaseInactive)
 		a.finish(cause)
@@ -108,10 +109,10 @@ func (a *Acquisition) buildRequest() *meridianv1.Request {
 	request := &a.core.request
 	*request = meridianv1.Request{}
 	request.Namespace, request.Name, request.AdditionalNames = a.Namespace, a.Name, a.AdditionalNames
-	switch a.phase {
-	case phaseCanceling:
-		request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_CANCEL, a.acquireID
-	case phaseReleasing:
+	switch {
+	case a.phase == phaseCanceling || a.endedSession != nil:
+		request.Operation, request.AcquireId, request.ExistingOnly = meridianv1.Operation_OPERATION_CANCEL, a.acquireID, a.endedSession != nil
+	case a.phase == phaseReleasing:
 		request.Operation, request.Token = meridianv1.Operation_OPERATION_RELEASE, a.token
 		if a.election != nil {
 			request.Successor = a.election.successor
@@ -128,6 +129,9 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 		a.namespaceSession.resumeCleanups()
 	}
 	switch {
+	case a.endedSession != nil:
+		a.endedSession, a.sendCount = nil, 0
+		a.core.transmit(&a.call)
 	case a.isCleanup() && isRejectedUnexecuted(response.Status):
 		a.report(GetResponseError(response))
 		a.namespaceSession.parkRejectedCleanup(a)
@@ -181,6 +185,10 @@ func (a *Acquisition) handleExpiry() (shouldRetry bool) {
 func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 	switch a.phase {
 	case phaseAcquiring:
+		// The ended namespace session may hold the lock, so the restart of a try would fail with ErrLocked.
+		if !a.Wait && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
+			a.endedSession = cmp.Or(a.endedSession, a.namespaceSession)
+		}
 		a.namespaceSession.session.bindCall(&a.call, a.Namespace)
 		if !errors.Is(cause, errDeadlinePassed) || a.handleExpiry() {
 			a.core.retryCall(&a.call, 0)

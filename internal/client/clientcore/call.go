@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"slices"
@@ -53,6 +54,8 @@ type call struct {
 	done Handler
 	// namespaceSession is nil unless the call is a session command.
 	namespaceSession *namespaceSession
+	// endedSession is set while a restarted try cancels its transmissions on that earlier namespace session.
+	endedSession *namespaceSession
 
 	// id and sentAt describe the latest transmission. id is the call's key in
 	// Core.callsByID, or 0.
@@ -105,7 +108,7 @@ func (c *Core) transmit(call *call) {
 	call.dueAt = c.now.Add(responseTimeout)
 	request := call.operation.buildRequest()
 	if call.namespaceSession != nil {
-		c.addressRequest(request, call.namespaceSession)
+		c.addressRequest(request, cmp.Or(call.endedSession, call.namespaceSession))
 	}
 	call.id, call.sentAt, call.sendCount = c.sendRequest(request), c.now, min(call.sendCount+1, 2)
 	c.callsByID[call.id] = call
@@ -162,11 +165,14 @@ func (c *Core) listCalls() []*call {
 }
 
 func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
-	if call.namespaceSession != nil && !c.updateNamespaceSession(call, response) {
+	if call.namespaceSession != nil && call.endedSession == nil && !c.updateNamespaceSession(call, response) {
 		return
 	}
 	switch response.Status {
 	case meridianv1.Status_STATUS_RETRY:
+		if _, isQuery := call.operation.(*Query); isQuery && call.sendCount == 1 {
+			call.sendCount = 0 // No transmission is unanswered.
+		}
 		c.retryCall(call, clock.FromMilliseconds(response.RetryAfterMs))
 	case meridianv1.Status_STATUS_UNAVAILABLE, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
 		err, retryAfter := GetResponseError(response), clock.FromMilliseconds(response.RetryAfterMs)

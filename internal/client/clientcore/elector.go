@@ -32,6 +32,8 @@ type Elector struct {
 	session   *Session
 	poll      electorPoll
 	campaigns map[string]*campaign
+	// revokedCampaigns has those whose grant awaits its release, even if their work has finished.
+	revokedCampaigns []*campaign
 	// declinedUntil has the elections that have failed, and must not be campaigned for yet.
 	declinedUntil map[string]clock.Instant
 	// workCount counts the campaigns whose work has started and not finished.

@@ -73,10 +73,14 @@ func (e *Elector) applyAssignment(assignment *meridianv1.ElectionAssignment) {
 		}
 	}
 	for _, c := range e.listCampaigns(func(c *campaign) bool {
-		return c.revokedUntil != 0 || c.phase == campaignWorking && slices.Contains(assignment.GetRevokedTokens(), c.Acquisition().token)
+		return c.phase == campaignWorking && c.Acquisition().phase == phaseHeld && slices.Contains(assignment.GetRevokedTokens(), c.Acquisition().token)
 	}) {
+		c.revokedUntil, e.revokedCampaigns = c.Acquisition().revokeGrant(), append(e.revokedCampaigns, c)
+	}
+	for _, c := range e.revokedCampaigns {
 		e.advanceRevocation(c)
 	}
+	e.revokedCampaigns = slices.DeleteFunc(e.revokedCampaigns, func(c *campaign) bool { return c.Acquisition().phase != phaseRevoked })
 }
 
 // getElection returns "" for an index beyond the list.
@@ -165,14 +169,11 @@ func (e *Elector) stopCampaign(c *campaign) {
 	}
 }
 
-// advanceRevocation ends a grant whose work may never stop. That work may rely on any deadline
+// advanceRevocation releases a grant whose work may never stop. That work may rely on any deadline
 // that it has read, so no renewal gives it a later one (guard REVOCATION_ENDS_GRANT), and the
 // release waits for the last (guard REVOCATION_WAITS).
 func (e *Elector) advanceRevocation(c *campaign) {
 	a, now := c.Acquisition(), e.session.core.now
-	if a.phase == phaseHeld {
-		c.revokedUntil = a.revokeGrant()
-	}
 	if a.phase != phaseRevoked {
 		return
 	}
@@ -186,11 +187,7 @@ func (e *Elector) advanceRevocation(c *campaign) {
 func (e *Elector) finishWork(c *campaign) {
 	e.workCount--
 	a := c.Acquisition()
-	if a.phase == phaseRevoked {
-		a.sendRelease(c.successor, nil)
-	} else {
-		a.Release(c.successor, nil) // It has no effect if the grant was lost, or the work has released it.
-	}
+	a.Release(c.successor, nil) // It has no effect if the grant was lost or revoked, or the work has released it.
 	if !c.isStopping && errors.Is(a.endCause, errReleased) {
 		e.declineElection(c.election)
 	}

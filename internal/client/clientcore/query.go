@@ -49,7 +49,11 @@ func (q *Query) handleResponse(response *meridianv1.Response) {
 		q.ElectionSet = response.ElectionSetStatus
 		q.ValidUntil = q.sentAt.Add(clock.FromMilliseconds(response.ValidityMs))
 	}
-	q.finish(GetResponseError(response))
+	err := GetResponseError(response)
+	if q.Request.ElectionMove != nil && response.Status == meridianv1.Status_STATUS_FAILED_PRECONDITION && q.sendCount > 1 {
+		err = newUnknownOutcomeError(err)
+	}
+	q.finish(err)
 }
 
 func (q *Query) handleUnavailable(err error) bool {

@@ -52,13 +52,13 @@ func (p *pass) publishAssignments() {
 		m.isInHandover, m.nextAssignment = false, &meridianv1.ElectionAssignment{}
 	}
 	p.hasHandovers = false
+	delayedTokens := p.addRevocations()
 	for _, e := range p.pending {
 		e.setCampaigners(p.selectCampaigners(e))
 		if e.holder != e.target && !e.hasUnknownHolder() {
-			p.addHandover(e)
+			p.addHandover(e, slices.Contains(delayedTokens, e.token))
 		}
 	}
-	p.addRevocations()
 	for _, m := range p.members {
 		p.publishAssignment(m, m.nextAssignment)
 		m.nextAssignment = nil
@@ -86,14 +86,14 @@ func (p *pass) requestPoll(m *member) {
 
 // addHandover asks the holder to stop only once the target is queued, and has shown that it
 // is alive since it was chosen. The election then has no leader for one commit.
-func (p *pass) addHandover(e *election) {
+func (p *pass) addHandover(e *election, isDelayed bool) {
 	p.hasHandovers = true
 	if e.target != nil {
 		if e.target.isInHandover = true; e.target.polledAt <= e.targetedAt {
 			p.requestPoll(e.target)
 		}
 	}
-	if e.holder == nil || len(e.holder.nextAssignment.Handovers) == maxHandovers {
+	if e.holder == nil || isDelayed || len(e.holder.nextAssignment.Handovers) == maxHandovers {
 		return
 	}
 	e.holder.isInHandover = true

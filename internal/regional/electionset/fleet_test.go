@@ -38,6 +38,7 @@ type fleet struct {
 	campaignCount int
 	dropsEvents   bool
 	warmUp        time.Duration
+	revocations   []Revocation
 }
 
 type instance struct {
@@ -82,6 +83,8 @@ func (f *fleet) ReadLock(name string, lock *Lock) {
 func (f *fleet) GetSessionStart(sessionID uint64) int64 {
 	return f.instances[slices.IndexFunc(f.instances, func(i *instance) bool { return i.sessionID == sessionID })].sessionStart
 }
+
+func (f *fleet) ListRevocations() []Revocation { return f.revocations }
 
 func (f *fleet) RequestPoll(_ Sender, memberID uint64) {
 	for _, i := range f.instances {

@@ -13,18 +13,18 @@ import (
 // ErrRecovering means that the planner has yet to hear from the set's members.
 var ErrRecovering = errors.New("the election set has no plan yet")
 
-// revocation asks a member to end one grant. The member releases it only after the last
+// Revocation asks a member to end one grant. The member releases it only after the last
 // deadline that it gave to the application (spec/revocation.pml).
-type revocation struct {
-	holder    *member
-	lockName  string
-	token     int64
-	notBefore clock.Instant
+type Revocation struct {
+	SessionID uint64
+	Token     int64
+	// NotBefore is the end of the last validity that VALIDATE_TOKEN gave for the grant.
+	NotBefore clock.Instant
 }
 
-// MoveElection plans a valid MOVE_ELECTION request, whose token is that of the current term.
-// The holder learns of a revocation at revokeAt, which may be clock.Never. Repeating it changes nothing.
-func (r *Registry) MoveElection(now clock.Instant, table Table, request *meridianv1.Request, revokeAt clock.Instant) error {
+// MoveElection chooses the successor for a valid MOVE_ELECTION request, whose token is that of the
+// current term. Repeating it changes nothing. The planner reads revocations from the Table.
+func (r *Registry) MoveElection(now clock.Instant, table Table, request *meridianv1.Request) error {
 	s, move := r.setsByKey[setKey{request.Namespace, request.Name}], request.ElectionMove
 	switch {
 	case s == nil && r.startedAt != 0 && now.Sub(r.startedAt) > recoveryDelay:
@@ -35,16 +35,12 @@ func (r *Registry) MoveElection(now clock.Instant, table Table, request *meridia
 	var lock Lock
 	lockName := protocol.JoinElectionName(request.Name, move.Election)
 	table.ReadLock(lockName, &lock)
-	index := slices.IndexFunc(s.members, func(m *member) bool { return m.sessionID == lock.SessionID })
-	if index < 0 {
+	holder, p := s.findSessionMember(lock.SessionID), pass{set: s, now: now, table: table}
+	if holder == nil {
 		return fmt.Errorf("the holder of %q is no responsive member of election set %q", lockName, request.Name)
 	}
-	holder, p := s.members[index], pass{set: s, now: now, table: table}
 	if err := p.pinSuccessor(holder, move); err != nil && (!move.Revoke || move.Successor != "") {
 		return err
-	}
-	if revokeAt != clock.Never && !slices.ContainsFunc(s.revocations, func(known revocation) bool { return known.token == request.Token }) {
-		s.revocations = append(s.revocations, revocation{holder, lockName, request.Token, revokeAt})
 	}
 	s.isUrgent, r.hasUrgentSet = true, true
 	return nil
@@ -75,15 +71,21 @@ func (p *pass) pinSuccessor(holder *member, move *meridianv1.ElectionMove) error
 	return fmt.Errorf("election %q has no available candidate with label %q", e.name, move.Successor)
 }
 
-func (p *pass) addRevocations() {
-	var lock Lock
-	p.revocations = slices.DeleteFunc(p.revocations, func(revoked revocation) bool {
-		p.table.ReadLock(revoked.lockName, &lock)
-		return lock.Token != revoked.token || revoked.holder.hasEnded
-	})
-	for _, revoked := range p.revocations {
-		if assignment := revoked.holder.nextAssignment; p.checkTimeout(revoked.notBefore) {
-			assignment.RevokedTokens = append(assignment.RevokedTokens, revoked.token)
+// addRevocations returns the tokens whose revocation is not due yet. Their holders must not be asked to hand over either.
+func (p *pass) addRevocations() (delayedTokens []int64) {
+	for _, revoked := range p.table.ListRevocations() {
+		if !p.checkTimeout(revoked.NotBefore) {
+			delayedTokens = append(delayedTokens, revoked.Token)
+		} else if holder := p.findSessionMember(revoked.SessionID); holder != nil {
+			holder.nextAssignment.RevokedTokens = append(holder.nextAssignment.RevokedTokens, revoked.Token)
 		}
 	}
+	return delayedTokens
+}
+
+func (s *set) findSessionMember(sessionID uint64) *member {
+	if index := slices.IndexFunc(s.members, func(m *member) bool { return m.sessionID == sessionID }); index >= 0 {
+		return s.members[index]
+	}
+	return nil
 }

@@ -101,7 +101,7 @@ func TestOperatorsMoveOutlastsBalancing(t *testing.T) {
 	f.runFor(time.Second)
 	moveElection := func(label string) error {
 		move := &meridianv1.ElectionMove{Election: elections[0], Successor: label}
-		return f.registry.MoveElection(f.now, f, &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: move}, 0)
+		return f.registry.MoveElection(f.now, f, &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: move})
 	}
 	require.ErrorContains(t, moveElection("absent"), `no available candidate with label "absent"`)
 	require.ErrorContains(t, moveElection(f.instances[0].poll.Label), "already leads")
@@ -112,10 +112,16 @@ func TestOperatorsMoveOutlastsBalancing(t *testing.T) {
 
 func TestHolderLearnsOfARevocationOnlyWhenItIsDue(t *testing.T) {
 	f, elections := startFleet(t, 1, 1)
+	f.addInstances(1, elections)
+	f.runFor(settleTime)
+	f.instances[0].isStuck = true
 	request := &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: &meridianv1.ElectionMove{Election: elections[0], Revoke: true}}
-	require.NoError(t, f.registry.MoveElection(f.now, f, request, f.now.Add(5*time.Second)))
-	f.runFor(5 * time.Second)
+	require.NoError(t, f.registry.MoveElection(f.now, f, request))
+	f.revocations = []Revocation{{f.instances[0].sessionID, request.Token, f.now.Add(5 * time.Second)}}
+	f.runFor(5*time.Second - fleetTick)
+	require.Empty(t, f.instances[0].assignment.Handovers)
 	require.Empty(t, f.instances[0].assignment.RevokedTokens)
 	f.runFor(time.Second)
 	require.Equal(t, []int64{f.tokens[elections[0]]}, f.instances[0].assignment.RevokedTokens)
+	require.Len(t, f.instances[0].assignment.Handovers, 1)
 }

@@ -50,6 +50,8 @@ type Table interface {
 	// GetSessionStart returns a value above the tokens that precede the session, and below all later ones.
 	// It is 0 if the session is unknown.
 	GetSessionStart(sessionID uint64) int64
+	// ListRevocations returns the namespace's revoked grants that are still held.
+	ListRevocations() []Revocation
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
 }

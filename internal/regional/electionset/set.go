@@ -37,9 +37,8 @@ type set struct {
 	elections       []*election
 	electionsByName map[string]*election
 	// pending has the elections with isPending. sweepIndex is that of the last one that the sweep marked.
-	pending     []*election
-	sweepIndex  int
-	revocations []revocation
+	pending    []*election
+	sweepIndex int
 	// standbyVersion is the source of the members' standbyVersion.
 	standbyVersion                  uint64
 	leaderChangeTotal, failureTotal uint64

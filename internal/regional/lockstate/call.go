@@ -69,8 +69,12 @@ func (t *Table) applySessionCommand(c *call) {
 	if isNew {
 		t.resetLiveness(index, t.getFirstCheckTime(c.Now, t.getTTL(index)))
 	}
-	c.response.ValidityMs = min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)
 	t.liveness[index].withdrawalTime = 0
+	if !isNew && c.request.Operation == meridianv1.Operation_OPERATION_CANCEL && c.request.ExistingOnly && c.version >= cancelWithoutRenewalVersion {
+		t.executeCommand(&c.command, index) // The client has given up the session's other locks, which a renewal would prolong.
+		return
+	}
+	c.response.ValidityMs = min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)
 	isRenewed := t.renewLiveness(index, c)
 	// isRenewed is local knowledge, so it replaces only the response.
 	t.executeCommand(&c.command, index)

@@ -89,3 +89,17 @@ func TestVersion4StateIgnoresTheSequenceOfARelease(t *testing.T) {
 	f.acquire(2, "a")
 	require.Equal(t, statusOK, f.releaseToSuccessor(token, 1))
 }
+
+func TestCancelForAnEndedClientSessionDoesNotRenew(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "lost")
+	acquireID := f.acquire(1, "tried").Id
+	require.Empty(t, f.advanceClock(testTTL))
+	response := f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 1, Name: "tried", AcquireId: acquireID, ExistingOnly: true})
+	require.Equal(t, statusOK, response.Status)
+	require.Zero(t, response.ValidityMs)
+	require.False(t, f.getLock("tried").Held)
+	require.True(t, f.getLock("lost").Held)
+	f.apply(f.advanceClock(testTTL / 4)...)
+	require.False(t, f.getLock("lost").Held)
+}

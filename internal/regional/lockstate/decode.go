@@ -165,8 +165,10 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 	if holder != 0 {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 		record := t.editLock(index)
-		record.valueSequence, record.isRevoked = encoded.ValueSequence, encoded.Revoked
-		record.rejectedReleaseSequence = encoded.RejectedReleaseSequence
+		record.valueSequence, record.rejectedReleaseSequence = encoded.ValueSequence, encoded.RejectedReleaseSequence
+		if encoded.Revoked {
+			t.revokeGrant(index)
+		}
 	}
 	if encoded.RemoteTurnCount != 0 {
 		t.editLock(index).remoteTurnCount = uint8(min(encoded.RemoteTurnCount, maxRemoteTurns))

@@ -9,7 +9,9 @@ package lockstate
 //   - A new leader or owner assumes that one was just given. Guard REVOCATION_INHERITS_VALIDITY.
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -26,30 +28,63 @@ func (t *Table) moveElection(c *call) {
 	switch {
 	case index == 0 || t.isTentative(index):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
-	case !move.GetRevoke() || t.locks.get(index).isRevoked:
-		t.planElectionMove(c, index)
+	case !move.GetRevoke():
+		t.planElectionMove(c)
 	case c.version < grantRevocationVersion:
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a revocation needs format version %d, but the group has version %d", grantRevocationVersion, c.version)
-	case !c.isLogged:
+	case !c.isLogged && !t.locks.get(index).isRevoked:
 		// The planner sees it first, so that a rejected revocation leaves the grant alone.
-		if t.planElectionMove(c, index); c.response.Status == meridianv1.Status_STATUS_OK {
+		if t.planElectionMove(c); c.response.Status == meridianv1.Status_STATUS_OK {
 			c.deferToLog()
 		}
 	default:
-		if t.editLock(index).isRevoked = true; c.Output != nil {
-			t.planElectionMove(c, index)
+		if !t.locks.get(index).isRevoked {
+			t.revokeGrant(index)
+		}
+		if c.Output != nil {
+			// The term ends even if the successor has become unavailable, so that is no longer a rejection.
+			_ = c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request)
 		}
 	}
 }
 
-func (t *Table) planElectionMove(c *call, index lockSlot) {
-	revokeAt := clock.Never
-	if record := t.locks.get(index); record.isRevoked {
-		revokeAt = t.liveness[record.holder].validatedAt.Add(c.Drift.Stretch(t.getTTL(record.holder)))
-	}
-	if err := c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request, revokeAt); errors.Is(err, electionset.ErrRecovering) {
+func (t *Table) planElectionMove(c *call) {
+	if err := c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request); errors.Is(err, electionset.ErrRecovering) {
 		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
 	} else if err != nil {
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)
 	}
+}
+
+// revokedGrant is an entry of the index by which any leader finds the revoked locks.
+type revokedGrant struct {
+	name  string
+	token protocol.Token
+	// notBefore is 0 until this replica lists the grant as a leader. Validations after that are of other grants.
+	notBefore clock.Instant
+}
+
+func (t *Table) revokeGrant(index lockSlot) {
+	t.pruneRevokedGrants()
+	t.editLock(index).isRevoked = true
+	t.revokedGrants = append(t.revokedGrants, revokedGrant{name: string(t.getLockName(index)), token: t.locks.get(index).token})
+}
+
+func (t *Table) pruneRevokedGrants() {
+	t.revokedGrants = slices.DeleteFunc(t.revokedGrants, func(revoked revokedGrant) bool {
+		index := t.findHeldLock(revoked.name, revoked.token)
+		return index == 0 || !t.locks.get(index).isRevoked
+	})
+}
+
+func (v plannerView) ListRevocations() (revocations []electionset.Revocation) {
+	t := v.table
+	t.pruneRevokedGrants()
+	for i := range t.revokedGrants {
+		revoked := &t.revokedGrants[i]
+		holder := t.locks.get(t.findLock(revoked.name)).holder
+		revoked.notBefore = cmp.Or(revoked.notBefore, t.liveness[holder].validatedAt.Add(v.context.Drift.Stretch(t.getTTL(holder))))
+		revocations = append(revocations, electionset.Revocation{SessionID: t.sessions.get(holder).id, Token: int64(revoked.token), NotBefore: revoked.notBefore})
+	}
+	return revocations
 }

@@ -48,7 +48,9 @@ func TestRevocationOutlastsEveryValidation(t *testing.T) {
 			f.state.StartLeading(f.context.Now)
 		}
 		f.pollFor(time.Second)
-		require.Equal(t, statusOK, f.revokeElection(token, ""))
+		if !changesLeader { // A new leader needs no repetition.
+			require.Equal(t, statusOK, f.revokeElection(token, ""))
+		}
 		require.Zero(t, f.validateElection(token))
 		require.Zero(t, f.newFollower().validateElection(token), "after a snapshot")
 		require.Empty(t, f.pollFor(testTTL))
@@ -58,4 +60,26 @@ func TestRevocationOutlastsEveryValidation(t *testing.T) {
 		require.NotZero(t, f.validateElection(f.acquire(1, "set/a").Token))
 		require.Equal(t, meridianv1.Status_STATUS_NOT_HELD, f.revokeElection(token, ""))
 	}
+}
+
+func TestLoggedRevocationIsNeverRejected(t *testing.T) {
+	f := newFixture(t)
+	token := f.acquire(1, "set/a").Token
+	f.pollFor(time.Second)
+	require.Equal(t, statusOK, f.revokeElection(token, ""))
+	require.Equal(t, statusOK, f.revokeElection(token, "absent"))
+	f.advanceClock(8 * time.Second) // The planner forgets the holder.
+	require.Equal(t, statusOK, f.revokeElection(token, ""))
+	require.Equal(t, []int64{token}, f.pollFor(time.Second))
+}
+
+func TestValidationsOfAnotherGrantDoNotDelayARevocation(t *testing.T) {
+	f := newFixture(t)
+	token, otherToken := f.acquire(1, "set/a").Token, f.acquire(1, "other").Token
+	f.pollFor(time.Second)
+	f.validateElection(token)
+	require.Equal(t, statusOK, f.revokeElection(token, ""))
+	require.Empty(t, f.pollFor(testTTL))
+	f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_VALIDATE_TOKEN, Name: "other", Token: otherToken})
+	require.Equal(t, []int64{token}, f.pollFor(3*time.Second))
 }

@@ -25,6 +25,9 @@ type Table struct {
 	lastIncarnation uint64
 	tombstoneAges   tombstoneAges
 
+	// revokedGrants includes every lock with isRevoked.
+	revokedGrants []revokedGrant
+
 	// worklist is nil until the state has listed the table, at heapIndex in its scans.
 	worklist  *worklist
 	heapIndex int

@@ -30,6 +30,8 @@ const (
 	valueSequenceVersion = 3
 	// rejectedReleaseVersion adds Lock.rejected_release_sequence.
 	rejectedReleaseVersion = 5
+	// From cancelWithoutRenewalVersion on, no replica counts a CANCEL with existing_only as a renewal.
+	cancelWithoutRenewalVersion = 5
 	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
 	knownFieldsVersion = 3
 	// lastTermCountVersion is the last version that counts unstable terms.

@@ -79,16 +79,33 @@ vectors:
       - {request: {operation: OPERATION_POLL_ELECTION_SET, election_set: {declined_indexes: [0]}}, as: report}
       - *unchanged
       - *quiet
-  - name: A revoked grant is released once its work has stopped
-    prefix: leading
+  - name: A revoked grant whose work has stopped is released at its saved deadline
     steps:
+      - *start
+      - *first_poll
+      - *assign
+      - *succeeds
+      - *campaigned
+      - &short_grant {respond: {token: 5, incarnation: 7, validity_ms: 9000}}
+      - *read_term
+      - *leads
+      - *reported
       - &revoke {respond: {election_set: {assignment: {version: 2, revoked_tokens: [5]}, poll_after_ms: 600000}}}
       - *wait_for_end
       - *lost
       - *get_remaining
       - {result: {durationMs: 0}}
-      - *quiet
       - *finish
+      - {quiet: 3s}
+      - {request: {operation: OPERATION_RENEW}}
+      - {respond: {renewals: [1], validity_ms: 600000}}
+      - &any_poll {request: {operation: OPERATION_POLL_ELECTION_SET}, as: report}
+      - *unchanged
+      - {quiet: 2s}
+      - {sleep: 4s}
+      - *resync
+      - *any_poll
+      - *unchanged
       - *released
   - name: A revoked grant whose work continues is released at its saved deadline
     steps:
@@ -97,7 +114,7 @@ vectors:
       - *assign
       - *succeeds
       - *campaigned
-      - {respond: {token: 5, incarnation: 7, validity_ms: 9000}}
+      - *short_grant
       - *read_term
       - *leads
       - *reported
@@ -106,7 +123,7 @@ vectors:
       - {request: {operation: OPERATION_RENEW}}
       - {respond: {renewals: [1], validity_ms: 600000}}
       - *resync
-      - &any_poll {request: {operation: OPERATION_POLL_ELECTION_SET}, as: report}
+      - *any_poll
       - *unchanged
       - {quiet: 2s}
       - {sleep: 4s}

@@ -34,6 +34,8 @@ class Acquisition(Command):
         self._grant: Grant | None = None
         self._was_queued = False
         self._first_expiry_at: float | None = None
+        self._ended_session: NamespaceSession | None = None
+        """Set while a restarted try cancels its transmissions on that namespace session, which may hold the lock."""
 
     async def run(self) -> Grant:
         """Returns the grant. If the task is canceled, the locks are freed, even if they had just been granted."""
@@ -61,6 +63,20 @@ class Acquisition(Command):
         self._grant = Grant(self.namespace_session, self._names, token)
         if not self._result.cancelled():
             self._result.set_result(self._grant)
+
+    def build_request(self) -> wire.Request:
+        if not self._ended_session:
+            return super().build_request()
+        request = self._create_request(wire.OPERATION_CANCEL)
+        request.existing_only = True
+        return self._ended_session.address_request(request)
+
+    def handle_response(self, response: wire.Response, sent_at: float) -> None:
+        if self._ended_session:
+            self._ended_session, self.send_count = None, 0
+            self.transmit()
+        else:
+            super().handle_response(response, sent_at)
 
     def handle_outcome(self, response: wire.Response) -> None:
         if response.status == wire.STATUS_OK and self.namespace_session.is_nearly_expired(response.validity_ms):
@@ -94,7 +110,10 @@ class Acquisition(Command):
         self._abandon(cause, needs_cancel=False)  # CLOSE_SESSION does the work of CANCEL.
 
     def handle_namespace_session_end(self, cause: MeridianError) -> None:
-        if self.namespace_session.deadline.get_remaining() == 0 and not self._may_restart_after_expiry():
+        is_past_deadline = self.namespace_session.deadline.get_remaining() == 0
+        if is_past_deadline and self.send_count > 0 and not self.request.wait:
+            self._ended_session = self._ended_session or self.namespace_session
+        if is_past_deadline and not self._may_restart_after_expiry():
             error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")
             self._abandon(error, needs_cancel=False)
             return

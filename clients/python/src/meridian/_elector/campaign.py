@@ -57,13 +57,17 @@ class CampaignState:
                 task.cancel()
 
     def revoke_grant(self) -> None:
-        """Releases the grant no later than the last deadline that the application can have read."""
+        """Releases the grant at the last deadline that the application can have read."""
         if self.grant and not self.is_revoked:
             self.is_revoked = True
-            asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.release_grant)
+            asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self._start_release)
             self.request_stop(_create_revocation_error())
 
     def release_grant(self) -> None:
+        if not self.is_revoked:
+            self._start_release()
+
+    def _start_release(self) -> None:
         if self.grant:
             self.grant.start_release(self.successor)
 

@@ -21,6 +21,9 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   private boolean wasQueued;
   private long restartUntil = Long.MAX_VALUE;
 
+  /** Set while a restarted try cancels its transmissions there, which may hold the lock. */
+  private NamespaceSession endedSession;
+
   Acquisition(ClientSession session, LockNames names, boolean waitForAvailability) {
     super(
         session.getNamespaceSession(names.namespace()),
@@ -50,6 +53,24 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     leaveNamespaceSession();
     grant = new HeldGrant(namespaceSession, names, token);
     outcome.succeed(grant);
+  }
+
+  @Override
+  protected Request.Builder buildRequest() {
+    return endedSession == null
+        ? super.buildRequest()
+        : endedSession.addressRequest(createCancellation().setExistingOnly(true));
+  }
+
+  @Override
+  protected void handleResponse(Response response, long sentAt) {
+    if (endedSession == null) {
+      super.handleResponse(response, sentAt);
+    } else {
+      endedSession = null;
+      sendCount = 0;
+      transmit();
+    }
   }
 
   @Override
@@ -95,7 +116,11 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
 
   @Override
   public void handleNamespaceSessionEnd(MeridianException cause) {
-    if (namespaceSession.getRemainingMs() == 0 && !mayRestartAfterExpiry()) {
+    boolean isPastDeadline = namespaceSession.getRemainingMs() == 0;
+    if (isPastDeadline && sendCount > 0 && !request.getWait() && endedSession == null) {
+      endedSession = namespaceSession;
+    }
+    if (isPastDeadline && !mayRestartAfterExpiry()) {
       String detail = "the namespace's owner repeatedly did not answer within the session's TTL";
       abandon(new MeridianException(Code.UNAVAILABLE, detail), false);
       return;
@@ -119,6 +144,10 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     }
     restartUntil = Math.min(restartUntil, BootClock.now() + UNAVAILABLE_TIMEOUT_MS);
     return BootClock.now() < restartUntil;
+  }
+
+  private Request.Builder createCancellation() {
+    return names.createRequest(Operation.OPERATION_CANCEL).setAcquireId(request.getAcquireId());
   }
 
   private void withdraw() {
@@ -146,8 +175,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     finish();
     leaveNamespaceSession();
     if (needsCancel) {
-      Request.Builder cancellation = names.createRequest(Operation.OPERATION_CANCEL);
-      new Cleanup(namespaceSession, cancellation.setAcquireId(request.getAcquireId())).start();
+      new Cleanup(namespaceSession, createCancellation()).start();
     }
     outcome.settle(error);
   }

@@ -19,12 +19,12 @@ abstract class Command extends Call {
   abstract void handleOutcome(Response response);
 
   @Override
-  protected final Request.Builder buildRequest() {
+  protected Request.Builder buildRequest() {
     return namespaceSession.addressRequest(request);
   }
 
   @Override
-  protected final void handleResponse(Response response, long sentAt) {
+  protected void handleResponse(Response response, long sentAt) {
     NamespaceSession addressed =
         namespaceSession; // An acquisition gets another one if this one ends.
     if (!addressed.checkDeadline()) {

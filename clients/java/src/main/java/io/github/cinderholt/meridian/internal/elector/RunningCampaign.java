@@ -112,21 +112,20 @@ final class RunningCampaign implements Campaign {
     }
   }
 
-  /**
-   * Releases a revoked grant no later than the last deadline that the application can have read.
-   */
+  /** Releases a revoked grant at the last deadline that the application can have read. */
   void applyRevocations(Set<Long> revokedTokens) {
     if (term != null && !term.isRevoked() && revokedTokens.contains(term.getToken())) {
       MeridianException cause =
           new MeridianException(Code.LOCK_LOST, "an operator has revoked the election");
       term.revoke(cause);
-      scheduler.schedule(term.grant.getTimeToDeadlineMs(), this::releaseGrant);
+      HeldGrant grant = term.grant;
+      scheduler.schedule(grant.getTimeToDeadlineMs(), () -> grant.startRelease(successor));
       requestStop(cause);
     }
   }
 
   void releaseGrant() {
-    if (term != null) {
+    if (term != null && !term.isRevoked()) {
       term.grant.startRelease(successor);
     }
   }

@@ -1,0 +1,24 @@
+# A try whose namespace session reaches its deadline.
+vectors:
+  - name: A try that outlasts its namespace session is canceled there before it restarts
+    steps:
+      - {call: {operation: createSession, durationMs: 3600000}, as: session}
+      - {result: {}}
+      - {call: {operation: tryAcquire, target: session, paths: ["${ns}/a"]}}
+      - {request: {operation: OPERATION_ACQUIRE}, as: first}
+      - {sleep: 200ms}
+      - {respond: {token: 5, incarnation: 7, validity_ms: 200}}
+      - &canceled
+        request:
+          operation: OPERATION_CANCEL
+          name: a
+          session_id: "${first.session_id}"
+          incarnation: 7
+          acquire_id: "${first.acquire_id}"
+          existing_only: true
+      - {respond: {status: STATUS_RETRY}}
+      - *canceled
+      - {respond: {}}
+      - {request: {operation: OPERATION_ACQUIRE, session_id: "not ${first.session_id}", incarnation: null, existing_only: null}}
+      - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
+      - {result: {token: 9}}
