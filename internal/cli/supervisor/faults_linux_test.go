@@ -82,10 +82,13 @@ func TestClosedStderrDoesNotEndWaitForDescendant(t *testing.T) {
 	require.NoError(t, err)
 	defer writer.Close()
 	require.NoError(t, reader.Close())
-	supervisor := newTestCommand(t, "setpriv", "--bounding-set=-kill", "--inh-caps=-kill", os.Args[0], superviseArgument,
+	const capabilities = "+setuid,+dac_override"
+	supervisor := newTestCommand(t, "setpriv", "--reuid=2", "--inh-caps="+capabilities, "--ambient-caps="+capabilities, os.Args[0], superviseArgument,
 		"bash", "-c", `read -r < <(exec setpriv --reuid=1 sh -c 'echo; exec sleep 4'); echo $$ $PPID`)
 	supervisor.Stderr = writer
+	startedAt := time.Now()
 	startSupervisor(t, supervisor).requireExit(0)
+	require.GreaterOrEqual(t, time.Since(startedAt), 4*time.Second)
 }
 
 // A file lease blocks execve(2), as a stalled network file system does.
