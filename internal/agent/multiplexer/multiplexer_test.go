@@ -246,3 +246,16 @@ func TestProcessesShareOneRateOfCost(t *testing.T) {
 	m.chargeCost(neighbor, streamCost)
 	require.LessOrEqual(t, neighbor.getOpenTime(), m.Now())
 }
+
+func TestNeighborsCostBarelyDelaysProcessWithLargeResponses(t *testing.T) {
+	m := newConnectedMultiplexer()
+	watcher := openStream(m, nil)
+	for range maxDeficit / time.Second {
+		m.chargeCost(&Process{}, costPerSecond)
+	}
+	for range 16 {
+		sendResponse(t, m, watcher.id, &meridianv1.Response{Id: 2, State: &meridianv1.LockState{Value: make([]byte, 1<<19)}})
+	}
+	require.NoError(t, m.Receive(0, encodeItems(&meridianv1.Response{StreamId: watcher.id, StreamAcknowledged: true})))
+	require.Less(t, watcher.process.getOpenTime().Sub(m.Now()), protocol.MinSessionTTL/2)
+}

@@ -28,6 +28,9 @@ const (
 	// maxResponseCost bounds that charge, since a watch accumulates responses without requests.
 	responseBytesPerCost = 16
 	maxResponseCost      = costPerSecond / 8
+	// maxSharedResponseDelay bounds the wait that other processes' cost adds to that charge.
+	// A large renewal waits for the window, so this is a fraction of the shortest TTL.
+	maxSharedResponseDelay = 250 * time.Millisecond
 
 	// Each stream may send allowancePerSecond of cost while its process's window is closed,
 	// so that a flood on one connection does not stop the renewals on another. While only
@@ -73,6 +76,13 @@ func (m *Multiplexer) chargeCost(p *Process, cost uint64) {
 	refillTime := time.Duration(min(cost, costPerSecond)) * time.Second / costPerSecond
 	m.costRefilledAt = min(max(m.costRefilledAt, m.now).Add(refillTime), m.now.Add(maxDeficit))
 	p.refilledAt = min(m.costRefilledAt, max(p.refilledAt, m.now).Add(maxShareCount*refillTime))
+}
+
+func (m *Multiplexer) chargeResponses(p *Process) {
+	cost := min(p.responseSize/responseBytesPerCost, maxResponseCost)
+	withoutNeighbors := max(p.refilledAt, m.now).Add(time.Duration(cost) * time.Second / costPerSecond)
+	m.chargeCost(p, uint64(cost))
+	p.refilledAt = min(p.refilledAt, max(withoutNeighbors, m.now.Add(maxSharedResponseDelay)))
 }
 
 // admitRequest reports whether a request of size bytes may be sent now.
@@ -125,7 +135,8 @@ func (s *Stream) acknowledgeBlocks(count int, localCost uint64) {
 		p.unacknowledgedSize -= size
 	}
 	s.window.blockSizes = slices.Delete(s.window.blockSizes, 0, count)
-	s.multiplexer.chargeCost(p, localCost+uint64(min(p.responseSize/responseBytesPerCost, maxResponseCost)))
+	s.multiplexer.chargeResponses(p)
+	s.multiplexer.chargeCost(p, localCost)
 	if p.responseSize = 0; p.unacknowledgedSize < windowSize {
 		for _, blocked := range p.blocked {
 			blocked.window.isListed = false
