@@ -91,7 +91,8 @@ func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant)
 }
 
 func (r *Replica) tickLeases(now clock.Instant) {
-	if !r.isRegistered() {
+	// A group that cannot commit grants nothing, so it must not prevent its takeover.
+	if !r.isRegistered() || r.member.IsCommitDelayed() {
 		return
 	}
 	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(r.state.View().DurationMs))

@@ -33,6 +33,12 @@ type electionState struct {
 	retriesEndAt      clock.Instant
 	failedCampaigns   int
 	leaderChangeCount uint64
+	// writeLatency is that of this member's last write. It stands for the other members' too.
+	writeLatency time.Duration
+	// isPostponed is set once the running timer has been extended for another member's campaign.
+	isPostponed bool
+	// successorVoteAt is when the successor of a handover should have requested votes.
+	successorVoteAt clock.Instant
 }
 
 // HeartbeatInterval returns the time between a leader's heartbeats.
@@ -69,14 +75,34 @@ func (n *Node) resetElectionTimer(now clock.Instant) {
 	if n.options.CampaignsLast {
 		delay += timeout
 	}
-	n.election.campaignAt, n.election.retriesEndAt = now.Add(delay), 0
+	n.election.campaignAt, n.election.retriesEndAt, n.election.isPostponed = now.Add(delay), 0, false
+}
+
+// RecordWriteLatency must precede CompleteWrite.
+func (n *Node) RecordWriteLatency(latency time.Duration) {
+	n.election.writeLatency = min(latency, maxCampaignBackoff*n.options.ElectionTimeout)
+}
+
+// extendTimeouts leaves time for the writes that sent causes at other members. Each may follow a write in progress.
+func (n *Node) extendTimeouts(sent *raftpb.Message) {
+	kind, writeDuration := sent.GetType(), 2*n.election.writeLatency
+	switch {
+	case sent.GetReject():
+	case kind == MessageVote || kind == MessageVoteResponse:
+		n.resetElectionTimer(n.environment.Now().Add(writeDuration))
+	case kind == raftpb.MsgTimeoutNow:
+		n.election.successorVoteAt = n.environment.Now().Add(writeDuration)
+	case kind == raftpb.MsgPreVoteResp && !n.election.isPostponed:
+		// Only once, because a member that can send but not receive repeats its pre-vote forever.
+		n.election.campaignAt, n.election.isPostponed = max(n.election.campaignAt, n.environment.Now().Add(writeDuration)), true
+	}
 }
 
 func (n *Node) recordLeaderContact(message *raftpb.Message) {
 	if raftlog.Term(message.GetTerm()) >= n.hardState.Term {
 		n.election.lastLeaderContactAt = n.environment.Now()
 		delay := n.options.ElectionTimeout + n.getSuccessorDelay(message.GetFrom())
-		n.election.campaignAt, n.election.retriesEndAt = n.election.lastLeaderContactAt.Add(delay), 0
+		n.election.campaignAt, n.election.retriesEndAt, n.election.isPostponed = n.election.lastLeaderContactAt.Add(delay), 0, false
 	}
 }
 
@@ -112,6 +138,7 @@ func (n *Node) SkipElectionTimeout() {
 
 // observeElection is called when the soft state has changed from previous.
 func (n *Node) observeElection(previous raft.SoftState) {
+	n.election.successorVoteAt = 0
 	if n.Role() == RoleCandidate {
 		n.election.failedCampaigns++
 	}
@@ -174,11 +201,19 @@ func (n *Node) TickElection(now clock.Instant, isWriting, mayCampaign bool) (was
 	return false
 }
 
+// isSuccessorWriting extends a handover, which the library abandons after a fixed time. Another entry would cost the successor its election.
+func (n *Node) isSuccessorWriting() bool {
+	return n.election.successorVoteAt != 0 && n.environment.Now() < n.election.successorVoteAt
+}
+
 // TransferLeadership starts a leader's handover to the member that selectSuccessor
 // returns, unless that is 0. It reports whether a handover is in progress.
 func (n *Node) TransferLeadership(selectSuccessor func() uint64) bool {
 	if status := n.raw.BasicStatus(); status.RaftState != RoleLeader || status.LeadTransferee != raft.None {
 		return status.LeadTransferee != raft.None
+	}
+	if n.isSuccessorWriting() {
+		return true
 	}
 	successor := selectSuccessor()
 	if successor != raft.None {

@@ -36,9 +36,9 @@ import (
 const (
 	maxAppendSize      = 1 << 20
 	maxInflightAppends = 1024
-	// maxInflightBytes bounds the burst to a member that catches up, which delays
+	// MaxInflightBytes bounds the burst to a member that catches up, which delays
 	// everything else on the leader's network link.
-	maxInflightBytes    = 4 << 20
+	MaxInflightBytes    = 4 << 20
 	maxUncommittedBytes = 64 << 20
 	// MaxApplySize bounds the entries that one HandleReady applies, in bytes.
 	MaxApplySize = 64 << 10
@@ -145,7 +145,7 @@ func (n *Node) Restart() {
 		MaxCommittedSizePerReady:  MaxApplySize,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightAppends,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          MaxInflightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		ReadOnlyOption:            raft.ReadOnlySafe,
@@ -223,7 +223,7 @@ func (n *Node) HasEntry(position raftlog.Position) bool {
 }
 
 // Propose appends a copy of data to a leader's log, and reports whether it did.
-func (n *Node) Propose(data []byte) bool { return n.raw.Propose(data) == nil }
+func (n *Node) Propose(data []byte) bool { return !n.isSuccessorWriting() && n.raw.Propose(data) == nil }
 
 // Step handles a message from another member. snapshotMembership is that of the
 // message's snapshot, or nil.
@@ -261,9 +261,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	if message.GetType() == MessageAppend && len(message.GetEntries()) > 0 && !n.recordAppend(message) {
 		return
 	}
-	if message.GetType() == MessageVoteResponse && !message.GetReject() {
-		n.resetElectionTimer(n.environment.Now())
-	}
+	n.extendTimeouts(message)
 	n.options.Host.SendMessage(encodeMessage(message))
 }
 

@@ -23,14 +23,18 @@ func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
 	return hash.Sum64() | 1
 }
 
-// checkFoundingHash reports whether the node called from, which has membership,
-// can be in this member's group. If not, a member that has no entry yet stops, or founds the group again.
-func (m *Member) checkFoundingHash(from string, membership *peerpb.Membership) bool {
-	own, other := m.Membership().FoundingHash, membership.GetFoundingHash()
+// checkFoundingHash reports whether the node called from, which sent reply,
+// can be in this member's group. If not, a replica joins the other group once that has a leader.
+// Otherwise a member that has no entry yet stops, or founds the group again.
+func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) bool {
+	own, other := m.Membership().FoundingHash, reply.Membership.GetFoundingHash()
 	if own == other || own == 0 || other == 0 {
 		return true
 	}
-	switch {
+	switch isReplica := m.options.Role == meridianv1.Role_ROLE_REPLICA; {
+	case isReplica && reply.IsLeader:
+		m.observeOtherInitialization()
+	case isReplica && reply.Membership.GetLineage() != 0: // That store has run, so it is not that of a fellow founder.
 	case m.node.LastPosition().Index != foundingIndex:
 	case m.options.IsFoundingFinal != nil && !m.options.IsFoundingFinal():
 		m.observeOtherInitialization()

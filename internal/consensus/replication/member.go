@@ -78,7 +78,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.SnapshotInterval = cmp.Or(t.SnapshotInterval, 256<<10)
 	t.RetainedLogSize = cmp.Or(t.RetainedLogSize, 256<<10)
 	t.SegmentSize = cmp.Or(t.SegmentSize, 1<<20)
-	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
+	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, raftadapter.MaxInflightBytes)
 	return t
 }
 
@@ -125,6 +125,7 @@ type Member struct {
 
 	marker    markerFile
 	writer    writerState
+	lag       lagState
 	snapshots snapshotState
 	sender    snapshotSender
 	receiver  snapshotReceiver
@@ -158,14 +159,14 @@ func (m *Member) ReadIndex(done func(confirmed bool)) { m.node.ReadIndex(done) }
 func (m *Member) Tick() {
 	now := m.environment.Now()
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
+	m.sampleCommitLatency(now)
 	if m.recovery.IsActive() {
 		isSoleVoter := m.recoveryMembership.HasMajority(func(node string) bool { return node == m.environment.Node().Name })
 		if isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal()) {
 			m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal())) // A sole voter receives no vote.
 		}
-		isWriting := m.IsWriting()
-		wasPaused := m.node.TickElection(now, isWriting, m.recovery.MayCampaign(m.describeLocal()))
-		if isWriting && now.Sub(m.writer.startedAt) > diskStallTimeout && !wasPaused {
+		wasPaused := m.node.TickElection(now, m.IsWriting(), m.recovery.MayCampaign(m.describeLocal()))
+		if m.isSlowerThanFollowers(now) && !wasPaused {
 			m.TransferLeadership(nil)
 		}
 	}

@@ -55,6 +55,7 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 		return
 	}
 	m.observeHistory(message)
+	m.observeLag(message)
 	m.registerPeer(message.From, from).lastHeardAt = m.environment.Now()
 	if message.Snapshot != nil {
 		m.startIncomingSnapshot(from, message)

@@ -30,7 +30,7 @@ func (m *Member) receiveRecoveryQuery(from string, encoded *peerpb.RecoveryQuery
 
 func (m *Member) receiveRecoveryReply(from string, reply *peerpb.RecoveryReply) {
 	// A reply to another process may be a delayed one from an earlier initialization.
-	if !m.recovery.IsOwnNonce(reply.Nonce) || m.checkFoundingHash(from, reply.Membership) && m.checkLineage(from, reply) {
+	if !m.recovery.IsOwnNonce(reply.Nonce) || m.checkFoundingHash(from, reply) && m.checkLineage(from, reply) {
 		m.performActions(m.recovery.ReceiveReply(m.describeLocal(), m.environment.Now(), from, decodeReply(reply)))
 	}
 }

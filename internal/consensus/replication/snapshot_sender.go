@@ -14,13 +14,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// A message counts as lost if it is slower than these rates. The second applies if the
-// first would allow more than maxChunkDuration, as it would for a whole snapshot.
-const (
-	minChunkBytesPerSecond    = 512 << 10
-	minSnapshotBytesPerSecond = 4 << 20
-	maxChunkDuration          = 2 * time.Second
-)
+// minChunkBytesPerSecond is the rate below which a chunk counts as lost.
+const minChunkBytesPerSecond = 512 << 10
 
 type snapshotSender struct {
 	// capture is being saved for a lagging member, or is in the file that is being sent.
@@ -67,8 +62,7 @@ func (m *Member) offerSnapshot() {
 
 // getChunkDeadline returns when a transfer fails unless size more bytes have arrived.
 func (m *Member) getChunkDeadline(size int) clock.Instant {
-	unitRateDuration := time.Duration(size) * time.Second
-	duration := max(min(unitRateDuration/minChunkBytesPerSecond, maxChunkDuration), unitRateDuration/minSnapshotBytesPerSecond)
+	duration := time.Duration(size) * time.Second / minChunkBytesPerSecond
 	return m.environment.Now().Add(4*m.options.ElectionTimeout + duration)
 }
 

@@ -195,3 +195,32 @@ func TestLogForAMemberThatNeverCatchesUpIsBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestLaggingMemberIsReportedAsCatchingUp(t *testing.T) {
+	g, leader, lagging := startLaggingGroup(t)
+	lagging.waitForHalfOfSnapshot()
+	require.Equal(t, "catching_up", lagging.member.GetStatus().State)
+
+	// After the snapshot, only one arrives of the entries that were committed meanwhile.
+	leader.proposeEntries()
+	g.interceptMessage = func(envelope *peerpb.Envelope) bool {
+		message := envelope.GetReplication().GetRaft()
+		if envelope.To != lagging.name || raftadapter.MessageType(message.GetType()) != raftadapter.MessageAppend {
+			return true
+		}
+		message.Entries = message.Entries[:min(len(message.Entries), 1)]
+		return message.Index == uint64(leader.member.snapshots.savedIndex)
+	}
+	g.runUntil(func() bool { return lagging.state != "" })
+	g.runFor(3 * time.Second)
+	require.Equal(t, "catching_up", lagging.member.GetStatus().State)
+
+	g.interceptMessage = nil
+	g.runUntil(func() bool { return lagging.state == leader.state })
+	require.Equal(t, "follower", lagging.member.GetStatus().State)
+}
+
+// Otherwise a member that can follow the log may never finish a transfer before the log after it is dropped.
+func TestSnapshotMovesAsMuchPerRoundTripAsTheLog(t *testing.T) {
+	require.GreaterOrEqual(t, Tuning{}.applyDefaults().SnapshotChunkSize, raftadapter.MaxInflightBytes)
+}

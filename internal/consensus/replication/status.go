@@ -97,8 +97,12 @@ func (m *Member) describeState() string {
 		return "recovering"
 	case m.recovery.FindSelf(local).IsLearner:
 		return "learner"
+	case m.isStalled():
+		return "stalled"
 	case m.isLeader:
 		return "leader"
+	case m.Leader() != "" && m.isCatchingUp():
+		return "catching_up"
 	case m.node.Role() == raftadapter.RoleFollower:
 		return "follower"
 	default:

@@ -17,7 +17,8 @@ type writerState struct {
 	durable            raftlog.Position
 	isPreparingSegment bool
 	// fileCheckAt is clock.Never while a check is in progress.
-	fileCheckAt clock.Instant
+	fileCheckAt  clock.Instant
+	commitSample commitSample
 }
 
 // IsWriting reports whether a log write is in progress. Flush follows its end.
@@ -50,7 +51,9 @@ func (m *Member) startWrite() {
 		}
 		return m.store.Append(hardState, write.Entries)
 	}, func() {
-		m.counters.syncDuration += m.environment.Now().Sub(m.writer.startedAt)
+		latency := m.getWriteAge(m.environment.Now())
+		m.counters.syncDuration += latency
+		m.node.RecordWriteLatency(latency)
 		m.writer.startedAt, m.writer.durable = 0, last
 		if write.Snapshot != nil {
 			m.receiver.incoming = nil

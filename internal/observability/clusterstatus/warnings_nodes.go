@@ -50,6 +50,9 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 				fmt.Sprintf("%s %s is attested as destroyed, but answers", role, member.Node),
 				"stop it and empty its data directory; a group must also be removed and added again")
 		case member.IsVoting(), member.State == MemberDestroyed:
+		case member.State == "stalled":
+			b.addWarning(SeverityWarning, "node_stalled", member.Node,
+				fmt.Sprintf("%s %s cannot write its log, or leads and cannot commit", role, member.Node), "check the disks of its group")
 		case member.State == MemberUnreachable:
 			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
 		case len(member.AwaitedNodes) > 0 && consensus.Leader == "":

@@ -1,0 +1,19 @@
+# Groups that cannot commit
+
+**Found by** independent model-run tests of recovery and of the global tier.
+
+**Symptom.** With the syncs of a majority stalled, a region granted nothing and was never taken over. `status` was healthy. Another region's takeover was "in progress" forever.
+
+**Cause.** A leader renewed its leases after a `ReadIndex`, which needs heartbeats and no write. `status` counted every member that answered.
+
+**Fix.** A leader times one uncommitted entry at a time. While that is older than 1 s it renews nothing, so slow disks only delay a renewal until the next commit.
+After 5 s its state is `stalled`, as is that of a follower whose write takes as long. `status`, the alerts and `/readyz` then count it as down.
+
+**Rejected.** Stepping down: holders would lose their locks in a stall that ends before the lease does.
+
+**Limit.** A stalled group confirms no other region's expiry, so it counts as a second lost region for `any-peer`, and `status` names `no_confirmation`. A confirmation
+promises that no replica of the group acknowledges that lease again, also after a restart, and that needs a commit.
+
+**Cost.** A stall that outlasts the lease now ends the region's locks.
+
+**Tests.** `TestGroupWithStalledDisksIsTakenOver`, `TestGroupThatCannotCommitIsReportedAsStalled`.
