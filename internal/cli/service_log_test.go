@@ -59,7 +59,7 @@ func TestServicesRunWithABlockedOrClosedLog(t *testing.T) {
 	for name, isClosed := range map[string]bool{"blocked": false, "closed": true} {
 		t.Run("agent/"+name, func(t *testing.T) {
 			t.Parallel()
-			directory, err := os.MkdirTemp("", "agent") // t.TempDir can exceed the limit of a socket's path.
+			directory, err := os.MkdirTemp("", "agent") //nolint:usetesting // t.TempDir can exceed the limit of a socket's path.
 			require.NoError(t, err)
 			defer os.RemoveAll(directory)
 			socket := filepath.Join(directory, "socket")

@@ -223,7 +223,9 @@ func (n *Node) HasEntry(position raftlog.Position) bool {
 }
 
 // Propose appends a copy of data to a leader's log, and reports whether it did.
-func (n *Node) Propose(data []byte) bool { return !n.isSuccessorWriting() && n.raw.Propose(data) == nil }
+func (n *Node) Propose(data []byte) bool {
+	return !n.isSuccessorWriting() && n.raw.Propose(data) == nil
+}
 
 // Step handles a message from another member. snapshotMembership is that of the
 // message's snapshot, or nil.
