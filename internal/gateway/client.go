@@ -30,6 +30,7 @@ type client struct {
 	localAddress netip.AddrPort
 	route        *routing.Connection
 	output       outputQueue
+	watchWindow  watchWindow
 	// ownRequester is that of the connection itself.
 	ownRequester requester
 
@@ -71,6 +72,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 	c.ownRequester.client = c
 	deliver := func(items []byte) {
 		c.ownRequester.deficit.ApplyRefunds(c.identity, items)
+		c.watchWindow.pendingSize += len(items)
 		if c.output.add(items) {
 			owner.requestWriter()
 		}
@@ -88,7 +90,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 		FinishAdmin:   c.finishAdmin,
 	}
 	if socketOwner, hasSocket := owner.(*connection); hasSocket {
-		options.Abort = socketOwner.abort
+		options.Abort, options.IsCongested = socketOwner.abort, socketOwner.isBehind
 	}
 	c.route = c.gateway.router.NewConnection(options)
 	return nil

@@ -21,6 +21,8 @@ const (
 	MaxPrefixOverlap       = 4
 	// PrefixPollTimeout is when a gateway answers a poll without an update. It is below ResponseTimeout.
 	PrefixPollTimeout = time.Second
+	// PrefixStartTimeout replaces it for the next poll, if a poll has ended before the owner confirmed its first state.
+	PrefixStartTimeout = 8 * time.Second
 	// An update takes no further state once it has MaxPrefixUpdateSize bytes.
 	MaxPrefixUpdateSize = 256 << 10
 

@@ -69,7 +69,8 @@ const (
 	// Names the client's machine in host, and lets the gateway send EVENT_REDIRECT. Has no response.
 	Operation_OPERATION_DESCRIBE_HOST Operation = 20
 	// Answers with the prefix_update that follows prefix_poll.cursor, as soon as there
-	// is one. After 1 s it answers OK without one.
+	// is one. After 1 s it answers OK without one. If that poll was waiting for its first
+	// state, the connection's next poll of the prefix waits for up to 8 s.
 	Operation_OPERATION_POLL_PREFIX Operation = 22
 	// Declares a member of the election set name, and returns its assignment. It is not logged.
 	Operation_OPERATION_POLL_ELECTION_SET Operation = 17
@@ -681,16 +682,19 @@ type Request struct {
 	PrefixPoll *PrefixPoll   `protobuf:"bytes,70,opt,name=prefix_poll,json=prefixPoll,proto3" json:"prefix_poll,omitempty"`
 	// ACQUIRE: only report the outcome of acquire_id, and answer NOT_HELD if it is
 	// neither queued nor granted. For a session that several senders share.
+	// CANCEL: do not renew the namespace session, which has ended at the client.
 	ExistingOnly bool `protobuf:"varint,20,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
 	// ACQUIRE and CANCEL, for senders that cannot order their commands by id. The
 	// namespace session records acquire_id as used when it is queued, granted or canceled.
-	// An ACQUIRE with a used ID acts as with existing_only. The record has the
-	// 1,024 most recently recorded ranges of consecutive IDs. Such a CANCEL also
-	// increments notification_count.
+	// An ACQUIRE with a used ID acts as with existing_only. Beyond 1,024 ranges of
+	// consecutive IDs, those between the lowest two ranges also count as used. Such a
+	// CANCEL also increments notification_count.
 	SingleUse bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
 	// PROCLAIM: if not 0, the command is superseded unless this exceeds the grant's
 	// earlier ones. A superseded PROCLAIM has no effect. It answers OK if the lock
 	// has its value, else FAILED_PRECONDITION.
+	// RELEASE with successor: if not 0, a rejection is final for the grant's requests
+	// with this value or a lower one. Values count only up to 2^32 - 1.
 	ValueSequence uint64 `protobuf:"varint,23,opt,name=value_sequence,json=valueSequence,proto3" json:"value_sequence,omitempty"`
 	// PING: also answer with capabilities.
 	ListCapabilities bool             `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
@@ -1298,7 +1302,10 @@ type LockState struct {
 	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Only in the states that a watch gives to an application: this is the last known state, and
 	// the lock may have changed since. A state without it follows once the watch is current again.
-	Stale         bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Only in a gRPC or HTTP stream: the time from the start of the call until the gateway sent this
+	// message. A caller that reads it more than 3 s after that must treat it as stale.
+	SentAfterMs   *uint64 `protobuf:"varint,110,opt,name=sent_after_ms,json=sentAfterMs,proto3,oneof" json:"sent_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1410,13 @@ func (x *LockState) GetStale() bool {
 	return false
 }
 
+func (x *LockState) GetSentAfterMs() uint64 {
+	if x != nil && x.SentAfterMs != nil {
+		return *x.SentAfterMs
+	}
+	return 0
+}
+
 type PrefixPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches lock names. It may be empty.
@@ -1473,7 +1487,9 @@ type PrefixUpdate struct {
 	Cursor string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Only in the updates that a watch gives to an application: the table may lack changes. An
 	// update without it follows once the watch is current again.
-	Stale         bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
+	// As in LockState.
+	SentAfterMs   *uint64 `protobuf:"varint,110,opt,name=sent_after_ms,json=sentAfterMs,proto3,oneof" json:"sent_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1548,6 +1564,13 @@ func (x *PrefixUpdate) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *PrefixUpdate) GetSentAfterMs() uint64 {
+	if x != nil && x.SentAfterMs != nil {
+		return *x.SentAfterMs
+	}
+	return 0
 }
 
 type ListQuery struct {
@@ -1964,7 +1987,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
 	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\x12'\n" +
 	"\x0fgateway_address\x18P \x01(\tR\x0egatewayAddress\x12)\n" +
-	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\"\x81\x02\n" +
+	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\"\xbc\x02\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -1976,18 +1999,22 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x03R\brevision\x12\x14\n" +
-	"\x05stale\x18d \x01(\bR\x05stale\"<\n" +
+	"\x05stale\x18d \x01(\bR\x05stale\x12'\n" +
+	"\rsent_after_ms\x18n \x01(\x04H\x00R\vsentAfterMs\x88\x01\x01B\x10\n" +
+	"\x0e_sent_after_ms\"<\n" +
 	"\n" +
 	"PrefixPoll\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xbc\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xf7\x01\n" +
 	"\fPrefixUpdate\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\bR\arestart\x12,\n" +
 	"\x05locks\x18\x02 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05stale\x18d \x01(\bR\x05stale\"\xb3\x01\n" +
+	"\x05stale\x18d \x01(\bR\x05stale\x12'\n" +
+	"\rsent_after_ms\x18n \x01(\x04H\x00R\vsentAfterMs\x88\x01\x01B\x10\n" +
+	"\x0e_sent_after_ms\"\xb3\x01\n" +
 	"\tListQuery\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1b\n" +
@@ -2155,6 +2182,8 @@ func file_api_meridian_v1_wire_proto_init() {
 	}
 	file_api_meridian_v1_admin_proto_init()
 	file_api_meridian_v1_election_proto_init()
+	file_api_meridian_v1_wire_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_meridian_v1_wire_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -257,6 +257,10 @@ func (m *LockState) CloneVT() *LockState {
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
 	}
+	if rhs := m.SentAfterMs; rhs != nil {
+		tmpVal := *rhs
+		r.SentAfterMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -302,6 +306,10 @@ func (m *PrefixUpdate) CloneVT() *PrefixUpdate {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locks = tmpContainer
+	}
+	if rhs := m.SentAfterMs; rhs != nil {
+		tmpVal := *rhs
+		r.SentAfterMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -830,6 +838,9 @@ func (this *LockState) EqualVT(that *LockState) bool {
 	if this.Stale != that.Stale {
 		return false
 	}
+	if p, q := this.SentAfterMs, that.SentAfterMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -898,6 +909,9 @@ func (this *PrefixUpdate) EqualVT(that *PrefixUpdate) bool {
 		return false
 	}
 	if this.Stale != that.Stale {
+		return false
+	}
+	if p, q := this.SentAfterMs, that.SentAfterMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1938,6 +1952,13 @@ func (m *LockState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SentAfterMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentAfterMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Stale {
 		i--
 		if m.Stale {
@@ -2088,6 +2109,13 @@ func (m *PrefixUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SentAfterMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentAfterMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Stale {
 		i--
@@ -2793,6 +2821,9 @@ func (m *LockState) SizeVT() (n int) {
 	if m.Stale {
 		n += 3
 	}
+	if m.SentAfterMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentAfterMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2842,6 +2873,9 @@ func (m *PrefixUpdate) SizeVT() (n int) {
 	}
 	if m.Stale {
 		n += 3
+	}
+	if m.SentAfterMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5456,6 +5490,26 @@ func (m *LockState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfterMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAfterMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5767,6 +5821,26 @@ func (m *PrefixUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfterMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAfterMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9052,6 +9126,26 @@ func (m *LockState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfterMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAfterMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9375,6 +9469,26 @@ func (m *PrefixUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfterMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAfterMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

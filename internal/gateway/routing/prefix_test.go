@@ -3,6 +3,7 @@ package routing
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -201,4 +202,25 @@ func TestPrefixLimitsApplyToEachIdentity(t *testing.T) {
 		client.send(protocol.NewPrefixPoll("east", prefix, ""))
 	}
 	client.requireResponse(meridianv1.Status_STATUS_FAILED_PRECONDITION, "limit of 64 watched prefixes")
+}
+
+func TestPrefixWatchStartsOnALinkSlowerThanThePollTimeout(t *testing.T) {
+	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 4200 * time.Millisecond} {
+		f := newUpgradedFixture(t)
+		f.connectFollower()
+		client := f.connect()
+		client.pollPrefix("")
+		f.advanceClock(protocol.PrefixPollTimeout)
+		require.True(t, client.requireResponse(meridianv1.Status_STATUS_OK, "").Stale)
+		earlierReads := f.takeBatches()
+
+		client.pollPrefix("")
+		f.answerBatches(earlierReads, nil)
+		f.advanceClock(actor.TickInterval)
+		laterReads := f.takeBatches()
+		f.advanceClock(roundTrip)
+		require.Empty(t, client.takeResponses())
+		f.answerBatches(laterReads, nil)
+		require.Len(t, client.takePrefixUpdate().Locks, 2)
+	}
 }

@@ -23,6 +23,8 @@ type prefixMirror struct {
 	revision int64
 	// polledAt has the time of each identity's last poll. The mirror exists while it has an entry.
 	polledAt map[protocol.IdentityID]clock.Instant
+	// startTimeouts has the recent times at which a connection's poll ended before the read for its first state was answered.
+	startTimeouts map[protocol.ConnectionID]clock.Instant
 
 	// leaderCursor follows the last page. isReading is set while the next one is awaited.
 	leaderCursor string
@@ -49,7 +51,10 @@ func (s *mirrorSize) exceedsLimits(factor int) bool {
 }
 
 func newPrefixMirror(id uint64) *prefixMirror {
-	return &prefixMirror{log: prefixlog.New(strconv.FormatUint(id, 16)), polledAt: map[protocol.IdentityID]clock.Instant{}}
+	return &prefixMirror{
+		log:      prefixlog.New(strconv.FormatUint(id, 16)),
+		polledAt: map[protocol.IdentityID]clock.Instant{}, startTimeouts: map[protocol.ConnectionID]clock.Instant{},
+	}
 }
 
 // sumMirrorSizes counts the larger of each mirror's log and its staged states.

@@ -10,6 +10,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -61,6 +62,9 @@ func (t *watchTable) removeFollowers(followed *subscription, getFailure func(*wa
 
 // expireFollowers removes the identities that have stopped polling, and reports whether any remains.
 func (t *watchTable) expireFollowers(followed *subscription) bool {
+	maps.DeleteFunc(followed.feed.mirror.startTimeouts, func(_ protocol.ConnectionID, timedOutAt clock.Instant) bool {
+		return t.router.now.Sub(timedOutAt) > protocol.MaxWatchLag
+	})
 	return t.removeFollowers(followed, func(account *watchAccount) *meridianv1.Response {
 		if t.router.now.Sub(followed.feed.mirror.polledAt[account.identity]) < protocol.WatchSubscriptionTTL {
 			return nil

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/prefixlog"
 )
 
@@ -39,6 +40,8 @@ type watch struct {
 	cursor prefixlog.Cursor
 	// dueAt is when a poll, or a deferred watch, is told whether it is stale. It is 0 for any other watch.
 	dueAt clock.Instant
+	// Until startDeadline, a poll in phaseStarting does not time out.
+	startDeadline clock.Instant
 }
 
 // ReauthorizeWatches ends the watches for which ConnectionOptions.CanRead is false.
@@ -104,6 +107,10 @@ func (t *watchTable) startPoll(poll *watch, cursor prefixlog.Cursor) {
 	case !feed.mirror.log.CanResume(cursor):
 		// A later read makes its first state no older than what another gateway has sent the follower.
 		feed.refreshAt = t.router.now
+		// The last poll has reported the follower as stale. If this one ended as early, no read might ever be in time.
+		if feed.mirror.startTimeouts[poll.connection.id] != 0 {
+			poll.startDeadline = t.router.now.Add(protocol.PrefixStartTimeout)
+		}
 	case poll.hasLatestUpdate():
 		poll.setPhase(phaseCurrent)
 	default:

@@ -102,7 +102,7 @@ func (t *watchTable) serveQueuedAccounts() {
 	t.queuedAccounts = slices.DeleteFunc(t.queuedAccounts, func(account *watchAccount) bool {
 		for len(account.timeouts) > 0 && account.timeouts[0].dueAt <= now && account.hasAllowance(now) {
 			if next := account.timeouts[0].watch; next.subscription != nil && next.dueAt == account.timeouts[0].dueAt {
-				t.sendNotification(next, next.describeTimeout())
+				t.handleTimeout(next)
 			}
 			account.timeouts[0], account.timeouts = watchTimeout{}, account.timeouts[1:]
 		}
@@ -115,6 +115,17 @@ func (t *watchTable) serveQueuedAccounts() {
 		account.isQueued = len(account.deferred)+len(account.timeouts) > 0
 		return !account.isQueued
 	})
+}
+
+func (t *watchTable) handleTimeout(watch *watch) {
+	if mirror := watch.subscription.feed.mirror; mirror != nil && watch.phase == phaseStarting {
+		if t.router.now < watch.startDeadline {
+			t.startTimeout(watch)
+			return
+		}
+		mirror.startTimeouts[watch.connection.id] = t.router.now
+	}
+	t.sendNotification(watch, watch.describeTimeout())
 }
 
 // describeTimeout gives a current poll the revision, which a follower that has resumed from a cursor lacks.

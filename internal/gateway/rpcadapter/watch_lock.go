@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // Watch implements LockService.
@@ -21,7 +22,11 @@ func (*Service) WatchLock(ctx context.Context, call *meridianv1.WatchRequest, se
 	if err != nil {
 		return err
 	}
-	return runWatch(ctx, &lockView{request: request, sendState: sendState}, call.Heartbeats)
+	receivedAt := clock.Now()
+	return runWatch(ctx, &lockView{request: request, sendState: func(state *meridianv1.LockState) error {
+		state.SentAfterMs = countMillisecondsSince(receivedAt)
+		return sendState(state)
+	}}, call.Heartbeats)
 }
 
 // lockView implements watchView.

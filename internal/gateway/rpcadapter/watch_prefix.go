@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -20,7 +21,11 @@ func (*Service) FollowPrefix(ctx context.Context, call *meridianv1.WatchPrefixRe
 	if err != nil {
 		return newArgumentError("%v", err)
 	}
-	return runWatch(ctx, &prefixView{namespace: namespace, prefix: prefix, cursor: call.Cursor, sendUpdate: sendUpdate}, call.Heartbeats)
+	receivedAt := clock.Now()
+	return runWatch(ctx, &prefixView{namespace: namespace, prefix: prefix, cursor: call.Cursor, sendUpdate: func(update *meridianv1.PrefixUpdate) error {
+		update.SentAfterMs = countMillisecondsSince(receivedAt)
+		return sendUpdate(update)
+	}}, call.Heartbeats)
 }
 
 // prefixView implements watchView.

@@ -129,3 +129,7 @@ func (s *watchStream) scheduleHeartbeat() {
 	s.sentAt = clock.Now()
 	s.heartbeat.Reset(heartbeatInterval)
 }
+
+func countMillisecondsSince(start clock.Instant) *uint64 {
+	return new(uint64(clock.Now().Sub(start).Milliseconds()))
+}

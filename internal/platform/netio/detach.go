@@ -106,6 +106,16 @@ func (s *DetachedSocket) WriteWithin(data []byte, timeout time.Duration) error {
 	return err
 }
 
+// CountUnacknowledgedBytes returns the size of the written data that the peer has not acknowledged, or 0 after Close.
+func (s *DetachedSocket) CountUnacknowledgedBytes() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isOpen {
+		count, _ = countUnacknowledgedBytes(s.descriptor) // It fails only for a listening socket.
+	}
+	return count
+}
+
 // ShutDown ends reads and writes, and keeps the descriptor reserved.
 func (s *DetachedSocket) ShutDown() {
 	s.mutex.Lock()

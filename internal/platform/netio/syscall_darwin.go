@@ -12,3 +12,7 @@ func sendBytes(descriptor uintptr, data []byte) (int, error) {
 
 // delayAcknowledgements does nothing, because TCP_QUICKACK is specific to Linux.
 func delayAcknowledgements(uintptr) {}
+
+func countUnacknowledgedBytes(descriptor int) (int, error) {
+	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+}

@@ -30,3 +30,7 @@ func delayAcknowledgements(descriptor uintptr) {
 	var isQuick int32
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 }
+
+func countUnacknowledgedBytes(descriptor int) (int, error) {
+	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+}

@@ -50,6 +50,8 @@ type subscription struct {
 	feed *feed
 	// requestID is the highest ID of a WATCH for it, which a delayed UNWATCH does not exceed.
 	requestID uint64
+	// wasTentative is set if the last change of the lock was a tentative grant.
+	wasTentative bool
 }
 
 func (t *Table) ensureWatchers() {
@@ -100,7 +102,7 @@ func (t *Table) answerWatch(c *call) {
 	if index := slices.IndexFunc(subscriptions, func(s subscription) bool { return s.feed == source }); index >= 0 {
 		subscriptions[index].requestID = max(subscriptions[index].requestID, request.Id)
 	} else {
-		t.watchers.subscriptions[strings.Clone(request.Name)] = append(subscriptions, subscription{source, request.Id})
+		t.watchers.subscriptions[strings.Clone(request.Name)] = append(subscriptions, subscription{feed: source, requestID: request.Id})
 	}
 	state := t.describeLock(request.Name, c.Region)
 	if c.response.State = state; state.Held && state.Token == request.Token {
@@ -151,11 +153,15 @@ func (t *Table) publishChanges(context *Context) {
 	for _, name := range t.changedNames {
 		// A prefix's table must show the release before a tentative grant, but no watch is woken for that vacancy.
 		isFinal := !t.isTentative(t.findLock(name))
-		if t.watchers.addPrefixChange(name, isFinal); isFinal {
-			for _, subscription := range t.watchers.subscriptions[name] {
+		t.watchers.addPrefixChange(name, isFinal)
+		subscriptions := t.watchers.subscriptions[name]
+		for i, subscription := range subscriptions {
+			// Any number of tentative grants may follow each other, so only the first delays the publication of the release.
+			if isFinal || subscription.wasTentative {
 				subscription.feed.log.addChange(name)
 				t.pushChanges(context, subscription.feed, nil)
 			}
+			subscriptions[i].wasTentative = !isFinal
 		}
 	}
 	t.pushPrefixChanges(context)

@@ -126,3 +126,18 @@ func TestRenewalsDoNotKeepAGrantTentative(t *testing.T) {
 	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "a")).Status)
 	require.EqualValues(t, 2, f.getLock("final").SessionId)
 }
+
+func TestWatchShowsTheVacancyAfterTheFirstWithdrawal(t *testing.T) {
+	f := newFixture(t)
+	for sessionID := range uint64(2 * probeDepth) {
+		f.repeatAcquire(sessionID + 1)
+	}
+	f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_WATCH, Name: "a"})
+	f.advanceClock(staleTimeout + scanInterval)
+	f.releaseHolder("a")
+	require.Empty(t, f.changes)
+	f.apply(f.advanceClock(probeTimeout)...)
+	require.True(t, f.getTable().isTentative(f.getTable().findLock("a")))
+	require.NotEmpty(t, f.changes)
+	require.False(t, f.changes[0].Held)
+}

@@ -100,7 +100,8 @@ type LockServiceClient interface {
 	// free once the holder's session expires.
 	ForceRelease(context.Context, *v1.ForceReleaseRequest) (*v1.LockState, error)
 	// Streams the current state, then each change of holder or value. A slow
-	// reader skips to the latest state.
+	// reader skips to the latest state once its buffers are full. Until then,
+	// LockState.sent_after_ms shows how far it is behind.
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.LockState], error)
 	// Streams all held locks under a prefix, then their changes.
 	WatchPrefix(context.Context, *v1.WatchPrefixRequest) (*connect.ServerStreamForClient[v1.PrefixUpdate], error)
@@ -369,7 +370,8 @@ type LockServiceHandler interface {
 	// free once the holder's session expires.
 	ForceRelease(context.Context, *v1.ForceReleaseRequest) (*v1.LockState, error)
 	// Streams the current state, then each change of holder or value. A slow
-	// reader skips to the latest state.
+	// reader skips to the latest state once its buffers are full. Until then,
+	// LockState.sent_after_ms shows how far it is behind.
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.LockState]) error
 	// Streams all held locks under a prefix, then their changes.
 	WatchPrefix(context.Context, *v1.WatchPrefixRequest, *connect.ServerStream[v1.PrefixUpdate]) error

@@ -288,7 +288,7 @@ class Response(_message.Message):
     def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ...) -> None: ...
 
 class LockState(_message.Message):
-    __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "stale")
+    __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "stale", "sent_after_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -299,6 +299,7 @@ class LockState(_message.Message):
     REGION_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
+    SENT_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     held: bool
     token: int
@@ -309,7 +310,8 @@ class LockState(_message.Message):
     region: str
     revision: int
     stale: bool
-    def __init__(self, name: _Optional[str] = ..., held: bool = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., waiter_count: _Optional[int] = ..., region: _Optional[str] = ..., revision: _Optional[int] = ..., stale: bool = ...) -> None: ...
+    sent_after_ms: int
+    def __init__(self, name: _Optional[str] = ..., held: bool = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., waiter_count: _Optional[int] = ..., region: _Optional[str] = ..., revision: _Optional[int] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
 
 class PrefixPoll(_message.Message):
     __slots__ = ("prefix", "cursor")
@@ -320,20 +322,22 @@ class PrefixPoll(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class PrefixUpdate(_message.Message):
-    __slots__ = ("restart", "locks", "complete", "revision", "cursor", "stale")
+    __slots__ = ("restart", "locks", "complete", "revision", "cursor", "stale", "sent_after_ms")
     RESTART_FIELD_NUMBER: _ClassVar[int]
     LOCKS_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
+    SENT_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     restart: bool
     locks: _containers.RepeatedCompositeFieldContainer[LockState]
     complete: bool
     revision: int
     cursor: str
     stale: bool
-    def __init__(self, restart: bool = ..., locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., complete: bool = ..., revision: _Optional[int] = ..., cursor: _Optional[str] = ..., stale: bool = ...) -> None: ...
+    sent_after_ms: int
+    def __init__(self, restart: bool = ..., locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., complete: bool = ..., revision: _Optional[int] = ..., cursor: _Optional[str] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
 
 class ListQuery(_message.Message):
     __slots__ = ("kind", "prefix", "page_size", "page_token", "candidate_label")
