@@ -38,7 +38,7 @@ func newNamespaceCreateCommand() *cobra.Command {
 		if request.Region == "" && request.Group == "" {
 			request.Region = call.Region()
 		}
-		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &request}})
+		response, err := call.requestChange(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &request}}, moveStartTimeout)
 		if err != nil {
 			return err
 		}

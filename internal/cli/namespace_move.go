@@ -13,8 +13,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// moveStartTimeout is how long a group may take to report its first lease renewal.
-const moveStartTimeout = 10 * time.Second
+// moveStartTimeout covers a group's first lease renewal, and the wait for a token range after a recovery.
+const moveStartTimeout = 30 * time.Second
 
 func newNamespaceMoveCommand() *cobra.Command {
 	var request meridianv1.MoveNamespace

@@ -64,6 +64,7 @@ func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 		l.replyToAdminCall(call, rejection)
 	case l.mustFollowUpgrade(command):
 		l.replyToAdminCall(call, &delegation.Rejection{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: awaitingUpgradeMessage})
+	case !l.admitTokenRange(call):
 	case l.hasProposalCapacity() && (call.Request.GetMoveNamespace() == nil || l.coordinator.HasCollectedReports(now)):
 		if l.proposeCommand(command) {
 			l.member.MarkProposed(call)

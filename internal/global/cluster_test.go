@@ -50,7 +50,8 @@ type testNode struct {
 	adminReply   *peerpb.AdminReply
 	nextRenewAt  clock.Instant
 	// wallClockYear is 0 for a correct wall clock.
-	wallClockYear int
+	wallClockYear   int
+	wallClockOffset time.Duration
 	// With mayFail, Fail sets failure and stops the node instead of the test.
 	mayFail bool
 	failure error
@@ -63,7 +64,7 @@ func (c *testCluster) addNode(name string) *testNode {
 }
 
 func (n *testNode) WallTime() time.Time {
-	return time.Date(cmp.Or(n.wallClockYear, 2027), 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.Now()))
+	return time.Date(cmp.Or(n.wallClockYear, 2027), 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.Now()) + n.wallClockOffset)
 }
 
 func (n *testNode) recordFailure(err error) {
@@ -178,6 +179,9 @@ func startCluster(t *testing.T) *testCluster {
 	c.runUntil(time.Minute, func() bool { return !c.reportRecovery() })
 	for _, node := range c.nodes {
 		node.wallClockYear = 0 // A year later, the token ranges reach their full size.
+		if node.voter != nil {
+			node.voter.wallClockBaseline = wallClockBaseline{} // The year does not count as a step.
+		}
 	}
 	c.runFor(30 * time.Second)
 	return c

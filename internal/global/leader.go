@@ -43,7 +43,7 @@ func newLeader(voter *Voter) *leader {
 	reports := delegation.NewReportTable()
 	return &leader{
 		Voter: voter, reports: reports, coordinator: delegation.NewCoordinator(reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{},
-		branchID: voter.environment.Random().Uint64() | 1, wallClocks: wallClocks{replies: map[string]*peerpb.WallClockReply{}},
+		branchID: voter.environment.Random().Uint64() | 1, wallClocks: wallClocks{startedAt: voter.environment.Now(), replies: map[string]*peerpb.WallClockReply{}},
 		moves: moveBatcher{queuedAt: map[string]clock.Instant{}},
 	}
 }
@@ -59,11 +59,14 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	isStarting := !l.hasStartedTerm()
 	l.proposeTermStart()
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
-	if l.promises.State().HasShortTokenRange(l.getWallClock()) {
+	wallClock := l.getWallClock()
+	if l.promises.State().HasShortTokenRange(wallClock) {
 		commands = append(commands, &delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}})
 	}
 	for _, command := range commands {
-		l.submitCommand(command)
+		if !l.isAwaitingTokens(command, wallClock) {
+			l.submitCommand(command)
+		}
 	}
 	isAnnouncing := l.announceLeadership(now)
 	return l.handOverIfWitness(now) || isStarting || isAnnouncing || len(commands) > 0

@@ -25,6 +25,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	}
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
+	s.raiseWallClockBaseline(command.WallClock, now)
 	if s.Directory() != previous {
 		s.recordChange(command)
 		for _, step := range result.Steps {

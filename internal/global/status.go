@@ -41,6 +41,8 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 	}
 	if v.leader != nil {
 		status.RecoveryRemainingMs = clock.ToMilliseconds(v.leader.coordinator.GetRecoveryRemainder(v.promises.State(), v.environment.Config(), v.environment.Now()))
+		wallClock := v.leader.getWallClockForFloor()
+		status.TokensAheadOfClock = wallClock != 0 && v.promises.State().AreTokensAheadOfClock(wallClock)
 	}
 	return status
 }

@@ -54,6 +54,8 @@ type Voter struct {
 	counters map[string]uint64
 	upgrade  upgradeState
 
+	wallClockBaseline wallClockBaseline
+
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
 	hasFailed   bool
 	publication publicationState
@@ -65,6 +67,7 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 	node := environment.Node()
 	v := &Voter{environment: environment, counters: newCounters()}
 	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
+	v.readWallClock() // Sets the baseline.
 	var err error
 	v.member, err = replication.Open(replication.Options{
 		Environment:     environment,

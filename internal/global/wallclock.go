@@ -21,8 +21,27 @@ const (
 // wallClocks is a leader's sample of the voters' wall clocks. They only select token
 // ranges, and no deadline depends on them.
 type wallClocks struct {
-	nextQueryAt clock.Instant
-	replies     map[string]*peerpb.WallClockReply
+	startedAt, nextQueryAt clock.Instant
+	replies                map[string]*peerpb.WallClockReply
+}
+
+// wallClockBaseline is a voter's first plausible reading, or a later one from the log. Advanced
+// by the monotonic clock, it bounds the readings that lengthen token ranges. A range never
+// shrinks, so one that followed a forward step would stay ahead after the step is corrected.
+type wallClockBaseline struct {
+	reading int64
+	readAt  clock.Instant
+}
+
+func (b wallClockBaseline) getBound(now clock.Instant) int64 {
+	return b.reading + int64(now.Sub(b.readAt))
+}
+
+// raiseWallClockBaseline accepts a logged reading, since the tokens already depend on it.
+func (v *Voter) raiseWallClockBaseline(reading int64, now clock.Instant) {
+	if v.wallClockBaseline.reading != 0 && reading > v.wallClockBaseline.getBound(now) {
+		v.wallClockBaseline = wallClockBaseline{reading, now}
+	}
 }
 
 func (l *leader) queryWallClocks(now clock.Instant) {
@@ -37,12 +56,22 @@ func (l *leader) queryWallClocks(now clock.Instant) {
 }
 
 func (v *Voter) answerWallClockQuery(from string, query *peerpb.WallClockQuery) {
-	reply := &peerpb.WallClockReply{Challenge: query.Challenge, UnixNanoseconds: v.readWallClock()}
+	reply := v.readWallClock()
+	reply.Challenge = query.Challenge
 	v.environment.Send(&peerpb.Envelope{To: from, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_WallClockReply{WallClockReply: reply}})
 }
 
 // readWallClock saturates, where UnixNano would wrap around.
-func (v *Voter) readWallClock() int64 { return int64(v.environment.WallTime().Sub(time.Unix(0, 0))) }
+func (v *Voter) readWallClock() *peerpb.WallClockReply {
+	reading, now := int64(v.environment.WallTime().Sub(time.Unix(0, 0))), v.environment.Now()
+	if !delegation.IsPlausibleWallClock(reading) {
+		return &peerpb.WallClockReply{UnixNanoseconds: reading}
+	}
+	if v.wallClockBaseline.reading == 0 {
+		v.wallClockBaseline = wallClockBaseline{reading, now}
+	}
+	return &peerpb.WallClockReply{UnixNanoseconds: reading, ForwardStepNanoseconds: max(reading-v.wallClockBaseline.getBound(now), 0)}
+}
 
 func (l *leader) recordWallClock(from string, reply *peerpb.WallClockReply) {
 	if challenge := reply.GetChallenge(); challenge.GetBootId() == l.branchID && challenge.SentAt > l.wallClocks.replies[from].GetChallenge().GetSentAt() {
@@ -52,9 +81,9 @@ func (l *leader) recordWallClock(from string, reply *peerpb.WallClockReply) {
 
 // getWallClock returns the median of the recent, plausible readings, or 0 unless a
 // majority of the voters has one. A missing reading counts as an early one, so a minority
-// of fast clocks cannot put a range ahead of the tokens of a later restore.
+// of fast clocks cannot put a range ahead of the tokens of a later restore. The readings omit forward steps.
 func (l *leader) getWallClock() int64 {
-	readings := l.listWallClocks()
+	readings := l.listWallClocks(func(reply *peerpb.WallClockReply) int64 { return reply.UnixNanoseconds - reply.ForwardStepNanoseconds })
 	if readings == nil {
 		return 0
 	}
@@ -62,10 +91,10 @@ func (l *leader) getWallClock() int64 {
 	return readings[(len(readings)+missingCount-1)/2-missingCount]
 }
 
-// getWallClockForFloor is getWallClock, except that a missing reading counts as a late one.
+// getWallClockForFloor is getWallClock, except that it includes forward steps, and a missing reading counts as a late one.
 // It is 0 while the missing readings could move the median by more than maxMedianUncertainty.
 func (l *leader) getWallClockForFloor() int64 {
-	readings := l.listWallClocks()
+	readings := l.listWallClocks((*peerpb.WallClockReply).GetUnixNanoseconds)
 	if readings == nil {
 		return 0
 	}
@@ -77,12 +106,12 @@ func (l *leader) getWallClockForFloor() int64 {
 	return latest
 }
 
-func (l *leader) listWallClocks() []int64 {
+func (l *leader) listWallClocks(getReading func(*peerpb.WallClockReply) int64) []int64 {
 	now, others := l.environment.Now(), l.member.ListOtherNodes()
-	readings := []int64{l.readWallClock()}
+	readings := []int64{getReading(l.readWallClock())}
 	for _, node := range others {
 		if reply := l.wallClocks.replies[node]; reply != nil && now.Sub(clock.Instant(reply.Challenge.SentAt)) <= maxWallClockAge {
-			readings = append(readings, reply.UnixNanoseconds)
+			readings = append(readings, getReading(reply))
 		}
 	}
 	readings = slices.DeleteFunc(readings, func(reading int64) bool { return !delegation.IsPlausibleWallClock(reading) })

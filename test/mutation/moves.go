@@ -8,4 +8,7 @@ var moveMutations = []mutation{
 	{"init-empty-backup-path", "cli/init.go", `isFlagSet("from-backup")`, "false"},
 	{"init-backup-checksum", "cli/backup/backup.go", "actual != *d.Checksum", "false"},
 	{"init-backup-cluster", "cli/backup/backup.go", "decoded.Cluster != cluster", "false"},
+	{"token-wait-of-call", "global/token_wait.go", "if name == \"\" ||", "if true ||"},
+	{"token-wait-of-drain", "global/token_wait.go", "return move != nil &&", "return false &&"},
+	{"token-forward-step", "global/wallclock.go", " - reply.ForwardStepNanoseconds", ""},
 }

@@ -10,8 +10,13 @@ const (
 
 var runStartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// WallTime includes clusterAge in a voter's first reading, so that the age does not count as a forward step.
 func (r *role) WallTime() time.Time {
-	return runStartTime.Add(r.simulation.now + r.simulation.wallTimeOffset + r.node.wallClockError)
+	offset := r.simulation.wallTimeOffset
+	if !r.hasReadWallTime {
+		offset, r.hasReadWallTime = r.simulation.clusterAge, true
+	}
+	return runStartTime.Add(r.simulation.now + offset + r.node.wallClockError)
 }
 
 // jumpWallClock sets the wall clock of n to any time, unless the run needs it to be correct.

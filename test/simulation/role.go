@@ -29,6 +29,8 @@ type role struct {
 	groupName string
 	logger    *slog.Logger
 	random    *rand.Rand
+	// hasReadWallTime is false until a voter has taken its baseline.
+	hasReadWallTime bool
 
 	// actor is the one of router, replica and voter that is set.
 	actor   actor.Actor

@@ -66,6 +66,7 @@ func (b *builder) addRegions() {
 func (b *builder) addGroups() {
 	global, globalLeader := b.describeConsensus(meridianv1.Role_ROLE_VOTER, nil)
 	b.report.Global, b.report.RecoveryRemainingMs = global, b.ageCountdown(globalLeader.GetRecoveryRemainingMs())
+	b.checkTokenLead(globalLeader)
 	for _, group := range b.directory.GetGroups() {
 		described := Group{Name: group.Name, Region: group.Region, Draining: group.Draining, Destroyed: group.Destroyed}
 		described.Consensus, b.leaders[group.Name] = b.describeConsensus(meridianv1.Role_ROLE_REPLICA, group)

@@ -395,8 +395,10 @@ type WallClockReply struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Challenge       *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	UnixNanoseconds int64                  `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of unix_nanoseconds by which the wall clock has stepped forward while the voter ran.
+	ForwardStepNanoseconds int64 `protobuf:"varint,3,opt,name=forward_step_nanoseconds,json=forwardStepNanoseconds,proto3" json:"forward_step_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *WallClockReply) Reset() {
@@ -443,6 +445,13 @@ func (x *WallClockReply) GetUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *WallClockReply) GetForwardStepNanoseconds() int64 {
+	if x != nil {
+		return x.ForwardStepNanoseconds
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_global_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
@@ -471,10 +480,11 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12(\n" +
 	"\x10replica_set_hash\x18\x04 \x01(\x06R\x0ereplicaSetHashJ\x04\b\x03\x10\x04\"H\n" +
 	"\x0eWallClockQuery\x126\n" +
-	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"s\n" +
+	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xad\x01\n" +
 	"\x0eWallClockReply\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12)\n" +
-	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanosecondsB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x128\n" +
+	"\x18forward_step_nanoseconds\x18\x03 \x01(\x03R\x16forwardStepNanosecondsB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_global_recovery_proto_rawDescOnce sync.Once

@@ -164,6 +164,7 @@ func (m *WallClockReply) CloneVT() *WallClockReply {
 	r := new(WallClockReply)
 	r.Challenge = m.Challenge.CloneVT()
 	r.UnixNanoseconds = m.UnixNanoseconds
+	r.ForwardStepNanoseconds = m.ForwardStepNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -350,6 +351,9 @@ func (this *WallClockReply) EqualVT(that *WallClockReply) bool {
 		return false
 	}
 	if this.UnixNanoseconds != that.UnixNanoseconds {
+		return false
+	}
+	if this.ForwardStepNanoseconds != that.ForwardStepNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -760,6 +764,11 @@ func (m *WallClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForwardStepNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardStepNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UnixNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixNanoseconds))
 		i--
@@ -929,6 +938,9 @@ func (m *WallClockReply) SizeVT() (n int) {
 	}
 	if m.UnixNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixNanoseconds))
+	}
+	if m.ForwardStepNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardStepNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1745,6 +1757,25 @@ func (m *WallClockReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardStepNanoseconds", wireType)
+			}
+			m.ForwardStepNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardStepNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2586,6 +2617,25 @@ func (m *WallClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardStepNanoseconds", wireType)
+			}
+			m.ForwardStepNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardStepNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,42 @@
+package delegation
+
+// Each planned change of owner starts a token range above the previous one. The leader delays
+// such a change until the wall clock allows a range of useful size. So no series of them can put the
+// tokens further ahead of the wall clock than tokenLead. A takeover is never delayed.
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// maxTokenWait exceeds the lead that a restore can cover. Beyond it, a wait would protect
+// nothing, and could stop moves for years.
+const maxTokenWait = 2 * time.Minute
+
+// GetTokenWait returns how long a move or creation of the namespace called name must wait. wallClock must be plausible.
+func (s *State) GetTokenWait(name string, wallClock int64) time.Duration {
+	if s.Version < tokenRangeVersion || s.isClockTokenSaturated(wallClock) {
+		return 0
+	}
+	floor := protocol.Token(s.TokenFloor)
+	if index, isListed := directory.SearchNamespace(s.Directory, name); isListed {
+		floor = max(floor, getTokenLimit(s.Directory.Namespaces[index]))
+	}
+	wait := time.Duration(floor - s.getClockToken(wallClock) - (tokenLead - firstRangeSize))
+	if wait > maxTokenWait {
+		return 0
+	}
+	return max(wait, 0)
+}
+
+// AreTokensAheadOfClock reports whether a restore that knows only the plausible wallClock could repeat tokens.
+func (s *State) AreTokensAheadOfClock(wallClock int64) bool {
+	lead := time.Duration(protocol.Token(s.Directory.TokenLimit) - s.getClockToken(wallClock))
+	return lead > tokenLead+maxWallClockSetback || s.isClockTokenSaturated(wallClock)
+}
+
+func (s *State) isClockTokenSaturated(wallClock int64) bool {
+	return s.getClockToken(wallClock) >= maxWallClock
+}

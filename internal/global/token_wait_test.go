@@ -1,0 +1,95 @@
+package global
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+func (c *testCluster) setWallClockOffsets(offset time.Duration) {
+	for _, node := range c.nodes {
+		node.wallClockOffset = offset
+	}
+	c.runFor(wallClockQueryInterval + time.Second)
+}
+
+// getTokenLead returns how far the range of namespace "a" ends after the wall clock.
+func (c *testCluster) getTokenLead() time.Duration {
+	return time.Unix(0, directory.FindNamespace(c.findLeader().voter.Directory(), "a").TokenLimit).Sub(c.nodes["a"].WallTime())
+}
+
+// startClusterWithTokenLead starts voters whose wall clocks are lead before the end of the token ranges, as after a recovery.
+func startClusterWithTokenLead(t *testing.T, lead time.Duration) *testCluster {
+	c := startCluster(t)
+	c.setWallClockOffsets(c.getTokenLead() - lead - wallClockQueryInterval - time.Second)
+	for _, name := range c.config.ListVoters() {
+		c.nodes[name].voter.wallClockBaseline = wallClockBaseline{}
+		c.nodes[name].voter.readWallClock()
+	}
+	return c
+}
+
+// completeMove reports the ownership release of namespace "a", if it is moving.
+func (c *testCluster) completeMove() (wasMoving bool) {
+	leader := c.findLeader().voter.leader
+	namespace := directory.FindNamespace(leader.Directory(), "a")
+	leader.receiveNamespaceReport(&peerpb.NamespaceReport{
+		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED, Group: namespace.Group, Namespace: "a", MoveId: namespace.Move.GetId(),
+	})
+	c.runFor(300 * time.Millisecond)
+	return namespace.Move != nil
+}
+
+func TestMovesDoNotOutrunTheWallClock(t *testing.T) {
+	c := startClusterWithTokenLead(t, 37*time.Second)
+	newRequest := func(region string) *meridianv1.AdminRequest {
+		return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: region}}}
+	}
+	response := c.callAdmin(newRequest("b"))
+	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, response.Status)
+	require.Positive(t, response.RetryAfterMs)
+
+	c.runFor(26 * time.Second)
+	for _, region := range []string{"b", "a", "b"} {
+		c.requireAdminSuccess(newRequest(region))
+		require.True(t, c.completeMove())
+		namespace := directory.FindNamespace(c.findLeader().voter.Directory(), "a")
+		require.Equal(t, region, namespace.Group)
+		require.GreaterOrEqual(t, namespace.TokenLimit-namespace.TokenFloor, int64(1<<31))
+		require.Less(t, c.getTokenLead(), 18*time.Second)
+		c.runFor(2 * time.Second)
+	}
+}
+
+func TestDrainWaitsForTheWallClock(t *testing.T) {
+	c := startClusterWithTokenLead(t, 37*time.Second)
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DrainRegion{DrainRegion: &meridianv1.DrainRegion{Region: "a", Draining: true}}})
+	c.runUntil(30*time.Second, func() bool { return c.findNamespace("a", "a").Move != nil })
+	require.Less(t, c.getTokenLead(), 13*time.Second)
+}
+
+func TestForwardStepOfAllWallClocksLengthensNoRange(t *testing.T) {
+	c := startClusterWithTokenLead(t, 0)
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: "b"}}})
+	require.True(t, c.completeMove())
+	correctOffset := c.nodes["a"].wallClockOffset
+	c.setWallClockOffsets(correctOffset + time.Hour)
+	// A voter that starts now has no baseline from before the step, and neither has the next term.
+	leader := c.findLeader()
+	leader.startVoter(leader.fs.Clone())
+	c.runFor(15 * time.Second)
+	c.setWallClockOffsets(correctOffset)
+	require.Less(t, c.getTokenLead(), 18*time.Second)
+}
+
+func TestStatusReportsTokensThatARestoreWouldNotExceed(t *testing.T) {
+	c := startClusterWithTokenLead(t, 37*time.Second)
+	require.False(t, c.findLeader().voter.GetStatus().TokensAheadOfClock)
+	c.setWallClockOffsets(c.nodes["a"].wallClockOffset - time.Hour)
+	require.True(t, c.findLeader().voter.GetStatus().TokensAheadOfClock)
+}
