@@ -92,13 +92,12 @@ If a lock is held, or the owner cannot be asked, the command needs --confirm.`,
 		name := call.args[0]
 		request := &meridianv1.DeleteNamespace{Name: name, Force: *confirmation == name}
 		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: request}})
+		if err == nil {
+			err = waitForDeletion(ctx, call, response.Directory, name)
+		}
 		if errors.Is(err, client.ErrFailedPrecondition) && !request.Force {
 			return fmt.Errorf("%w\nTo end all of its locks, add --confirm %s", err, name)
 		} else if err != nil {
-			return err
-		}
-		// A deletion is a move that cannot be aborted.
-		if _, err := waitForMove(ctx, call, response.Directory, name, "the locks of namespace "+name+" to expire"); err != nil {
 			return err
 		}
 		return call.printResult("namespace %s is deleted", name)

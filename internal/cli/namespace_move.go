@@ -2,13 +2,11 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -54,38 +52,19 @@ func moveNamespace(ctx context.Context, call *invocation, request *meridianv1.Mo
 	if err != nil {
 		return err
 	}
-	current, err := waitForMove(ctx, call, response.Directory, request.Name, "the transfer of namespace "+request.Name)
+	current, err := waitForMove(ctx, call, response.Directory, request.Name)
 	if err != nil {
 		return err
 	}
-	namespace := directory.FindNamespace(current, request.Name)
-	owner := directory.FindGroup(current, namespace.GetGroup())
-	if request.Region != "" && request.Region != owner.GetRegion() ||
-		request.Group != "" && request.Group != owner.GetName() ||
-		request.Policy != meridianv1.Policy_POLICY_UNSPECIFIED && request.Policy != namespace.GetPolicy() {
-		return fmt.Errorf("%w: the move of namespace %s was aborted%s; it belongs to group %q with policy %q",
-			client.ErrFailedPrecondition, request.Name, explainAbort(directory.FindNamespace(response.Directory, request.Name), namespace),
-			owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
+	if err := checkMoveOutcome(request, response.Directory, current); err != nil {
+		return err
 	}
 	return waitUntilServing(ctx, call, current, request.Name)
 }
 
-// explainAbort returns a clause with the cause that ended the move of started, or ""
-// if the directory has none.
-func explainAbort(started, current *meridianv1.Namespace) string {
-	switch abort := current.GetLastAbort(); {
-	case abort != nil && abort.MoveId >= started.GetMove().GetId():
-		cause, remedy := directory.DescribeAbort(current)
-		return fmt.Sprintf(", because %s (%s)", cause, remedy)
-	case current.GetGroup() == "" || current.GetTableId() != started.GetTableId():
-		return fmt.Sprintf(", because group %s lost the namespace", started.GetGroup())
-	}
-	return ""
-}
-
 // waitForMove returns a directory in which the move that the namespace has in
 // started, if any, has ended by a transfer, an abort or a takeover.
-func waitForMove(ctx context.Context, call *invocation, started *meridianv1.Directory, name, pending string) (*meridianv1.Directory, error) {
+func waitForMove(ctx context.Context, call *invocation, started *meridianv1.Directory, name string) (*meridianv1.Directory, error) {
 	move := directory.FindNamespace(started, name).GetMove()
 	if move == nil {
 		return started, nil
@@ -95,7 +74,7 @@ func waitForMove(ctx context.Context, call *invocation, started *meridianv1.Dire
 		if current, err = readDirectory(ctx, call); directory.FindNamespace(current, name).GetMove().GetId() != move.Id {
 			return "", err
 		}
-		return pending, nil
+		return "the transfer of namespace " + name, nil
 	})
 	return current, err
 }

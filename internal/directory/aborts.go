@@ -23,7 +23,14 @@ func DescribeAbort(namespace *meridianv1.Namespace) (cause, remedy string) {
 		return fmt.Sprintf("group %s stopped renewing its lease", destination), "check that the group has a leader that reaches the other regions"
 	case meridianv1.AbortCause_ABORT_CAUSE_HISTORY_REPLACED:
 		return fmt.Sprintf("a majority of group %s or %s rebooted or was restored", source, destination), "move the namespace again"
+	case meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE:
+		return "a lock was held", "release it, or confirm the deletion"
 	default:
 		return "the cause is unknown", "read the log of the global leader"
 	}
+}
+
+// IsBeingDeleted reports whether namespace, which may be nil, has a pending deletion.
+func IsBeingDeleted(namespace *meridianv1.Namespace) bool {
+	return namespace.GetMove() != nil && namespace.Move.DestinationGroup == ""
 }

@@ -95,7 +95,8 @@ func (r *Replica) advanceMoves() {
 	for _, outgoing := range state.outgoing {
 		r.reportStall(outgoing, now)
 		if outgoing.table.HasAbandonedMove() {
-			continue // The global leader aborts the move after its timeout.
+			r.reportRejectedDeletion(outgoing, now)
+			continue // The global leader aborts any other move after its timeout.
 		}
 		if outgoing.stream != nil && outgoing.stream.capture == nil && !outgoing.table.IsFrozen() {
 			if streamingSize >= maxStreamingSize {
@@ -194,6 +195,13 @@ func (r *Replica) reportOwnershipRelease(outgoing *outgoingMove, now clock.Insta
 	if now.Sub(outgoing.reportedAt) >= reportInterval {
 		outgoing.firstReportedAt, outgoing.reportedAt = cmp.Or(outgoing.firstReportedAt, now), now
 		r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED, outgoing.table.Namespace())
+	}
+}
+
+func (r *Replica) reportRejectedDeletion(outgoing *outgoingMove, now clock.Instant) {
+	if outgoing.move.RequiresNoLocks && now.Sub(outgoing.reportedAt) >= reportInterval {
+		outgoing.reportedAt = now
+		r.sendNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE, outgoing.table.Namespace())
 	}
 }
 

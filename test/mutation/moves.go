@@ -11,4 +11,6 @@ var moveMutations = []mutation{
 	{"token-wait-of-call", "global/token_wait.go", "if name == \"\" ||", "if true ||"},
 	{"token-wait-of-drain", "global/token_wait.go", "return move != nil &&", "return false &&"},
 	{"token-forward-step", "global/wallclock.go", " - reply.ForwardStepNanoseconds", ""},
+	{"deletion-of-held-lock", "regional/lockstate/freeze.go", "table.LockCount() > 0", "false"},
+	{"deletion-during-recovery", "global/delegation/namespaces.go", "t.Version >= deferredDeletionVersion", "false"},
 }

@@ -88,6 +88,8 @@ const (
 	AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING AbortCause = 5
 	// The owner or the destination started a new history.
 	AbortCause_ABORT_CAUSE_HISTORY_REPLACED AbortCause = 6
+	// The owner found a lock when it was to freeze for a deletion without force.
+	AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE AbortCause = 7
 )
 
 // Enum value maps for AbortCause.
@@ -100,6 +102,7 @@ var (
 		4: "ABORT_CAUSE_DESTINATION_FULL",
 		5: "ABORT_CAUSE_DESTINATION_NOT_RENEWING",
 		6: "ABORT_CAUSE_HISTORY_REPLACED",
+		7: "ABORT_CAUSE_NAMESPACE_IN_USE",
 	}
 	AbortCause_value = map[string]int32{
 		"ABORT_CAUSE_UNSPECIFIED":                0,
@@ -109,6 +112,7 @@ var (
 		"ABORT_CAUSE_DESTINATION_FULL":           4,
 		"ABORT_CAUSE_DESTINATION_NOT_RENEWING":   5,
 		"ABORT_CAUSE_HISTORY_REPLACED":           6,
+		"ABORT_CAUSE_NAMESPACE_IN_USE":           7,
 	}
 )
 
@@ -1229,7 +1233,7 @@ type MoveAbort struct {
 	MoveId           uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	DestinationGroup string                 `protobuf:"bytes,2,opt,name=destination_group,json=destinationGroup,proto3" json:"destination_group,omitempty"`
 	Cause            AbortCause             `protobuf:"varint,3,opt,name=cause,proto3,enum=meridian.v1.AbortCause" json:"cause,omitempty"`
-	// The number of consecutive aborts, including this one.
+	// The number of consecutive aborts, including this one. It is 0 for a deletion.
 	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1304,8 +1308,10 @@ type Move struct {
 	Policy           Policy `protobuf:"varint,3,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
 	// The transfer makes the destination the home group.
 	SetsHomeGroup bool `protobuf:"varint,4,opt,name=sets_home_group,json=setsHomeGroup,proto3" json:"sets_home_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The deletion is aborted if the table has a lock when the owner would freeze it. From version 4.
+	RequiresNoLocks bool `protobuf:"varint,5,opt,name=requires_no_locks,json=requiresNoLocks,proto3" json:"requires_no_locks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -1362,6 +1368,13 @@ func (x *Move) GetPolicy() Policy {
 func (x *Move) GetSetsHomeGroup() bool {
 	if x != nil {
 		return x.SetsHomeGroup
+	}
+	return false
+}
+
+func (x *Move) GetRequiresNoLocks() bool {
+	if x != nil {
+		return x.RequiresNoLocks
 	}
 	return false
 }
@@ -1480,17 +1493,18 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12-\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x17.meridian.v1.AbortCauseR\x05cause\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\x98\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xc4\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +
 	"\x06policy\x18\x03 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12&\n" +
-	"\x0fsets_home_group\x18\x04 \x01(\bR\rsetsHomeGroup*]\n" +
+	"\x0fsets_home_group\x18\x04 \x01(\bR\rsetsHomeGroup\x12*\n" +
+	"\x11requires_no_locks\x18\x05 \x01(\bR\x0frequiresNoLocks*]\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +
 	"\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n" +
-	"\rPOLICY_PINNED\x10\x03*\x92\x02\n" +
+	"\rPOLICY_PINNED\x10\x03*\xb4\x02\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12#\n" +
@@ -1499,7 +1513,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"$ABORT_CAUSE_DESTINATION_UNRESPONSIVE\x10\x03\x12 \n" +
 	"\x1cABORT_CAUSE_DESTINATION_FULL\x10\x04\x12(\n" +
 	"$ABORT_CAUSE_DESTINATION_NOT_RENEWING\x10\x05\x12 \n" +
-	"\x1cABORT_CAUSE_HISTORY_REPLACED\x10\x06B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x1cABORT_CAUSE_HISTORY_REPLACED\x10\x06\x12 \n" +
+	"\x1cABORT_CAUSE_NAMESPACE_IN_USE\x10\aB;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_api_meridian_v1_directory_proto_rawDescOnce sync.Once

@@ -383,6 +383,7 @@ func (m *Move) CloneVT() *Move {
 	r.DestinationGroup = m.DestinationGroup
 	r.Policy = m.Policy
 	r.SetsHomeGroup = m.SetsHomeGroup
+	r.RequiresNoLocks = m.RequiresNoLocks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -991,6 +992,9 @@ func (this *Move) EqualVT(that *Move) bool {
 		return false
 	}
 	if this.SetsHomeGroup != that.SetsHomeGroup {
+		return false
+	}
+	if this.RequiresNoLocks != that.RequiresNoLocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2070,6 +2074,16 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresNoLocks {
+		i--
+		if m.RequiresNoLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SetsHomeGroup {
 		i--
 		if m.SetsHomeGroup {
@@ -2537,6 +2551,9 @@ func (m *Move) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Policy))
 	}
 	if m.SetsHomeGroup {
+		n += 2
+	}
+	if m.RequiresNoLocks {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5220,6 +5237,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SetsHomeGroup = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresNoLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresNoLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7991,6 +8028,26 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SetsHomeGroup = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresNoLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresNoLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,7 @@ import (
 const (
 	formatName = "meridian-backup"
 	// latestVersion bounds the version of a file, which is that of its directory.
-	latestVersion = 3
+	latestVersion = 4
 	// maxClockLag is how far a reader's wall clock may be behind the writer's.
 	maxClockLag = time.Minute
 )

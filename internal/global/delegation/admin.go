@@ -32,6 +32,9 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if call.Request.GetSetFailoverRegions() != nil && state.Version < failoverVersion {
 		return nil, rejectPrecondition("failover regions can be changed only once every node is upgraded")
 	}
+	if deletion := call.Request.GetDeleteNamespace(); deletion != nil && !deletion.Force && state.Version < conditionalDeletionVersion {
+		return nil, rejectPrecondition("nothing was deleted: until every node is upgraded, a deletion could end a lock that is granted meanwhile")
+	}
 	// Checked here, because voters of format version 1 would accept the entry.
 	if groups := state.listGroups(call.Request.GetDrainRegion().GetRegion()); len(groups) > 0 &&
 		!slices.ContainsFunc(groups, func(group *meridianv1.Group) bool { return !group.Destroyed }) {
@@ -103,7 +106,7 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 	case *meridianv1.AdminRequest_CreateNamespace:
 		return t.createNamespace(action.CreateNamespace, newPlacement(t.State, command.Renewing))
 	case *meridianv1.AdminRequest_DeleteNamespace:
-		return t.deleteNamespace(action.DeleteNamespace.Name)
+		return t.deleteNamespace(action.DeleteNamespace)
 	case *meridianv1.AdminRequest_MoveNamespace:
 		return t.moveNamespace(action.MoveNamespace, newPlacement(t.State, command.Renewing))
 	case *meridianv1.AdminRequest_SetFailoverRegions:

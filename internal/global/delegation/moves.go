@@ -165,6 +165,11 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 			return rejectPrecondition("namespace %q is at epoch %d, expected %d", namespace.Name, namespace.Epoch, report.Epoch)
 		}
 		return cmp.Or(checkNoMovePending(namespace), s.checkEpochAvailable(namespace))
+	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE:
+		if !namespace.Move.GetRequiresNoLocks() {
+			return rejectPrecondition("namespace %q has no conditional deletion", namespace.Name)
+		}
+		return checkMovePending(namespace, protocol.MoveID(report.MoveId))
 	default:
 		return newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "report kind %d is unknown", report.Kind)
 	}
@@ -177,6 +182,9 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 	switch namespace := directory.FindNamespace(t.Directory, report.Namespace); {
 	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED:
 		t.extendTokenRange(namespace)
+		return nil
+	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE:
+		namespace.Move, namespace.LastAbort = nil, &meridianv1.MoveAbort{MoveId: report.MoveId, Cause: meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE}
 		return nil
 	case isDeleting(namespace):
 		t.completeDeletion(namespace)

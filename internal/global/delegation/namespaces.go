@@ -14,6 +14,10 @@ const (
 	maxTombstoneCount = 256
 	// creationIDVersion is the first global format version with Namespace.creation_id.
 	creationIDVersion = 2
+	// conditionalDeletionVersion is the first global format version with Move.requires_no_locks.
+	conditionalDeletionVersion = 4
+	// deferredDeletionVersion is the first global format version in which a deletion outlasts the wait of a recovery.
+	deferredDeletionVersion = 4
 )
 
 // needsOwner reports whether namespace awaits an assignment.
@@ -24,9 +28,7 @@ func needsOwner(namespace *meridianv1.Namespace) bool {
 	return namespace.Group == "" && !namespace.Deleted
 }
 
-func isDeleting(namespace *meridianv1.Namespace) bool {
-	return namespace.Move != nil && namespace.Move.DestinationGroup == ""
-}
+func isDeleting(namespace *meridianv1.Namespace) bool { return directory.IsBeingDeleted(namespace) }
 
 func (s *State) resolveNamespace(name string) (*meridianv1.Namespace, *Rejection) {
 	namespace := directory.FindNamespace(s.Directory, name)
@@ -124,15 +126,20 @@ func (t *transition) placeNamespace(request *meridianv1.CreateNamespace, p *plac
 	return namespace, rejection
 }
 
-func (t *transition) deleteNamespace(name string) *Rejection {
-	namespace, rejection := t.resolveNamespace(name)
-	if rejection != nil || isDeleting(namespace) {
+// deleteNamespace replaces a conditional deletion with a forced one under a new ID, because
+// the owner may already have rejected the former.
+func (t *transition) deleteNamespace(request *meridianv1.DeleteNamespace) *Rejection {
+	namespace, rejection := t.resolveNamespace(request.Name)
+	switch {
+	case rejection != nil:
 		return rejection
+	case namespace.Move == nil, namespace.Move.RequiresNoLocks && request.Force:
+	case isDeleting(namespace):
+		return nil
+	default:
+		return checkNoMovePending(namespace)
 	}
-	if rejection := checkNoMovePending(namespace); rejection != nil {
-		return rejection
-	}
-	namespace.Move = &meridianv1.Move{Id: uint64(t.index)}
+	namespace.Move = &meridianv1.Move{Id: uint64(t.index), RequiresNoLocks: !request.Force && t.Version >= conditionalDeletionVersion}
 	if needsOwner(namespace) {
 		t.completeDeletion(namespace)
 	}
@@ -142,6 +149,24 @@ func (t *transition) deleteNamespace(name string) *Rejection {
 func (t *transition) completeDeletion(namespace *meridianv1.Namespace) {
 	clearOwner(namespace)
 	t.pruneTombstones()
+}
+
+// clearOwnerForRecovery is clearOwner for a namespace that may have holders until the recovery ends.
+func (t *transition) clearOwnerForRecovery(namespace *meridianv1.Namespace) {
+	if isDeleting(namespace) && t.Version >= deferredDeletionVersion {
+		namespace.Group = ""
+	} else {
+		clearOwner(namespace)
+	}
+}
+
+// completeDeferredDeletions follows the wait of a recovery.
+func (t *transition) completeDeferredDeletions() {
+	for _, namespace := range slices.Clone(t.Directory.Namespaces) {
+		if isDeleting(namespace) && needsOwner(namespace) {
+			t.completeDeletion(namespace)
+		}
+	}
 }
 
 func (s *State) checkRegionsExist(regions []string) *Rejection {

@@ -114,7 +114,7 @@ func (t *transition) startLog() {
 func (t *transition) clearOwners(keepsOwner func(*meridianv1.Namespace) bool) {
 	for _, namespace := range t.Directory.Namespaces {
 		if !keepsOwner(namespace) {
-			clearOwner(namespace)
+			t.clearOwnerForRecovery(namespace)
 		}
 	}
 	t.Restoring = true
@@ -190,6 +190,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken+t.getTokenMargin())) // Guard CLOCK_FLOOR.
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
 	t.HasNoPredecessor = false
+	t.completeDeferredDeletions()
 	for _, namespace := range t.Directory.Namespaces {
 		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {
 			continue

@@ -196,6 +196,8 @@ const (
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING NamespaceReportKind = 3
 	// move_id makes no progress, because of obstacle. This is not logged.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED NamespaceReportKind = 150
+	// The owner found a lock at the freeze of a deletion with Move.requires_no_locks, and serves on.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE NamespaceReportKind = 170
 )
 
 // Enum value maps for NamespaceReportKind.
@@ -206,6 +208,7 @@ var (
 		2:   "NAMESPACE_REPORT_KIND_EPOCH_NEEDED",
 		3:   "NAMESPACE_REPORT_KIND_COPYING",
 		150: "NAMESPACE_REPORT_KIND_STALLED",
+		170: "NAMESPACE_REPORT_KIND_IN_USE",
 	}
 	NamespaceReportKind_value = map[string]int32{
 		"NAMESPACE_REPORT_KIND_UNSPECIFIED":  0,
@@ -213,6 +216,7 @@ var (
 		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED": 2,
 		"NAMESPACE_REPORT_KIND_COPYING":      3,
 		"NAMESPACE_REPORT_KIND_STALLED":      150,
+		"NAMESPACE_REPORT_KIND_IN_USE":       170,
 	}
 )
 
@@ -2853,13 +2857,14 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xcf\x01\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xf2\x01\n" +
 	"\x13NamespaceReportKind\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eNAMESPACE_REPORT_KIND_RELEASED\x10\x01\x12&\n" +
 	"\"NAMESPACE_REPORT_KIND_EPOCH_NEEDED\x10\x02\x12!\n" +
 	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03\x12\"\n" +
-	"\x1dNAMESPACE_REPORT_KIND_STALLED\x10\x96\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x1dNAMESPACE_REPORT_KIND_STALLED\x10\x96\x01\x12!\n" +
+	"\x1cNAMESPACE_REPORT_KIND_IN_USE\x10\xaa\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once

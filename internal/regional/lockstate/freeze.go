@@ -29,7 +29,7 @@ func (t *rules) IsFrozen() bool { return t.frozenMoveID != 0 }
 // MayUnfreeze reports whether the table is frozen, but not released.
 func (t *Table) MayUnfreeze() bool { return t.mayUnfreeze }
 
-// HasAbandonedMove reports whether the table was unfrozen during its pending move.
+// HasAbandonedMove reports whether the table was unfrozen during its pending move, or had a lock that prevents its deletion.
 func (t *Table) HasAbandonedMove() bool {
 	return t.namespace.Move != nil && protocol.MoveID(t.namespace.Move.Id) == t.abandonedMoveID
 }
@@ -45,6 +45,10 @@ func (s *State) findMovingTable(step *statepb.MoveStep) *Table {
 func (s *State) freezeTable(step *statepb.MoveStep) {
 	// Guard FREEZE_ONCE: the destination keeps the first frozen table of a move.
 	if table := s.findMovingTable(step); table != nil && !table.IsFrozen() && !table.HasAbandonedMove() {
+		if table.namespace.Move.RequiresNoLocks && table.LockCount() > 0 {
+			table.abandonedMoveID = protocol.MoveID(table.namespace.Move.Id)
+			return
+		}
 		table.frozenMoveID = protocol.MoveID(step.MoveId)
 		table.mayUnfreeze = s.version >= unfreezeVersion && table.namespace.Move.DestinationGroup != ""
 	}

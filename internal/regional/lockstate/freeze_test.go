@@ -53,3 +53,16 @@ func TestUnfreezeResumesReclaiming(t *testing.T) {
 	f.apply(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: step}})
 	require.True(t, f.state.MayNeedReclaim())
 }
+
+func TestConditionalDeletionFreezesOnlyATableWithoutLocks(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		f := newFixture(t)
+		f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, RequiresNoLocks: true}})
+		if f.acquire(1, "lock"); !isHeld {
+			f.releaseHolder("lock")
+		}
+		f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}}})
+		require.Equal(t, isHeld, f.getTable().HasAbandonedMove())
+		require.Equal(t, isHeld, f.acquire(2, "other").Status == statusOK)
+	}
+}

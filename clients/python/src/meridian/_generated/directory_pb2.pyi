@@ -22,6 +22,7 @@ class AbortCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ABORT_CAUSE_DESTINATION_FULL: _ClassVar[AbortCause]
     ABORT_CAUSE_DESTINATION_NOT_RENEWING: _ClassVar[AbortCause]
     ABORT_CAUSE_HISTORY_REPLACED: _ClassVar[AbortCause]
+    ABORT_CAUSE_NAMESPACE_IN_USE: _ClassVar[AbortCause]
 POLICY_UNSPECIFIED: Policy
 POLICY_ANY_PEER: Policy
 POLICY_MAJORITY: Policy
@@ -33,6 +34,7 @@ ABORT_CAUSE_DESTINATION_UNRESPONSIVE: AbortCause
 ABORT_CAUSE_DESTINATION_FULL: AbortCause
 ABORT_CAUSE_DESTINATION_NOT_RENEWING: AbortCause
 ABORT_CAUSE_HISTORY_REPLACED: AbortCause
+ABORT_CAUSE_NAMESPACE_IN_USE: AbortCause
 
 class Directory(_message.Message):
     __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery")
@@ -241,13 +243,15 @@ class MoveAbort(_message.Message):
     def __init__(self, move_id: _Optional[int] = ..., destination_group: _Optional[str] = ..., cause: _Optional[_Union[AbortCause, str]] = ..., count: _Optional[int] = ...) -> None: ...
 
 class Move(_message.Message):
-    __slots__ = ("id", "destination_group", "policy", "sets_home_group")
+    __slots__ = ("id", "destination_group", "policy", "sets_home_group", "requires_no_locks")
     ID_FIELD_NUMBER: _ClassVar[int]
     DESTINATION_GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
     SETS_HOME_GROUP_FIELD_NUMBER: _ClassVar[int]
+    REQUIRES_NO_LOCKS_FIELD_NUMBER: _ClassVar[int]
     id: int
     destination_group: str
     policy: Policy
     sets_home_group: bool
-    def __init__(self, id: _Optional[int] = ..., destination_group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., sets_home_group: bool = ...) -> None: ...
+    requires_no_locks: bool
+    def __init__(self, id: _Optional[int] = ..., destination_group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., sets_home_group: bool = ..., requires_no_locks: bool = ...) -> None: ...

@@ -1,0 +1,64 @@
+package cli
+
+// A command learns the outcome of its move or deletion from a later directory. Another change,
+// a takeover or a restore may have happened between the two.
+
+import (
+	"context"
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// checkMoveOutcome returns nil if current has the namespace as request specifies, with no sign that its locks were lost.
+func checkMoveOutcome(request *meridianv1.MoveNamespace, started, current *meridianv1.Directory) error {
+	before, after := directory.FindNamespace(started, request.Name), directory.FindNamespace(current, request.Name)
+	owner := directory.FindGroup(current, after.GetGroup())
+	isAsRequested := (request.Region == "" || request.Region == owner.GetRegion()) && (request.Group == "" || request.Group == owner.GetName()) &&
+		(request.Policy == meridianv1.Policy_POLICY_UNSPECIFIED || request.Policy == after.GetPolicy())
+	var outcome string
+	switch hasNewTable := after.GetTableId() != before.GetTableId(); {
+	case after == nil:
+		return fmt.Errorf("%w: namespace %s was removed before the outcome of its move was read", client.ErrFailedPrecondition, request.Name)
+	case current.LogId != started.GetLogId() || after.Group == "" || hasNewTable && !after.Imported:
+		outcome = "was overtaken by a takeover or a recovery, which ended its locks"
+	case isAsRequested:
+		return nil
+	case hasNewTable:
+		outcome = "has ended, and another move has followed it"
+	case after.LastAbort != nil && after.LastAbort.MoveId >= before.GetMove().GetId():
+		cause, remedy := directory.DescribeAbort(after)
+		outcome = fmt.Sprintf("was aborted, because %s (%s)", cause, remedy)
+	default:
+		outcome = "was aborted, or undone by another change"
+	}
+	return fmt.Errorf("%w: the move of namespace %s %s; it belongs to group %q with policy %q",
+		client.ErrFailedPrecondition, request.Name, outcome, owner.GetName(), protocol.FormatPolicy(after.Policy))
+}
+
+// waitForDeletion returns nil once the namespace that is being deleted in started is gone, and can have no holder.
+func waitForDeletion(ctx context.Context, call *invocation, started *meridianv1.Directory, name string) error {
+	before := directory.FindNamespace(started, name)
+	if before == nil {
+		return nil
+	}
+	return call.waitUntilDone(ctx, func() (pending string, err error) {
+		current, err := readDirectory(ctx, call)
+		if err != nil {
+			return "", err
+		}
+		switch after, isSameLog := directory.FindNamespace(current, name), current.GetLogId() == started.LogId; {
+		case directory.IsBeingDeleted(after), after == nil && current.GetRecovery() != nil:
+			return "the locks of namespace " + name + " to expire", nil
+		case after == nil, isSameLog && after.CreationId != before.CreationId && after.Epoch > before.Epoch:
+			return "", nil
+		case after.LastAbort.GetCause() == meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE && after.LastAbort.MoveId >= before.Move.GetId():
+			return "", fmt.Errorf("%w: nothing was deleted: namespace %q has a held lock or election", client.ErrFailedPrecondition, name)
+		default:
+			return "", fmt.Errorf("%w: namespace %s still exists: a restore or a rollback of the voters may have undone its deletion", client.ErrFailedPrecondition, name)
+		}
+	})
+}
