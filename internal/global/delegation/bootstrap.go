@@ -97,7 +97,30 @@ func (t *transition) addConfiguredNamespace(namespace config.Namespace, p *place
 	return nil
 }
 
+// restoreDrains ends every drain if no other region could own a namespace.
+func (t *transition) restoreDrains(backup *meridianv1.Directory) {
+	isDrained := func(group *meridianv1.Group) bool {
+		return slices.ContainsFunc(backup.Groups, func(saved *meridianv1.Group) bool { return saved.Region == group.Region && saved.Draining })
+	}
+	if slices.ContainsFunc(t.Directory.Groups, func(group *meridianv1.Group) bool { return !isDrained(group) }) {
+		for _, group := range t.Directory.Groups {
+			group.Draining = isDrained(group)
+		}
+	}
+}
+
+// selectRestoredGroup returns the name of saved if that group still exists, else that
+// of the least loaded group in its region, else "".
+func (p *placement) selectRestoredGroup(saved *meridianv1.Group) string {
+	if group := directory.FindGroup(p.state.Directory, saved.GetName()); group != nil {
+		return group.Name
+	}
+	return p.selectLeastLoaded(p.state.listGroups(saved.GetRegion()), func(*meridianv1.Group) bool { return true }).GetName()
+}
+
 func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
+	t.restoreDrains(backup)
+	p := newPlacement(t.State, nil)
 	for _, saved := range backup.Namespaces {
 		if saved.Deleted {
 			continue
@@ -113,7 +136,8 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 			return errors.New(rejection.Message)
 		}
 		namespace.UsesDefaultPolicy = saved.UsesDefaultPolicy
-		namespace.HomeGroup = cmp.Or(directory.FindGroup(t.Directory, saved.HomeGroup), directory.FindGroup(t.Directory, saved.Group)).GetName()
+		namespace.HomeGroup = cmp.Or(p.selectRestoredGroup(directory.FindGroup(backup, saved.HomeGroup)), p.selectRestoredGroup(directory.FindGroup(backup, saved.Group)))
+		p.countNamespace(namespace.HomeGroup)
 	}
 	return nil
 }
