@@ -72,6 +72,11 @@ func newNamespaceListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		for _, warning := range report.Warnings {
+			if warning.Code == "no_directory" {
+				return fmt.Errorf("%w: %s", client.ErrUnavailable, warning.Message)
+			}
+		}
 		if *asJSON {
 			return printJSON(call.stdout, report.Namespaces...)
 		}

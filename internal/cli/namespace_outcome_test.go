@@ -43,3 +43,8 @@ func TestMoveReportsAChangeThatOvertookIt(t *testing.T) {
 		require.Contains(t, runCommandLine(t, answerAdminInOrder(started, newNamespaceResponse(1, namespace)), "namespace move orders --to west", exitConflict), expected)
 	}
 }
+
+func TestNamespaceListFailsWithoutADirectory(t *testing.T) {
+	handle := answerAdminInOrder(&meridianv1.AdminResponse{NodeStatus: &meridianv1.NodeStatus{Node: "east-1"}}, nil)
+	require.Contains(t, runCommandLine(t, handle, "namespace list --json", exitUnavailable), "has no directory")
+}

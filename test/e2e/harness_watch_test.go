@@ -29,9 +29,7 @@ type watchGroup struct {
 
 func (c *testCluster) startWatches(target, path string) watchGroup {
 	settings, cli := c.getSettings(target), c.newCLI(target)
-	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
-	require.NoError(c.t, err)
-	httpClient, ctx := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true}}, c.t.Context()
+	httpClient, ctx := c.newAPIClient(target), c.t.Context()
 	service := meridianv1connect.NewLockServiceClient(httpClient, settings.HTTPURL, connect.WithGRPC())
 	states, err := service.Watch(ctx, &meridianv1.WatchRequest{Lock: path})
 	require.NoError(c.t, err)
@@ -93,4 +91,11 @@ func (g watchGroup) waitUntilStale() {
 func getLastLine(output *outputBuffer) string {
 	text := strings.TrimSpace(output.String())
 	return text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+func (c *testCluster) newAPIClient(target string) *http.Client {
+	settings := c.getSettings(target)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(c.t, err)
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true}}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
@@ -105,13 +107,25 @@ func TestInitWithoutBackupOutlastsTheOldCluster(t *testing.T) {
 	watch.waitForToken(oldGrant.Token())
 	waiter := c.startAcquire(c.newSession(otherGateway), path)
 	queuedCommand := cli.startCommand("lock", path, "--", "true")
-	c.waitForWaiterCount(path, 2)
+	service := meridianv1connect.NewLockServiceClient(c.newAPIClient(otherGateway), c.getSettings(otherGateway).HTTPURL)
+	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast})
+	require.NoError(t, err)
+	queuedCall := make(chan error, 1)
+	go func() {
+		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: path, AcquireId: 1, WaitMs: 600_000})
+		queuedCall <- err
+	}()
+	c.waitForWaiterCount(path, 3)
 
 	require.NoError(t, c.Kill(holderGateway))
 	c.initializeAgain(restartedNodes)
 	c.waitForUnavailable(otherGateway, path, "has lost its sessions")
 	queuedCommand.requireExit(exitUnavailable)
 	require.Contains(t, queuedCommand.stderr.String(), "has lost its sessions")
+	require.ErrorContains(t, receiveValue(t, queuedCall), "has lost its sessions")
+	renewed, err := service.RenewSessions(c.ctx, &meridianv1.RenewSessionsRequest{Sessions: []string{opened.Session}})
+	require.NoError(t, err)
+	require.True(t, renewed.Renewals[0].Expired)
 	watch.waitForLine(`.*"stale":true.*`)
 	grant := receiveValue(t, waiter).requireGrant(t)
 	require.False(t, oldGrant.Valid(), "%s has two holders", path)

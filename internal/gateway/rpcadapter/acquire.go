@@ -1,6 +1,7 @@
 package rpcadapter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,8 @@ type waiter struct {
 	timeout <-chan time.Time
 	// notificationCount was read before the latest transmission of request.
 	notificationCount uint64
+	// outageErr is set if the latest poll found the namespace unavailable. The queue may then be gone.
+	outageErr error
 }
 
 // awaitGrant takes a grant only from the response to an ACQUIRE, which has the
@@ -77,7 +80,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			return nil, getContextError(ctx)
 		case err != nil && getStatus(err) == meridianv1.Status_STATUS_NOT_HELD:
 			return nil, connect.NewError(connect.CodeCanceled, errAcquisitionEnded)
-		case err != nil && (w.timeout == nil || !isTransient(err)):
+		case err != nil && (w.timeout == nil || !isTransient(err) || isSessionLoss(err)):
 			return nil, err
 		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
 			// The caller sent its request before receivedAt, so its clock had advanced
@@ -113,13 +116,16 @@ func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmis
 	case <-w.changed:
 		return true, nil
 	case <-w.timeout:
-		return false, errWaitElapsed
+		return false, cmp.Or(w.outageErr, errWaitElapsed)
 	case <-ctx.Done():
 		return false, getContextError(ctx)
 	case <-joined.done:
 	}
+	if w.outageErr = nil; getStatus(joined.err) == meridianv1.Status_STATUS_UNAVAILABLE {
+		w.outageErr = joined.err
+	}
 	switch renewal := joined.renewals[session]; {
-	case isTransient(joined.err) && !w.connection.isClosed():
+	case isTransient(joined.err) && !isSessionLoss(joined.err) && !w.connection.isClosed():
 		return false, nil // The queue outlasts an outage.
 	case joined.err != nil:
 		return false, joined.err

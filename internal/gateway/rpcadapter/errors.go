@@ -38,9 +38,17 @@ var codesByStatus = map[meridianv1.Status]connect.Code{
 	meridianv1.Status_STATUS_FAILED_PRECONDITION: connect.CodeFailedPrecondition,
 }
 
+// sessionLossError is the cause of a rejection with Response.SessionsLost.
+type sessionLossError struct{ error }
+
+func isSessionLoss(err error) bool { return errors.As(err, new(sessionLossError)) }
+
 func convertRejection(rejection *meridianv1.Response) error {
-	message := cmp.Or(rejection.Message, clientcore.GetResponseError(rejection).Error())
-	err := connect.NewError(cmp.Or(codesByStatus[rejection.Status], connect.CodeUnknown), errors.New(message))
+	cause := errors.New(cmp.Or(rejection.Message, clientcore.GetResponseError(rejection).Error()))
+	if rejection.SessionsLost {
+		cause = sessionLossError{cause}
+	}
+	err := connect.NewError(cmp.Or(codesByStatus[rejection.Status], connect.CodeUnknown), cause)
 	err.Meta().Set(statusKey, rejection.Status.String())
 	if rejection.RetryAfterMs > 0 {
 		err.Meta().Set(retryAfterKey, strconv.Itoa(int(rejection.RetryAfterMs)))

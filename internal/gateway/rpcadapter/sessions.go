@@ -50,7 +50,9 @@ func (*Service) RenewSessions(ctx context.Context, call *meridianv1.RenewSession
 		renewals[i] = &meridianv1.SessionRenewal{ValidityMs: renewed.ttlMilliseconds}
 	}
 	response, err := getCaller(ctx).sessions.execute(ctx, request)
-	if err != nil {
+	if isSessionLoss(err) {
+		response = &meridianv1.Response{Renewals: make([]uint64, len(renewals))}
+	} else if err != nil {
 		return nil, err
 	}
 	for i, renewal := range renewals {

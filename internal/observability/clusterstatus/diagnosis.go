@@ -66,9 +66,9 @@ func explainLock(state *meridianv1.LockState, holder *meridianv1.SessionState) (
 		return "holder_ended", "the holder's session has ended, and its locks are being released"
 	case holder.Revoked:
 		return "holder_revoked", fmt.Sprintf("a forced release has stopped the holder's renewals; the lock is released in %s", expiresIn)
-	case holder.Disconnected || holder.ExpiresInMs < holder.TtlMs/2:
+	case holder.ExpiresInMs < holder.TtlMs/2:
 		// Renewals come every TTL/5, so half a TTL means that at least two are missing.
-		return "holder_not_renewing", fmt.Sprintf("the holder is disconnected or has missed renewals; unless it renews, the lock is released in %s", expiresIn)
+		return "holder_not_renewing", fmt.Sprintf("the holder has missed renewals; unless it renews, the lock is released in %s", expiresIn)
 	case holder.WaiterCount > 0:
 		return "holder_waiting", "the holder is renewing and is itself queued for a lock; check `meridian list waiters` for a deadlock"
 	default:

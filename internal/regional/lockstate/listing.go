@@ -15,13 +15,14 @@ import (
 
 // listRecords scans a slab in slot order, which needs no sorted index on the
 // write path. Slots are local to a replica, so a page token names its scope.
+// Table IDs and terms start again in a restore, but the token floor rises.
 func (t *Table) listRecords(c *call) {
 	query := c.request.List
 	if query.GetCandidateLabel() != "" {
 		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
 		return
 	}
-	scope := fmt.Sprintf("%d.%d.%d.", t.namespace.TableId, c.Term, query.GetKind())
+	scope := fmt.Sprintf("%d.%d.%d.%d.", t.namespace.TokenFloor, t.namespace.TableId, c.Term, query.GetKind())
 	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
 	start, err := strconv.ParseUint(position, 10, 31)
 	if !isInScope || err != nil {
@@ -54,7 +55,7 @@ func (t *Table) listRecords(c *call) {
 				SessionId: record.id, Label: label, TtlMs: record.ttlMilliseconds,
 				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
 				LockCount:   record.lockCount - tentativeCount, WaiterCount: record.waiterCount + tentativeCount,
-				Disconnected: record.isDisconnected, Revoked: record.isRevoked,
+				Disconnected: record.isDisconnected && record.waiterCount > 0, Revoked: record.isRevoked,
 			}, true
 		})
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func encodeChanges(t *testing.T, capture, base *TableCapture) []byte {
+func encodeChanges(t testing.TB, capture, base *TableCapture) []byte {
 	var buffer bytes.Buffer
 	isComplete, err := NewTableEncoder(capture, base).WriteChunks(&buffer, math.MaxInt)
 	require.NoError(t, err)
