@@ -92,6 +92,7 @@ typedef Region {
 typedef Group {
   byte view_index;              /* global log prefix that the group applied */
   byte phase;                   /* of the move in the applied directory */
+  byte release_timer;           /* ticks of validity that are left after the ownership release */
   byte takeover_epoch;          /* identifies the table that the group has */
   byte session_timer            /* 0: the lock is free in that table */
 }
@@ -161,6 +162,7 @@ inline advance_time() {
       DECREMENT(regions[scratch].acked)
     }
     DECREMENT(groups[0].session_timer); DECREMENT(groups[1].session_timer);
+    DECREMENT(groups[0].release_timer); DECREMENT(groups[1].release_timer);
     DECREMENT(carried_timer); DECREMENT(client_timer); DECREMENT(transfer_promise);
     sort_regions()
   }
@@ -384,6 +386,7 @@ inline apply_and_report_ownership_release(g) {
     IS_SOURCE(g) && (groups[g].phase == FROZEN || !HAS(OWNERSHIP_RELEASE_FROZEN) && groups[g].phase == ABANDONED);
     printf("group %d releases ownership for move %d\n", g, VIEW(g).move_id);
     groups[g].phase = (HAS(OWNERSHIP_RELEASE_APPLIED) -> RELEASED : FROZEN);
+    groups[g].release_timer = (DURATION > 1 -> DURATION : 0);
     released_move_id = VIEW(g).move_id
   }
 }
@@ -407,6 +410,7 @@ inline apply_view(g, index) {
     :: else
     fi;
     groups[g].phase = (history[index].move_id == VIEW(g).move_id -> groups[g].phase : UNFROZEN);
+    groups[g].release_timer = (groups[g].phase == RELEASED -> groups[g].release_timer : 0);
     if
     :: history[index].namespace_epoch == VIEW(g).namespace_epoch
     :: !HAS(TABLE_ID) && history[index].owner == g && VIEW(g).owner == g  /* keeps its table */
@@ -449,7 +453,19 @@ inline serve_request(g) {
   }
 }
 
-/* Renews the holder's namespace session at g after g has frozen or lost the namespace. */
+/* A frozen table renews, and a released one gives no deadline beyond one TTL after the release.
+ * With a DURATION of 1, a renewal cannot extend a running deadline. */
+inline renew_frozen_session(g) {
+  d_step {
+    IS_FROZEN(g) && client_timer > 0 && LEASE_EXCEEDS(g, client_timer) &&
+    client_timer < (groups[g].phase == FROZEN -> DURATION : groups[g].release_timer);
+    printf("group %d renews the holder in a frozen table\n", g);
+    groups[g].session_timer = DURATION;
+    client_timer++
+  }
+}
+
+/* Renews the holder's namespace session at g without that limit, or after g has lost the namespace. */
 inline renew_stale_namespace_session(g) {
   d_step {
     !HAS(RENEWAL_SCOPE) && client_group == g && client_timer > 0 && LEASE_EXCEEDS(g, 0) &&
@@ -462,7 +478,7 @@ inline renew_stale_namespace_session(g) {
 #define REGION_ACTIONS(r) :: renew_lease(r) :: confirm_revocation(r) \
   :: apply_entry(r) :: restart_region(r)
 
-#define GROUP_ACTIONS(g) :: serve_request(g) :: renew_stale_namespace_session(g) \
+#define GROUP_ACTIONS(g) :: serve_request(g) :: renew_frozen_session(g) :: renew_stale_namespace_session(g) \
   :: apply_freeze(g) :: apply_unfreeze(g) :: apply_and_report_ownership_release(g) :: commit_expire(g) \
   :: apply_view(g, groups[g].view_index + 1) :: apply_view(g, commit_index)
 

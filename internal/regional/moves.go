@@ -20,8 +20,7 @@ import (
 
 const (
 	reportInterval = 250 * time.Millisecond
-	// freezeTimeout is how long a table stays frozen without progress. Sessions cannot
-	// renew meanwhile, so it is well below the default session TTL.
+	// freezeTimeout is how long a table stays frozen without progress. It answers only renewals meanwhile.
 	freezeTimeout = 2 * time.Second
 	// maxAnnouncementAge is how long the global leader counts as reachable after an
 	// announcement. It sends one every 100 ms while a move is pending.

@@ -13,4 +13,12 @@ var moveMutations = []mutation{
 	{"token-forward-step", "global/wallclock.go", " - reply.ForwardStepNanoseconds", ""},
 	{"deletion-of-held-lock", "regional/lockstate/freeze.go", "table.LockCount() > 0", "false"},
 	{"deletion-during-recovery", "global/delegation/namespaces.go", "t.Version >= deferredDeletionVersion", "false"},
+	{"transfer-expiry-delay", "regional/lockstate/transfer.go", "if t.importedAt == 0 ||", "if true ||"},
+	{"transfer-expiry-delay-of-snapshot", "regional/lockstate/snapshot_decoder.go", "table.importedAt = now", ""},
+	{"transfer-version", "regional/lockstate/transfer.go", "s.view.Version >= transferTTLVersion", "true"},
+	{"transfer-promised-duration", "regional/lockstate/transfer.go", "min(duration, max(", "min(max("},
+	{"transfer-frozen-renewal", "regional/lockstate/transfer.go", "c.leaseMilliseconds > 0", "false"},
+	{"transfer-retry-limit", "regional/lockstate/transfer.go", "> maxRetryDuration", "> time.Hour"},
+	{"transfer-probe-delay", "regional/lockstate/transfer.go", "now.Add(rerouteTimeout)", "0"},
+	{"transfer-withdrawal-reset", "regional/lockstate/liveness.go", "known.withdrawalTime = 0", ""},
 }

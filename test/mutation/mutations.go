@@ -73,7 +73,7 @@ var safetyMutations = []mutation{
 
 	// Moves and deletion.
 	{"deletion-wait", "regional/moves.go", "table.LockCount() > 0 &&", "false &&"},
-	{"RENEWAL_SCOPE", "regional/lockstate/state.go", "nil || table.IsFrozen()", "nil || table.IsFrozen() && c.request.Operation != meridianv1.Operation_OPERATION_RENEW"},
+	{"RENEWAL_SCOPE", "regional/lockstate/transfer.go", "case table.mayUnfreeze:", "case true:"},
 	{"OWNERSHIP_RELEASE_FROZEN", "regional/lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
 	{"OWNERSHIP_RELEASE_APPLIED", "regional/moves.go", "case table.MayUnfreeze():", "case table.MayUnfreeze(): if outgoing.isDelivered() { r.reportOwnershipRelease(outgoing, now) }"},
 	{"IMPORT_FULL_TTL", "regional/lockstate/ownership.go", "arriving.table.renewAllLiveness(now)", ""},

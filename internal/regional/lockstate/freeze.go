@@ -55,9 +55,9 @@ func (s *State) freezeTable(step *statepb.MoveStep) {
 }
 
 // releaseTableOwnership has no effect after an unfreeze. Guard OWNERSHIP_RELEASE_FROZEN.
-func (s *State) releaseTableOwnership(step *statepb.MoveStep) {
-	if table := s.findMovingTable(step); table != nil {
-		table.mayUnfreeze = false
+func (s *State) releaseTableOwnership(step *statepb.MoveStep, proposedAt clock.Instant) {
+	if table := s.findMovingTable(step); table != nil && table.MayUnfreeze() {
+		table.mayUnfreeze, table.releaseProposedAt = false, proposedAt
 	}
 }
 
@@ -69,9 +69,9 @@ func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
 	}
 }
 
-// endFreeze gives every session a full TTL, since none could renew meanwhile.
+// endFreeze gives every session a full TTL, since its renewals may have been rejected meanwhile.
 func (t *Table) endFreeze(now clock.Instant) {
-	t.freezeState = freezeState{}
+	t.freezeState, t.releaseProposedAt, t.firstRetryAt = freezeState{}, 0, 0
 	t.renewAllLiveness(now)
 }
 

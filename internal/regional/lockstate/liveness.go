@@ -87,6 +87,7 @@ func (t *Table) renewAllLiveness(now clock.Instant) {
 		known := &t.liveness[i]
 		known.recordRenewal(now)
 		known.recordedAt, known.validatedAt = now, now
+		known.withdrawalTime = 0
 	}
 }
 
@@ -113,7 +114,7 @@ func (t *Table) getTTL(index sessionSlot) time.Duration {
 }
 
 func (t *Table) getExpiryTime(index sessionSlot, drift clock.Drift) clock.Instant {
-	return t.liveness[index].renewedAt.Add(drift.Stretch(t.getTTL(index)))
+	return max(t.liveness[index].renewedAt.Add(drift.Stretch(t.getTTL(index))), t.getEarliestExpiryTime(t.getTTL(index), drift))
 }
 
 // getCertainValidity returns how long, on a client's clock, no leader expires a session.
@@ -131,7 +132,7 @@ func (t *Table) getCertainValidity(index sessionSlot, now clock.Instant) time.Du
 // getInactivityTime returns when a session's waiters stop being eligible, unless it is renewed.
 func (t *Table) getInactivityTime(index sessionSlot) clock.Instant {
 	known := &t.liveness[index]
-	return min(known.heardAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
+	return min(max(known.heardAt, t.earliestProbeTime).Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
 }
 
 // appendTimeoutCommands appends the commands that expire the sessions whose TTL
@@ -200,7 +201,7 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isUn
 	if t.sessions.get(index).firstTentativeToken != 0 {
 		t.startProbeTimeout(index, context.Now) // A renewal or a new term has stopped it.
 		known := &t.liveness[index]
-		known.withdrawalTime = cmp.Or(known.withdrawalTime, context.Now.Add(withdrawalTimeout))
+		known.withdrawalTime = cmp.Or(known.withdrawalTime, max(context.Now, t.earliestProbeTime).Add(withdrawalTimeout))
 	}
 	inactivityTime := t.getInactivityTime(index)
 	if context.Now < inactivityTime {

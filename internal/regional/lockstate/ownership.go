@@ -114,7 +114,7 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		return newTable()
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
 		delete(s.imports, namespace.Name)
-		arriving.table.renewAllLiveness(now)
+		arriving.table.activateImport(now)
 		return arriving.table
 	default:
 		return nil

@@ -39,6 +39,7 @@ func (s *State) StartLeading(now clock.Instant) {
 			known.recordRenewal(now)
 			known.isInherited, known.needsLoggedRenewal, known.sharedAt = true, !s.HasSharedRenewals(), 0
 			known.validatedAt = now
+			known.withdrawalTime = 0
 		}
 	}
 }

@@ -68,6 +68,9 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 	}
 	for _, table := range s.tables {
 		table.renewAllLiveness(now)
+		if table.namespace.Imported {
+			table.importedAt = now // The snapshot may directly follow the transfer.
+		}
 		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
 	}
 	s.recountCapacity()

@@ -129,7 +129,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	case *statepb.Command_Freeze:
 		s.freezeTable(kind.Freeze)
 	case *statepb.Command_OwnershipRelease:
-		s.releaseTableOwnership(kind.OwnershipRelease)
+		s.releaseTableOwnership(kind.OwnershipRelease, context.SharedAt)
 	case *statepb.Command_Unfreeze:
 		s.unfreezeTable(kind.Unfreeze, context.Now)
 	case *statepb.Command_ImportChunk:
@@ -214,8 +214,9 @@ func (s *State) executeWindow(count int, execute func(*Table, *call)) {
 func (s *State) executeRequest(table *Table, nameHash uint32, execute func(*Table, *call)) {
 	c := &s.call
 	if table == nil || table.IsFrozen() {
-		c.response = meridianv1.Response{Id: c.request.Id, Status: meridianv1.Status_STATUS_RETRY, Message: "the namespace is changing owner"}
-		c.sendResponse()
+		if s.answerDuringTransfer(table, c); !c.isDeferred {
+			c.sendResponse()
+		}
 		return
 	}
 	c.response = meridianv1.Response{Id: c.request.Id}

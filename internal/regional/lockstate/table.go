@@ -12,6 +12,7 @@ import (
 // responses, and the commands that a leader proposes.
 type Table struct {
 	rules
+	transferTimes
 
 	// liveness and checkTimes are indexed by session slot.
 	liveness   []sessionLiveness

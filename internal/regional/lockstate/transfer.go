@@ -1,0 +1,97 @@
+package lockstate
+
+// A frozen table still renews its sessions, so that a move ends no live holder.
+//
+//   - Until the ownership release is applied, a renewal is as safe as before the freeze: it precedes the
+//     transfer, at which the next owner gives every session a full TTL.
+//   - After that, the transfer may happen at any time. The leader that proposed the release gives no deadline
+//     beyond max(TTL, minTransferTTL) after its proposal, nor beyond the delegation duration, which is
+//     what the voters promise at the transfer. Guard RENEWAL_SCOPE.
+//   - The next owner expires no session within minTransferTTL. Guard IMPORT_FULL_TTL.
+
+import (
+	"cmp"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+const (
+	// transferTTLVersion is the first global format version at which every replica observes minTransferTTL.
+	transferTTLVersion = 4
+	// minTransferTTL covers a global commit, the delivery of its directory and a renewal at the next owner, with one latency spike.
+	minTransferTTL = 3 * time.Second
+	// rerouteTimeout is how long a live client may take to reach a table's next owner.
+	rerouteTimeout = time.Second
+	// maxRetryDuration is how long the requests for a table that changes owner get STATUS_RETRY. It equals the timeout of a move.
+	maxRetryDuration = 6 * time.Second
+)
+
+// transferTimes is a replica's local knowledge about a table's changes of owner.
+type transferTimes struct {
+	// releaseProposedAt is 0 unless this replica proposed the ownership release of the frozen table.
+	releaseProposedAt clock.Instant
+	// firstRetryAt is when the first request was rejected since the table last served, or 0.
+	firstRetryAt clock.Instant
+	// importedAt is no earlier than the transfer that delivered the table. It is 0 if there was none.
+	importedAt clock.Instant
+	// earliestProbeTime delays the timeouts of probes until clients have found this owner.
+	earliestProbeTime clock.Instant
+}
+
+// activateImport follows the transfer of a table to this group.
+func (t *Table) activateImport(now clock.Instant) {
+	t.transferTimes = transferTimes{importedAt: now, earliestProbeTime: now.Add(rerouteTimeout)}
+	t.renewAllLiveness(now)
+}
+
+// getEarliestExpiryTime follows every deadline that the previous owner gave to a session after its ownership release.
+func (t *Table) getEarliestExpiryTime(ttl time.Duration, drift clock.Drift) clock.Instant {
+	if t.importedAt == 0 || ttl >= minTransferTTL {
+		return 0
+	}
+	return t.importedAt.Add(drift.Stretch(minTransferTTL))
+}
+
+// answerDuringTransfer sets the response to a request whose table is frozen, or nil.
+func (s *State) answerDuringTransfer(table *Table, c *call) {
+	c.response, c.isDeferred = meridianv1.Response{Id: c.request.Id}, false
+	if table != nil && c.request.Operation == meridianv1.Operation_OPERATION_RENEW {
+		if c.leaseMilliseconds = s.getFrozenValidity(table, c); c.leaseMilliseconds > 0 {
+			table.renewSessions(c)
+			return
+		}
+	}
+	if arriving := s.imports[c.request.Namespace]; table == nil && arriving != nil {
+		table = arriving.table
+	}
+	c.response.Status, c.response.Message = meridianv1.Status_STATUS_RETRY, "the namespace is changing owner"
+	if table == nil {
+		return
+	}
+	if table.firstRetryAt = cmp.Or(table.firstRetryAt, c.Now); c.Now.Sub(table.firstRetryAt) > maxRetryDuration {
+		c.reject(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has been frozen for a move or deletion for more than %s", c.request.Namespace, maxRetryDuration)
+	}
+}
+
+// getFrozenValidity returns the milliseconds for which a frozen table may renew the sessions of c.request.
+func (s *State) getFrozenValidity(table *Table, c *call) uint32 {
+	switch {
+	case table.mayUnfreeze:
+		return c.getLeaseMilliseconds(table)
+	case table.releaseProposedAt == 0: // This includes a deletion, which has no ownership release in the log.
+		return 0
+	}
+	duration, minTTL := clock.FromMilliseconds(s.view.DurationMs), time.Duration(0)
+	if s.view.Version >= transferTTLVersion {
+		minTTL = minTransferTTL
+	}
+	for _, id := range c.request.SessionIds {
+		if index := table.findSession(id); index != 0 {
+			duration = min(duration, max(table.getTTL(index), minTTL))
+		}
+	}
+	remainder := c.Drift.Shrink(max(table.releaseProposedAt.Add(duration).Sub(c.Now), 0))
+	return min(clock.ToMilliseconds(remainder), c.getLeaseMilliseconds(table))
+}

@@ -1,0 +1,126 @@
+package lockstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+var testMoveStep = &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
+
+func (f *fixture) freezeForMove(destinationGroup string) {
+	f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: destinationGroup}})
+	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: testMoveStep}})
+}
+
+// transferTable releases the ownership of the frozen table, and returns its next owner.
+func (f *fixture) transferTable() *fixture {
+	f.apply(&statepb.Command{Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: testMoveStep}})
+	destination := newFixture(f.t)
+	destination.context.Now, destination.lastRequestID = f.context.Now, f.lastRequestID
+	chunk := &peerpb.ImportChunk{Namespace: testNamespace, MoveId: 5, Data: encodeChanges(f.t, f.getTable().Capture(), &TableCapture{}), Final: true}
+	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
+	destination.applyView(6, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 5, Imported: true})
+	return destination
+}
+
+// holdWithTTL returns a function that renews the new session.
+func (f *fixture) holdWithTTL(ttl time.Duration) (renew func() *meridianv1.Response) {
+	request := buildAcquire(1, false, "lock")
+	request.Attach = &meridianv1.Attach{TtlMs: clock.ToMilliseconds(ttl)}
+	incarnation := f.write(request).Incarnation
+	return func() *meridianv1.Response { return f.read(buildRenewal(1, incarnation)) }
+}
+
+func TestFrozenTableRenewsUnlessItIsBeingDeleted(t *testing.T) {
+	for destinationGroup, expectedStatus := range map[string]meridianv1.Status{"remote": statusOK, "": statusRetry} {
+		f := newFixture(t)
+		renew := f.holdWithTTL(testTTL)
+		f.freezeForMove(destinationGroup)
+		f.advanceClock(2 * testTTL)
+		require.Equal(t, expectedStatus, renew().Status)
+		f.setLease(0)
+		require.Equal(t, statusRetry, renew().Status)
+	}
+}
+
+func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
+	for _, test := range []struct {
+		version                         uint32
+		ttl, duration, expectedDuration time.Duration
+	}{
+		{transferTTLVersion, time.Second, 15 * time.Second, minTransferTTL},
+		{transferTTLVersion, time.Second, 2 * time.Second, 2 * time.Second},
+		{transferTTLVersion, testTTL, 15 * time.Second, testTTL},
+		{transferTTLVersion - 1, time.Second, 15 * time.Second, time.Second},
+	} {
+		source := newFixture(t)
+		renew := source.holdWithTTL(test.ttl)
+		source.freezeForMove("remote")
+		source.state.view.Version, source.state.view.DurationMs = test.version, clock.ToMilliseconds(test.duration)
+		destination := source.transferTable()
+
+		source.advanceClock(test.expectedDuration - 100*time.Millisecond)
+		response := renew()
+		require.NotZero(t, response.Renewals, "%+v", test)
+		require.LessOrEqual(t, response.ValidityMs, uint32(100))
+		source.advanceClock(100 * time.Millisecond)
+		require.Equal(t, statusRetry, renew().Status, "%+v", test)
+
+		restored, err := Restore(encodeSnapshot(t, destination.state), destination.context.Now)
+		require.NoError(t, err)
+		transferredAt, drift := destination.context.Now, destination.context.Drift
+		for _, state := range []*State{destination.state, restored} {
+			destination.state, destination.context.Now = state, transferredAt
+			require.Empty(t, destination.advanceClock(drift.Stretch(test.expectedDuration)-1), "%+v", test)
+			destination.context.Now = transferredAt
+			require.NotEmpty(t, destination.advanceClock(drift.Stretch(max(test.ttl, minTransferTTL))), "%+v", test)
+		}
+	}
+}
+
+func TestLongFreezeIsReportedAsUnavailable(t *testing.T) {
+	f := newFixture(t)
+	getStatus := func() meridianv1.Status {
+		return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Name: "lock"}).Status
+	}
+	f.freezeForMove("remote")
+	require.Equal(t, statusRetry, getStatus())
+	f.advanceClock(maxRetryDuration + 1)
+	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, getStatus())
+
+	f.applyView(7, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 7, DestinationGroup: "remote"}})
+	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 7}}})
+	require.Equal(t, statusRetry, getStatus())
+}
+
+func TestWaiterHasTimeToFindTheNextOwner(t *testing.T) {
+	source := newTentativeGrant(t, 2)
+	source.freezeForMove("remote")
+	destination := source.transferTable()
+	require.Empty(t, destination.advanceClock(0))
+	require.Empty(t, destination.advanceClock(rerouteTimeout+probeTimeout-1))
+	require.NotEmpty(t, destination.advanceClock(1))
+}
+
+func TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection(t *testing.T) {
+	for _, isUnfrozen := range []bool{true, false} {
+		f := newTentativeGrant(t, 2)
+		f.getTable().scheduleCheck(f.getTable().findSession(2), 0)
+		require.Empty(t, f.advanceClock(0))
+		if f.context.Now = f.context.Now.Add(2 * time.Second); isUnfrozen {
+			f.freezeForMove("remote")
+			f.apply(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: testMoveStep}})
+		} else {
+			f.state.StartLeading(f.context.Now)
+		}
+		require.Empty(t, f.advanceClock(0))
+		require.NotEmpty(t, f.advanceClock(probeTimeout))
+	}
+}
