@@ -100,11 +100,22 @@ func replaceOversizedResponse(message []byte) (item []byte, err error) {
 	if err := response.UnmarshalVTUnsafe(message); err != nil {
 		return nil, err
 	}
-	return protocol.AppendItem(nil, &meridianv1.Response{
+	replacement := &meridianv1.Response{
 		Id:      response.Id,
 		Status:  meridianv1.Status_STATUS_FAILED_PRECONDITION,
 		Message: fmt.Sprintf("the response (%d bytes) exceeds the frame limit (%d bytes)", len(message), protocol.MaxFrameSize),
-	}), nil
+	}
+	if response.Admin == nil {
+		return protocol.AppendItem(nil, replacement), nil
+	}
+	// The action has taken effect, so the response must not be a rejection.
+	compressed, err := protocol.CompressResponse(message)
+	replacement.Status, replacement.Admin = meridianv1.Status_STATUS_UNAVAILABLE, &meridianv1.AdminResponse{CompressedResponse: compressed}
+	if item = protocol.AppendItem(nil, replacement); len(item) > protocol.MaxFrameSize {
+		replacement.Admin = nil
+		item = protocol.AppendItem(nil, replacement)
+	}
+	return item, err
 }
 
 // take removes the queued frames. It returns nil if the queue is closed.

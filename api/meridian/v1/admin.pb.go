@@ -1215,6 +1215,9 @@ type AdminResponse struct {
 	NodeStatus *NodeStatus            `protobuf:"bytes,2,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	// The name of the cluster. Set with a directory that a voter returns.
 	Cluster string `protobuf:"bytes,170,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The gzip encoding of a Response that exceeds the frame limit, which replaces the enclosing one.
+	// That has STATUS_UNAVAILABLE, so the outcome is unknown to a client that ignores this field.
+	CompressedResponse []byte `protobuf:"bytes,171,opt,name=compressed_response,json=compressedResponse,proto3" json:"compressed_response,omitempty"`
 	// Answers request_ticket. With an error status, it means that no copy with this ticket takes effect.
 	Ticket uint64 `protobuf:"fixed64,130,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The request was not evaluated, and needs a new ticket.
@@ -1272,6 +1275,13 @@ func (x *AdminResponse) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *AdminResponse) GetCompressedResponse() []byte {
+	if x != nil {
+		return x.CompressedResponse
+	}
+	return nil
 }
 
 func (x *AdminResponse) GetTicket() uint64 {
@@ -2171,12 +2181,13 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12 \n" +
 	"\videntity_id\x18\x8c\x01 \x01(\x06R\n" +
 	"identityId\"\x13\n" +
-	"\x11AttestDiskCurrent\"\xdb\x01\n" +
+	"\x11AttestDiskCurrent\"\x8d\x02\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
 	"nodeStatus\x12\x19\n" +
-	"\acluster\x18\xaa\x01 \x01(\tR\acluster\x12\x17\n" +
+	"\acluster\x18\xaa\x01 \x01(\tR\acluster\x120\n" +
+	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
 	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xd5\a\n" +
 	"\n" +

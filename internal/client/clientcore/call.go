@@ -165,6 +165,7 @@ func (c *Core) listCalls() []*call {
 }
 
 func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
+	response = protocol.DecompressResponse(response)
 	if call.namespaceSession != nil && call.endedSession == nil && !c.updateNamespaceSession(call, response) {
 		return
 	}

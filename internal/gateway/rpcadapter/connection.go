@@ -51,7 +51,7 @@ func (c *connection) receiveResponses(ctx context.Context, acquisitions *acquisi
 			if response.Event != meridianv1.Event_EVENT_UNSPECIFIED {
 				acquisitions.notifyChange(acquisitionKey{response.SessionId, response.AcquireId})
 			} else {
-				c.deliverResponse(response)
+				c.deliverResponse(protocol.DecompressResponse(response))
 			}
 		}
 	}

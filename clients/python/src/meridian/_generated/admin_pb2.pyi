@@ -182,18 +182,20 @@ class AttestDiskCurrent(_message.Message):
     def __init__(self) -> None: ...
 
 class AdminResponse(_message.Message):
-    __slots__ = ("directory", "node_status", "cluster", "ticket", "ticket_expired")
+    __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired")
     DIRECTORY_FIELD_NUMBER: _ClassVar[int]
     NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    COMPRESSED_RESPONSE_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     TICKET_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     directory: _directory_pb2.Directory
     node_status: NodeStatus
     cluster: str
+    compressed_response: bytes
     ticket: int
     ticket_expired: bool
-    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ...) -> None: ...
+    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
     __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "identity_name", "busy_percent", "dominant_namespace", "steering")
