@@ -19,6 +19,6 @@ var moveMutations = []mutation{
 	{"transfer-promised-duration", "regional/lockstate/transfer.go", "min(duration, max(", "min(max("},
 	{"transfer-frozen-renewal", "regional/lockstate/transfer.go", "c.leaseMilliseconds > 0", "false"},
 	{"transfer-retry-limit", "regional/lockstate/transfer.go", "> maxRetryDuration", "> time.Hour"},
-	{"transfer-probe-delay", "regional/lockstate/transfer.go", "now.Add(rerouteTimeout)", "0"},
+	{"transfer-adapter-resync", "gateway/rpcadapter/acquisitions.go", "key == (acquisitionKey{})", "false"},
 	{"transfer-withdrawal-reset", "regional/lockstate/liveness.go", "known.withdrawalTime = 0", ""},
 }

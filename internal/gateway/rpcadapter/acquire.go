@@ -46,7 +46,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	}
 	defer caller.acquisitions.removeAcquisition(started)
 	// A failed call cancels nothing: the caller may have repeated it elsewhere and be using the grant.
-	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed}, wait)
+	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed, rerouted: started.rerouted}, wait)
 	if errors.Is(err, errWaitElapsed) {
 		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
 			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
@@ -60,6 +60,9 @@ type waiter struct {
 	poller     *poller
 	request    *meridianv1.Request
 	changed    <-chan struct{}
+	rerouted   <-chan struct{}
+	// isPollUrgent is set from a signal on rerouted until the next poll is joined.
+	isPollUrgent bool
 	// timeout is nil until the acquisition has been queued.
 	timeout <-chan time.Time
 	// notificationCount was read before the latest transmission of request.
@@ -110,11 +113,15 @@ func (w *waiter) waitForChange(ctx context.Context, hasFailed bool) error {
 // waitForPoll is one round of waitForChange.
 func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmission bool, err error) {
 	session := sessionKey{w.request.SessionId, w.request.Incarnation}
-	joined := w.poller.joinPoll(w.request.Namespace, session)
+	joined := w.poller.joinPoll(pollKey{w.request.Namespace, w.isPollUrgent}, session)
+	w.isPollUrgent = false
 	defer w.poller.leavePoll(joined, session)
 	select {
 	case <-w.changed:
 		return true, nil
+	case <-w.rerouted:
+		w.isPollUrgent = true // The joined poll may be on its way to the previous owner.
+		return false, nil
 	case <-w.timeout:
 		return false, cmp.Or(w.outageErr, errWaitElapsed)
 	case <-ctx.Done():

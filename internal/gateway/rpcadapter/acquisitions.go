@@ -20,6 +20,8 @@ type acquisition struct {
 	interrupt context.CancelCauseFunc
 	// changed holds an element after a grant, a probe or a Cancel.
 	changed chan struct{}
+	// rerouted holds an element after a change of owner or leader.
+	rerouted chan struct{}
 }
 
 // acquisitionTable holds the acquisitions of one identity.
@@ -36,7 +38,7 @@ func newAcquisitionTable() *acquisitionTable {
 // addAcquisition registers request until removeAcquisition. It interrupts an
 // earlier call with the same key, so that one call receives the notifications.
 func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt context.CancelCauseFunc) (*acquisition, error) {
-	added := &acquisition{acquisitionKey{request.SessionId, request.AcquireId}, request.Namespace, interrupt, make(chan struct{}, 1)}
+	added := &acquisition{acquisitionKey{request.SessionId, request.AcquireId}, request.Namespace, interrupt, make(chan struct{}, 1), make(chan struct{}, 1)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.countsByNamespace[added.namespace] >= maxAcquisitionsPerNamespace {
@@ -63,14 +65,23 @@ func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
 	}
 }
 
-// notifyChange makes a waiting call ask the owner for its outcome.
+// notifyChange makes a waiting call ask the owner for its outcome. The zero key is that of
+// the gateway's own EVENT_RESYNC, which makes every waiting call renew its session.
 func (t *acquisitionTable) notifyChange(key acquisitionKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if waiting := t.byKey[key]; waiting != nil {
-		select {
-		case waiting.changed <- struct{}{}:
-		default:
+	if key == (acquisitionKey{}) {
+		for _, waiting := range t.byKey {
+			sendSignal(waiting.rerouted)
 		}
+	} else if waiting := t.byKey[key]; waiting != nil {
+		sendSignal(waiting.changed)
+	}
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
 	}
 }

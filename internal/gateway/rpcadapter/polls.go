@@ -13,14 +13,29 @@ import (
 // delay of a grant whose event was lost or went to another gateway.
 const pollInterval = protocol.MinSessionTTL / protocol.RenewalsPerTTL
 
+// urgentPollDelay lets the calls that one EVENT_RESYNC wakes share a poll.
+const urgentPollDelay = 2 * time.Millisecond
+
+type pollKey struct {
+	namespace string
+	isUrgent  bool
+}
+
+func (k pollKey) getDelay() time.Duration {
+	if k.isUrgent {
+		return urgentPollDelay
+	}
+	return pollInterval
+}
+
 // poller renews the sessions of one identity's waiting calls, with one RENEW per
 // namespace and pollInterval, however many calls and sessions wait.
 type poller struct {
 	connection *connection
 
 	mutex sync.Mutex
-	// openPolls has, by namespace, the poll that further calls can join.
-	openPolls map[string]*poll
+	// openPolls has the polls that further calls can join.
+	openPolls map[pollKey]*poll
 }
 
 type sessionKey struct{ id, incarnation uint64 }
@@ -37,18 +52,18 @@ type poll struct {
 }
 
 func newPoller(sessions *connection) *poller {
-	return &poller{connection: sessions, openPolls: map[string]*poll{}}
+	return &poller{connection: sessions, openPolls: map[pollKey]*poll{}}
 }
 
 // joinPoll returns a poll that is sent within pollInterval. The caller must call leavePoll.
-func (p *poller) joinPoll(namespace string, session sessionKey) *poll {
+func (p *poller) joinPoll(key pollKey, session sessionKey) *poll {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	joined := p.openPolls[namespace]
+	joined := p.openPolls[key]
 	if joined == nil || len(joined.callCounts) >= protocol.MaxSessionsPerRenewal {
 		joined = &poll{callCounts: map[sessionKey]int{}, done: make(chan struct{})}
-		p.openPolls[namespace] = joined
-		time.AfterFunc(pollInterval, func() { p.sendPoll(namespace, joined) })
+		p.openPolls[key] = joined
+		time.AfterFunc(key.getDelay(), func() { p.sendPoll(key, joined) })
 	}
 	joined.callCounts[session]++
 	return joined
@@ -63,9 +78,9 @@ func (p *poller) leavePoll(joined *poll, session sessionKey) {
 	}
 }
 
-func (p *poller) sendPoll(namespace string, due *poll) {
+func (p *poller) sendPoll(key pollKey, due *poll) {
 	defer close(due.done)
-	request := p.sealPoll(namespace, due)
+	request := p.sealPoll(key, due)
 	if len(request.SessionIds) == 0 {
 		return
 	}
@@ -78,13 +93,13 @@ func (p *poller) sendPoll(namespace string, due *poll) {
 }
 
 // sealPoll lets no further call join due, and returns its request.
-func (p *poller) sealPoll(namespace string, due *poll) *meridianv1.Request {
+func (p *poller) sealPoll(key pollKey, due *poll) *meridianv1.Request {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.openPolls[namespace] == due {
-		delete(p.openPolls, namespace)
+	if p.openPolls[key] == due {
+		delete(p.openPolls, key)
 	}
-	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: namespace}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: key.namespace}
 	for session := range due.callCounts {
 		request.SessionIds, request.Incarnations = append(request.SessionIds, session.id), append(request.Incarnations, session.incarnation)
 	}

@@ -132,7 +132,7 @@ func (t *Table) getCertainValidity(index sessionSlot, now clock.Instant) time.Du
 // getInactivityTime returns when a session's waiters stop being eligible, unless it is renewed.
 func (t *Table) getInactivityTime(index sessionSlot) clock.Instant {
 	known := &t.liveness[index]
-	return min(max(known.heardAt, t.earliestProbeTime).Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
+	return min(known.heardAt.Add(t.getTTL(index)/2), cmp.Or(known.probeDeadline, clock.Never), cmp.Or(known.withdrawalTime, clock.Never))
 }
 
 // appendTimeoutCommands appends the commands that expire the sessions whose TTL
@@ -201,7 +201,7 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isUn
 	if t.sessions.get(index).firstTentativeToken != 0 {
 		t.startProbeTimeout(index, context.Now) // A renewal or a new term has stopped it.
 		known := &t.liveness[index]
-		known.withdrawalTime = cmp.Or(known.withdrawalTime, max(context.Now, t.earliestProbeTime).Add(withdrawalTimeout))
+		known.withdrawalTime = cmp.Or(known.withdrawalTime, context.Now.Add(withdrawalTimeout))
 	}
 	inactivityTime := t.getInactivityTime(index)
 	if context.Now < inactivityTime {

@@ -114,7 +114,8 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		return newTable()
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
 		delete(s.imports, namespace.Name)
-		arriving.table.activateImport(now)
+		arriving.table.transferTimes = transferTimes{importedAt: now}
+		arriving.table.renewAllLiveness(now)
 		return arriving.table
 	default:
 		return nil

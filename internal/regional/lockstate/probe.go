@@ -44,7 +44,7 @@ func (t *Table) probeWaiter(key waiterKey, notificationCount uint64, context *Co
 
 func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 	if known := &t.liveness[index]; known.probeDeadline == 0 {
-		known.probeDeadline, known.earlyAcquireID, known.earlyNotificationCount = max(now, t.earliestProbeTime).Add(probeTimeout), 0, 0
+		known.probeDeadline, known.earlyAcquireID, known.earlyNotificationCount = now.Add(probeTimeout), 0, 0
 		t.scheduleCheck(index, known.probeDeadline)
 	}
 }

@@ -22,8 +22,6 @@ const (
 	transferTTLVersion = 4
 	// minTransferTTL covers a global commit, the delivery of its directory and a renewal at the next owner, with one latency spike.
 	minTransferTTL = 3 * time.Second
-	// rerouteTimeout is how long a live client may take to reach a table's next owner.
-	rerouteTimeout = time.Second
 	// maxRetryDuration is how long the requests for a table that changes owner get STATUS_RETRY. It equals the timeout of a move.
 	maxRetryDuration = 6 * time.Second
 )
@@ -36,14 +34,6 @@ type transferTimes struct {
 	firstRetryAt clock.Instant
 	// importedAt is no earlier than the transfer that delivered the table. It is 0 if there was none.
 	importedAt clock.Instant
-	// earliestProbeTime delays the timeouts of probes until clients have found this owner.
-	earliestProbeTime clock.Instant
-}
-
-// activateImport follows the transfer of a table to this group.
-func (t *Table) activateImport(now clock.Instant) {
-	t.transferTimes = transferTimes{importedAt: now, earliestProbeTime: now.Add(rerouteTimeout)}
-	t.renewAllLiveness(now)
 }
 
 // getEarliestExpiryTime follows every deadline that the previous owner gave to a session after its ownership release.

@@ -100,15 +100,6 @@ func TestLongFreezeIsReportedAsUnavailable(t *testing.T) {
 	require.Equal(t, statusRetry, getStatus())
 }
 
-func TestWaiterHasTimeToFindTheNextOwner(t *testing.T) {
-	source := newTentativeGrant(t, 2)
-	source.freezeForMove("remote")
-	destination := source.transferTable()
-	require.Empty(t, destination.advanceClock(0))
-	require.Empty(t, destination.advanceClock(rerouteTimeout+probeTimeout-1))
-	require.NotEmpty(t, destination.advanceClock(1))
-}
-
 func TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection(t *testing.T) {
 	for _, isUnfrozen := range []bool{true, false} {
 		f := newTentativeGrant(t, 2)
