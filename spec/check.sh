@@ -12,7 +12,23 @@ export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
 export fence_parameters='VALIDITY'
+export duplicates_parameters='JOINS RECOVERIES'
+export successors_parameters='IS_VOTER'
 quick_cases='
+duplicates 0                3 1
+duplicates 0                1 2
+duplicates AWAIT_EVERY_NODE 1 2
+duplicates VERIFIED_STORES  0 1
+duplicates REPLACED_STORE   2 1
+duplicates FOREIGN_REJOIN   0 1
+duplicates MARKER_EXPIRY    0 1
+successors 0                     0
+successors 0                     1
+successors ACK_AFTER_READ        0
+successors ACTIVATION_PROMISE    0
+successors ACTIVATION_INTERRUPTS 0
+successors VOTER_PREDECESSOR     1
+successors ATTESTATION_PROMISE   1
 renewals 0                2
 renewals RENEWAL_SHARED   2
 renewals RECORD_ALL       2
@@ -23,13 +39,13 @@ fence 0                 1
 fence FENCE_TIMELINE    1
 fence FENCE_ACTIVATION  1
 fence FENCE_INSTANT     1
-fence FENCE_ALL_BUT_ONE 1
+fence FENCE_EVERY_NODE  1
 fence FENCE_REPORT      1
 fence FENCE_AGE_QUORUM  1
 fence FENCE_REPLICA_SET 1
 fence FENCE_VOTER_AGE   1
 fence FENCE_CHALLENGE   1
-fence TWO_VOTERS        1
+fence MARKER_EXPIRY     1
 fence COMPLETE_FILE     1
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3

@@ -8,13 +8,13 @@
 #define FENCE_TIMELINE    1
 #define FENCE_ACTIVATION  2
 #define FENCE_INSTANT     3
-#define FENCE_ALL_BUT_ONE 4
+#define FENCE_EVERY_NODE  4
 #define FENCE_REPORT      5
 #define FENCE_AGE_QUORUM  6
 #define FENCE_REPLICA_SET 7
 #define FENCE_VOTER_AGE   8
 #define FENCE_CHALLENGE   9
-#define TWO_VOTERS        10
+#define MARKER_EXPIRY     10
 #define COMPLETE_FILE     11
 
 #ifndef OMIT
@@ -26,7 +26,7 @@
 #define GUARD(name, condition) (OMIT == name || (condition))
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 #define COUNT_UP(age, is_running) age = ((is_running) -> (age < VALIDITY -> age + 1 : age) : 0)
-#define HAS_QUORUM(file) (COUNT(file & ~confirmed) <= (OMIT == FENCE_ALL_BUT_ONE -> COUNT(file) / 2 : 1))
+#define HAS_QUORUM(file) (COUNT(file & ~confirmed) <= (OMIT == FENCE_EVERY_NODE -> 1 : 0))
 #define IS_FENCED(node) (!(stopped & node) && GUARD(FENCE_TIMELINE, !(proven & node)))
 #define LONG_FILE  31
 #define SHORT_FILE 7
@@ -43,7 +43,7 @@ byte voter_file = LONG_FILE, voter_age, report_age;
 bool is_reported, is_finished;
 
 inline change_voter(node) {
-  d_step { 2 * COUNT(voters & proven) > COUNT(voters) && COUNT(voters ^ node) >= (OMIT == TWO_VOTERS -> 1 : 2) -> voters = voters ^ node }
+  d_step { 2 * COUNT(voters & proven) > COUNT(voters) && COUNT(voters ^ node) >= 1 -> voters = voters ^ node }
 }
 
 inline act_on(node) {
@@ -78,12 +78,14 @@ active proctype system() {
        holder_left = (holder_left > 0 -> holder_left - 1 : 0);
        COUNT_UP(group_age, GUARD(FENCE_AGE_QUORUM, HAS_QUORUM(group_file))); COUNT_UP(voter_age, true); COUNT_UP(report_age, is_reported)
      }
-  /* The operator stops two nodes. It deletes them from the voters' file once earlier evidence has expired. */
+  /* The operator stops two nodes. It attests them, which shortens the voters' list, once earlier evidence has expired. */
   :: d_step { stopped == 0 -> stopped = LONG_FILE - SHORT_FILE; proven = proven & ~stopped; is_evidence_early = true }
   :: d_step {
        voter_file == LONG_FILE && GUARD(COMPLETE_FILE, stopped != 0 && !is_evidence_early) -> voter_file = SHORT_FILE; voter_age = 0;
        has_sent_short_quorum = has_sent_short_quorum && OMIT == FENCE_CHALLENGE
      }
+  /* They start again after the recovery, still cut off. */
+  :: d_step { is_finished && stopped != 0 && OMIT == MARKER_EXPIRY -> proven = proven | stopped }
   :: d_step { has_sent_long_quorum = HAS_QUORUM(LONG_FILE); has_sent_short_quorum = HAS_QUORUM(SHORT_FILE) }
   :: d_step { GUARD(FENCE_REPORT, (voter_file == LONG_FILE -> has_sent_long_quorum : has_sent_short_quorum)) -> is_reported = true }
   :: d_step {

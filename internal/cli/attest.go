@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 const (
@@ -15,15 +17,19 @@ confirmation of the attested nodes, and the locks of their namespaces are lost.
 It is rejected while one of them answers. If one is only partitioned, or ever
 runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
 
-	diskCurrentRisk = `The node will vote although most of its group's configured nodes are unresponsive.
-A REGIONAL GROUP LOSES ALL OF ITS LOCKS, and waits until they have expired.
-If a voter's disk is from before the global group grew, A LOCK CAN HAVE TWO HOLDERS.
-Start the missing nodes instead, or delete them from the configuration file.`
+	stoppedRisk = `Make certain that no unreachable machine runs one of these nodes, and that none starts
+one in the next minute. They may return after that. Install the current configuration first.
+A group that waits for them then recovers, and LOSES ALL OF ITS LOCKS.
+If such a machine is only partitioned or paused, A LOCK CAN HAVE TWO HOLDERS.`
+
+	diskCurrentRisk = `This is "attest stopped NODE", told to one role of NODE alone. It stands for no other node.
+A regional group that waits for it then recovers, and LOSES ALL OF ITS LOCKS.
+If NODE still runs on another machine, A LOCK CAN HAVE TWO HOLDERS.`
 )
 
 func newAttestCommand() *cobra.Command {
 	return newParentCommand("attest", "State a fact that the cluster cannot verify, to unblock recovery",
-		newAttestDestroyedCommand(), newAttestDiskCurrentCommand())
+		newAttestStoppedCommand(), newAttestDestroyedCommand(), newAttestDiskCurrentCommand())
 }
 
 // addConfirmFlag adds --confirm and risk to command. The result checks the flag,
@@ -37,6 +43,24 @@ func addConfirmFlag(command *cobra.Command, risk string) (checkConfirmation func
 		}
 		return nil
 	}
+}
+
+func newAttestStoppedCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "stopped NODE[,NODE...] --confirm NODE[,NODE...]",
+		Short: "State that no unreachable machine runs these nodes",
+		Args:  cobra.ExactArgs(1),
+	}
+	checkConfirmation := addConfirmFlag(command, stoppedRisk)
+	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
+		if err := checkConfirmation(call.args[0]); err != nil {
+			return err
+		}
+		if err := clusterstatus.AttestStopped(ctx, call, strings.Split(call.args[0], ",")); err != nil {
+			return err
+		}
+		return call.printResult("attested as stopped: %s; start no stopped process of those nodes for one minute", call.args[0])
+	})
 }
 
 func newAttestDestroyedCommand() *cobra.Command {
@@ -67,7 +91,7 @@ func newAttestDestroyedCommand() *cobra.Command {
 func newAttestDiskCurrentCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "disk-current NODE --role replica|voter --confirm NODE",
-		Short: "State that a recovering node's disk was not restored or rolled back",
+		Short: "State that a running node has the only disk in use under its name",
 		Args:  cobra.ExactArgs(1),
 	}
 	roles := map[string]meridianv1.Role{"replica": meridianv1.Role_ROLE_REPLICA, "voter": meridianv1.Role_ROLE_VOTER}

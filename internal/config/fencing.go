@@ -9,12 +9,12 @@ import (
 // MinFaultTolerantSize is the least number of replicas of which one may be missing.
 const MinFaultTolerantSize = 3
 
-// HasFencingQuorum reports whether nodes has all of the replicas of group, or all but one of
-// three or more. Whatever the membership, the omitted one is no majority unless it is the only voter.
-func (c *Config) HasFencingQuorum(group string, nodes []string) bool {
-	replicas := c.ListReplicas(group)
-	omittedCount := len(slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return slices.Contains(nodes, node) }))
-	return omittedCount == 0 || omittedCount == 1 && len(replicas) >= MinFaultTolerantSize // Guard FENCE_ALL_BUT_ONE
+// ListKnownReplicas returns the sorted nodes that may serve as group: those of the file, and recorded,
+// its members in the directory. Deleting a node from the file does not stop it.
+func (c *Config) ListKnownReplicas(group string, recorded []string) []string {
+	nodes := slices.Concat(c.ListReplicas(group), recorded) // Guard FENCE_RECORDED
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // HashReplicaSet identifies which nodes host which groups, in any order of the file. It never returns 0.

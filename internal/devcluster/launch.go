@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 const (
@@ -69,7 +71,8 @@ func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node 
 	defer logFile.Close()
 	command := exec.CommandContext(ctx, c.options.Binary, subcommand, "--config", node.ConfigPath, "--node", node.Name)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = append(os.Environ(), options.Environment...)
+	// Every node runs on this machine, which may have no hardware ID.
+	command.Env = slices.Concat([]string{vfs.MachineIDVariable + "=dev"}, os.Environ(), options.Environment)
 	command.ExtraFiles = []*os.File{c.lockFile}
 	child, err := startProcess(command, options.CPUs)
 	if err != nil {

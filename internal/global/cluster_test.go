@@ -168,7 +168,7 @@ func startCluster(t *testing.T) *testCluster {
 		if !entry.Voter {
 			node.follower = directory.NewFollower(node)
 			getDrift := func() clock.Drift { return cfg.Timing.MaxClockDrift }
-			node.acceptor = acceptor.New(node, nil, acceptor.NewPromises(quorum.AcceptorID{Node: entry.Name, Group: entry.Group}, getDrift, c.now))
+			node.acceptor = acceptor.New(node, soleReplicaLog{}, acceptor.NewPromises(quorum.AcceptorID{Node: entry.Name, Group: entry.Group}, getDrift, c.now))
 			continue
 		}
 		fs := vfs.NewMemory()
@@ -298,3 +298,11 @@ func (c *testCluster) requestLeases(sender, voter, group string) *peerpb.LeaseRe
 	c.runUntil(time.Second, func() bool { return c.nodes[sender].leaseReply.GetBootId() == bootID })
 	return c.nodes[sender].leaseReply
 }
+
+// soleReplicaLog is the log of a replica that always leads its group.
+type soleReplicaLog struct{}
+
+func (soleReplicaLog) Leader() string            { return "leader" }
+func (soleReplicaLog) ReadIndex(done func(bool)) { done(true) }
+func (soleReplicaLog) GetActivationID() uint64   { return 1 }
+func (soleReplicaLog) IsStoreForeign() bool      { return false }

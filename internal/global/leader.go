@@ -37,6 +37,8 @@ type leader struct {
 	nextHandoverAt clock.Instant
 	announcedAt    clock.Instant
 	moves          moveBatcher
+
+	unfencedByGroup map[string]unfencedReplicas
 }
 
 func newLeader(voter *Voter) *leader {
@@ -44,7 +46,7 @@ func newLeader(voter *Voter) *leader {
 	return &leader{
 		Voter: voter, reports: reports, coordinator: delegation.NewCoordinator(reports, voter.environment.Now()), proposedAt: map[string]clock.Instant{},
 		branchID: voter.environment.Random().Uint64() | 1, wallClocks: wallClocks{startedAt: voter.environment.Now(), replies: map[string]*peerpb.WallClockReply{}},
-		moves: moveBatcher{queuedAt: map[string]clock.Instant{}},
+		moves: moveBatcher{queuedAt: map[string]clock.Instant{}}, unfencedByGroup: map[string]unfencedReplicas{},
 	}
 }
 

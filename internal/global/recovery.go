@@ -3,8 +3,11 @@ package global
 // This file connects the rules of delegation/recovery.go to the log and the network.
 
 import (
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -71,21 +74,42 @@ func (v *Voter) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence {
 	return &peerpb.RecoveryFence{RecoveryId: recovery.Id, AgeMs: clock.ToMilliseconds(age), ReplicaSetHash: v.replicaSet.hash}
 }
 
-// getReportChallenge rejects a report that was delayed from before a deletion of replicas.
+// getReportChallenge rejects a report that was delayed from before a deletion or an attestation of replicas.
 // Its nodes may since have rejoined a history that those replicas served.
 func (l *leader) getReportChallenge() uint64 {
 	l.refreshReplicaSet(l.environment.Now())
-	return l.branchID + uint64(l.replicaSet.since)
+	return l.branchID + uint64(l.replicaSet.since) + l.member.GetAttestationCount()
+}
+
+// unfencedReplicas are the nodes that a group's last report did not account for.
+type unfencedReplicas struct {
+	nodes      []string
+	reportedAt clock.Instant
+}
+
+// listUnfencedNodes returns the replicas for whose sake reports are being rejected.
+func (l *leader) listUnfencedNodes() (nodes []string) {
+	for _, replicas := range l.unfencedByGroup {
+		if l.environment.Now().Sub(replicas.reportedAt) < replication.MaxFenceAge {
+			nodes = append(nodes, replicas.nodes...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // hasReportQuorum reports whether no other replicas can serve as the group of report. Lost entries
-// may have changed its members, so only the configuration file shows which nodes those can be.
+// may have changed its members, so any one replica may have a majority with nodes that nothing here lists.
 func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
 	if len(report.FencedNodes) == 0 && l.promises.State().Version < fencedNodesVersion {
 		return true
 	}
+	group := report.Group.GetName()
+	known := l.environment.Config().ListKnownReplicas(group, directory.FindGroup(l.Directory(), group).GetMembers().GetNodes())
+	unfenced := slices.DeleteFunc(known, func(node string) bool { return slices.Contains(report.FencedNodes, node) || l.member.IsAttested(node) })
+	l.unfencedByGroup[group] = unfencedReplicas{unfenced, l.environment.Now()}
 	return report.Challenge == l.getReportChallenge() && // Guard FENCE_CHALLENGE
-		l.environment.Config().HasFencingQuorum(report.Group.GetName(), report.FencedNodes) // Guard FENCE_REPORT
+		len(unfenced) == 0 // Guard FENCE_REPORT
 }
 
 func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {

@@ -40,6 +40,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		Counters:       counters,
 	}
 	if v.leader != nil {
+		status.UnfencedNodes = v.leader.listUnfencedNodes()
 		status.RecoveryRemainingMs = clock.ToMilliseconds(v.leader.coordinator.GetRecoveryRemainder(v.promises.State(), v.environment.Config(), v.environment.Now()))
 		wallClock := v.leader.getWallClockForFloor()
 		status.TokensAheadOfClock = wallClock != 0 && v.promises.State().AreTokensAheadOfClock(wallClock)

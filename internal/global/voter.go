@@ -79,6 +79,8 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 		ElectionTimeout: environment.Config().Timing.GlobalElectionTimeout,
 		CampaignsLast:   node.Witness,
 		Tuning:          tuning,
+		// A superseded voter keeps acknowledging the leases whose terms name it.
+		IsPredecessorEffective: v.promises.IsNamed,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the global log: %w", err)

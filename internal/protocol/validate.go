@@ -253,6 +253,8 @@ func validateAdminAction(request *meridianv1.AdminRequest) error {
 		return cmp.Or(validateIdentifier("group", action.AddGroup.GetName()), validateIdentifier("region", action.AddGroup.GetRegion()))
 	case *meridianv1.AdminRequest_RemoveGroup:
 		return validateIdentifier("group", action.RemoveGroup.GetName())
+	case *meridianv1.AdminRequest_AttestStopped:
+		return validateNodeNames(action.AttestStopped.GetNodes())
 	case *meridianv1.AdminRequest_AttestDestroyed:
 		return cmp.Or(validateIdentifier("voter", action.AttestDestroyed.GetVoter()), validateIdentifier("region", action.AttestDestroyed.GetRegion()))
 	case *meridianv1.AdminRequest_AddMember:
@@ -296,4 +298,11 @@ func validatePlacement(action placement) error {
 
 func validateIdentifier(field, identifier string) error {
 	return validateText(field, identifier, maxIdentifierLength)
+}
+
+func validateNodeNames(nodes []string) (err error) {
+	for _, node := range nodes {
+		err = cmp.Or(err, validateIdentifier("nodes", node))
+	}
+	return err
 }

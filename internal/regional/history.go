@@ -13,6 +13,7 @@ package regional
 // (members.go) has left the registered history. journal/unproven-history.md has the alternatives.
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/directory"
@@ -80,4 +81,9 @@ func (r *Replica) getHistoryAge(now clock.Instant) uint32 {
 // toClientMilliseconds returns the least time that passes on any client's clock during elapsed.
 func (r *Replica) toClientMilliseconds(elapsed time.Duration) uint32 {
 	return clock.ToMilliseconds(r.environment.Config().Timing.MaxClockDrift.Shrink(elapsed))
+}
+
+// getMarkerLifetime returns the least time for which a new history waits before it serves.
+func (r *Replica) getMarkerLifetime() time.Duration {
+	return cmp.Or(clock.FromMilliseconds(r.state.View().GetDurationMs()), r.environment.Config().Timing.DelegationDuration)
 }

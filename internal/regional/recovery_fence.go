@@ -2,10 +2,11 @@ package regional
 
 // A recovering global log may have lost any change of this group's members, so its record does not
 // show which replicas can serve as this group. A group that is not intact therefore answers a round,
-// and any group measures its wait, only with config.HasFencingQuorum of its configured nodes.
+// and any group measures its wait, only with a fencing quorum: all of config.ListKnownReplicas.
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -18,6 +19,7 @@ const fenceQueryVersion = 4
 // quorumFence is an interval in which the group has had a fencing quorum of one set of replicas.
 type quorumFence struct {
 	replicaSetHash uint64
+	nodes          []string
 	since, until   clock.Instant
 }
 
@@ -44,12 +46,16 @@ func (r *Replica) refreshQuorumFence(now clock.Instant) {
 	if now.Sub(r.quorumFence.until) > replication.MaxFenceAge {
 		r.quorumFence = quorumFence{}
 	}
-	cfg, isNeeded := r.environment.Config(), r.fence.since != 0 || r.state.View().Recovery != nil
-	if !isNeeded || !cfg.HasFencingQuorum(r.group, r.listFencedNodes(now)) { // Guard FENCE_AGE_QUORUM
+	if r.fence.since == 0 && r.state.View().Recovery == nil {
 		return
 	}
-	if hash := cfg.HashReplicaSet(); hash != r.quorumFence.replicaSetHash {
-		r.quorumFence = quorumFence{replicaSetHash: hash, since: now}
+	cfg, fenced := r.environment.Config(), r.listFencedNodes(now)
+	nodes := cfg.ListKnownReplicas(r.group, r.state.Group().GetMembers().GetNodes())
+	if slices.ContainsFunc(nodes, func(node string) bool { return !slices.Contains(fenced, node) }) { // Guard FENCE_AGE_QUORUM
+		return
+	}
+	if hash := cfg.HashReplicaSet(); hash != r.quorumFence.replicaSetHash || !slices.Equal(nodes, r.quorumFence.nodes) {
+		r.quorumFence = quorumFence{replicaSetHash: hash, nodes: nodes, since: now}
 	}
 	r.quorumFence.until = now
 }

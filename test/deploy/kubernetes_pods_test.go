@@ -28,9 +28,14 @@ type pod struct {
 
 type container struct {
 	Args                                        []string
-	Env                                         []struct{ Name, Value string }
+	Env                                         []environmentVariable
 	VolumeMounts                                []struct{ Name, MountPath string }
 	StartupProbe, LivenessProbe, ReadinessProbe probe
+}
+
+type environmentVariable struct {
+	Name, Value string
+	ValueFrom   struct{ FieldRef struct{ FieldPath string } }
 }
 
 type probe struct {
@@ -148,6 +153,9 @@ func (r *podRunner) newPodCommand(target pod, arguments []string, environment ..
 	}
 	replacer := strings.NewReplacer(replacements...)
 	for _, variable := range target.Spec.Containers[0].Env {
+		if variable.ValueFrom.FieldRef.FieldPath == "spec.nodeName" {
+			variable.Value = target.Spec.NodeName
+		}
 		environment = append(environment, variable.Name+"="+replacer.Replace(variable.Value))
 	}
 	command := newCommand(r.t, environment, meridianBinary)

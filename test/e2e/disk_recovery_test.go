@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,6 +155,7 @@ func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 	require.NoError(t, c.Kill("us-east-1", "us-east-2", "us-east-3"))
 	require.NoError(t, c.RestoreDisk("us-east-1", oldDiskDirectory))
 	require.NoError(t, c.StartNodes(c.ctx, "us-east-1", "us-east-3"))
+	c.newCLI("us-east-1").attestAdvisedNodes("us-east-2")
 	reader := c.newClient("us-east-1")
 	waitUntil(t, func(t *assert.CollectT) {
 		_, err := reader.Get(c.ctx, path)
@@ -166,8 +168,8 @@ func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 	require.NoError(t, successor.Release(c.ctx))
 }
 
-// The file still lists two removed replicas, which could be running as the group.
-func TestAttestDiskCurrentUnblocksRecovery(t *testing.T) {
+// The file still lists three removed replicas, which could be running as the group.
+func TestNoAttestationReplacesAMajorityOfTheConfiguredNodes(t *testing.T) {
 	const path, gateway = "us-east/attested", "us-east-1"
 	survivors, removed := []string{gateway, "us-east-2"}, []string{"us-east-3", "us-east-4", "us-east-5"}
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, ReplicaCount: 5, Timing: shortTiming})
@@ -188,5 +190,8 @@ func TestAttestDiskCurrentUnblocksRecovery(t *testing.T) {
 	for _, node := range survivors {
 		cli.runCommand("attest", "disk-current", node, "--role", "replica", "--confirm", node)
 	}
+	cli.runCommand("attest", "stopped", strings.Join(removed, ","), "--confirm", strings.Join(removed, ","))
+	require.Empty(t, cli.getStatus().Groups[0].Leader)
+	require.NoError(t, c.RemoveNodes(c.ctx, removed...))
 	c.requireSuccessor(gateway, path, previous)
 }

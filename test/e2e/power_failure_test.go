@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
@@ -21,6 +24,17 @@ func (c *testCluster) rebootNodes(nodes ...string) {
 	require.NoError(c.t, c.StartNodes(c.ctx, nodes...))
 }
 
+// attestAdvisedNodes waits until status advises one `attest stopped` for exactly nodes, and runs it.
+func (r commandRunner) attestAdvisedNodes(nodes ...string) {
+	r.t.Helper()
+	names := strings.Join(slices.Sorted(slices.Values(nodes)), ",")
+	arguments := []string{"attest", "stopped", names, "--confirm", names}
+	waitUntil(r.t, func(t *assert.CollectT) {
+		require.Contains(t, fmt.Sprint(r.getStatus().Warnings), "`meridian "+strings.Join(arguments, " ")+"`")
+	})
+	r.runCommand(arguments...)
+}
+
 // The timing is the default. The test logs each region's time, and bounds it loosely for busy machines.
 func TestEveryRegionGrantsAfterAPowerFailureWithOneMachineDownInEach(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ReplicaCount: 5, VotersPerRegion: 3})
@@ -34,14 +48,15 @@ func TestEveryRegionGrantsAfterAPowerFailureWithOneMachineDownInEach(t *testing.
 	require.NoError(t, c.Kill(c.Config().SelectNodes(func(*config.Node) bool { return true })...))
 	require.NoError(t, c.EmulateReboot(missingNodes...))
 
-	restartedAt := time.Now()
 	c.rebootNodes(c.Config().SelectNodes(func(node *config.Node) bool { return !slices.Contains(missingNodes, node.Name) })...)
+	c.newCLI(usEast).attestAdvisedNodes(missingNodes...)
+	attestedAt := time.Now()
 	var loads []*checkedLoad
 	for _, region := range c.ListRegions() {
 		c.requireSuccessor(region, region+"/lock", grants[region])
-		t.Log(region, "grants after", time.Since(restartedAt))
+		t.Log(region, "grants after", time.Since(attestedAt))
 	}
-	require.Less(t, time.Since(restartedAt), protocol.MaxDelegationDuration)
+	require.Less(t, time.Since(attestedAt), protocol.MaxDelegationDuration)
 
 	for _, region := range c.ListRegions() {
 		loads = append(loads, c.startLoad(region, region))
@@ -59,6 +74,10 @@ func TestPinnedNamespaceRecoversFromARebootDuringMaintenance(t *testing.T) {
 	require.NoError(t, c.Terminate("us-east-3"))
 	previous := c.acquireLock("us-east-1", path)
 	c.rebootNodes("us-east-2")
+	cli := c.newCLI("us-east-1")
+	cli.waitForWarning("recovery_blocked")
+	require.Contains(t, cli.runFailingCommand(73, "attest", "stopped", "us-east-2", "--confirm", "us-east-2"), "is running")
+	cli.attestAdvisedNodes("us-east-3")
 	c.requireSuccessor("us-east-1", path, previous)
 
 	load := c.startLoad("vault", usEast)

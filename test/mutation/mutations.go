@@ -14,7 +14,7 @@ var safetyMutations = []mutation{
 	{"reply-after-write", "consensus/replication/writer.go", "m.counters.logSyncs++", "m.node.CompleteWrite(write)"},
 	{"vote-floor", "consensus/recovery/rounds.go", "local.MemberID, term, floor)", "local.MemberID, term, raftlog.Position{})"},
 	{"all-recovery-replies", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", `m.adoptCommitIndex(local)
-		if count := len(m.ListAwaitedNodes(local)); !m.isActive && !m.IsJoining(local) && count > 0 && count <= (len(local.Membership.Members)-3)/2 {
+		if count := len(m.listUnresponsiveMembers(local)); !m.isActive && !m.IsJoining(local) && count > 0 && count <= (len(local.Membership.Members)-3)/2 {
 			term, floor := m.summarizeReplies(local)
 			m.activate(RuleAllReplies, local.MemberID, term, floor)
 		}`},
@@ -57,7 +57,7 @@ var safetyMutations = []mutation{
 	{"CONFIRM_QUORUM", "lease/quorum/quorum.go", "setCount > len(sets)", "setCount >= len(sets)"},
 	{"CONFIRM_EPOCH", "global/delegation/reports.go", "protocol.LeaseEpoch(reported.GetEpoch()) != epoch", "false"},
 	{"RESTART_CATCH_UP", "global/voter.go", "if v.mayCatchUp() {", "if v.Directory() != nil { v.acceptor.MarkCaughtUp()"},
-	{"RESTART_PROMISE", "lease/acceptor/promises.go", "p.PromiseEveryLease(now) // Guard", "// Guard"},
+	{"RESTART_PROMISE", "lease/acceptor/promises.go", "p.PromiseEveryLease(now) // Guard RESTART", "// Guard RESTART"},
 	{"REPLICA_CATCH_UP", "regional/acceptor.go", "r.acceptor.RequestCatchUp()\n\t} else {", "r.acceptor.MarkCaughtUp() } else if r.isRegistered() { r.acceptor.MarkCaughtUp() } else {"},
 	{"ACK_CURRENT_LOG", "regional/acceptor.go", "r.isRegistered() && r.member.IsHistoryProven()", "true"},
 	{"CONFIRM_STORED", "regional/acceptor.go", "r.acceptor.SetDirectory(r.state.View(), now)",
@@ -105,7 +105,7 @@ var unitTestMutations = []mutation{
 	{"learner-position", "consensus/recovery/machine.go", "getReportedPosition(local)", "local.Last"},
 	{"adopted-commit", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", ""},
 	{"forwarded-commit", "consensus/recovery/reports.go", "return membership, m.reportedCommitted", "return membership, CommittedEntry{local.Applied, local.Term}"},
-	{"attestation-clears-floor", "consensus/recovery/machine.go", "if m.IsRecovering(local) {", "if !m.isActive {"},
+	{"attestation-clears-floor", "consensus/recovery/majority.go", "if !m.IsRecovering(local) ||", "if m.isActive ||"},
 	{"adopted-commit-term", "consensus/replication/recovery.go", "action.Entry.CommitTerm", "0"},
 	{"rejoin-commit-term", "consensus/recovery/rejoin.go", "m.reportedCommitted.CommitTerm", "0"},
 	{"rejoin-floor", "consensus/recovery/rejoin.go", "Term: self.RejoinTerm, Index: membership.Index", ""},

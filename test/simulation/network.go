@@ -115,6 +115,9 @@ func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
 	if to == nil {
 		s.failCheck(checkNoFailure, "%s sent a message to the unknown node %q", from, envelope.To)
 	}
+	if to.predecessorPeers.contains(from) {
+		to = to.predecessor
+	}
 	s.addToFingerprint(uint64(s.now) ^ uint64(kind)<<40 ^ uint64(from.index)<<8 ^ uint64(to.index))
 	if s.encodesMessages {
 		decoded := &peerpb.Envelope{}

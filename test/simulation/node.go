@@ -28,6 +28,9 @@ type node struct {
 	diskState
 	// markers belong to the machine, so they are in no image of its disk.
 	markers vfs.MemoryMarkers
+	// predecessor is another machine with this node's name, or nil. It receives what predecessorPeers send to that name.
+	predecessor      *node
+	predecessorPeers nodeSet
 
 	isRunning                        bool
 	isDestroyed                      bool

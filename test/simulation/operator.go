@@ -166,10 +166,8 @@ func (s *simulation) startRepairs() {
 				s.attestDestroyed(&meridianv1.AttestDestroyed{Voter: n.Name})
 			}
 		}
-		// Only now, because a delayed request could otherwise meet a damaged disk.
+		s.attestAwaitedNodes()
 		if s.now >= s.faultsEndAt {
-			s.attestCurrentDisks()
-			s.deleteBlockingReplicas()
 			s.repairWallClocks()
 		}
 		return false
@@ -180,37 +178,46 @@ func (s *simulation) attestDestroyed(attestation *meridianv1.AttestDestroyed) {
 	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AttestDestroyed{AttestDestroyed: attestation}})
 }
 
-// deleteBlockingReplicas deletes the destroyed replicas from the configuration, if a
-// global recovery awaits a running group that has several.
-func (s *simulation) deleteBlockingReplicas() {
-	var names []string
-	isBlocked := false
+// attestAwaitedNodes runs the `attest stopped` that status advises, for those nodes of which it is true.
+func (s *simulation) attestAwaitedNodes() {
+	var awaited, unverified []string
 	for _, g := range s.groups {
-		awaited := directory.FindRecoveryGroup(s.directory.GetRecovery(), g.name)
-		destroyed := s.selectNodes(func(n *node) bool { return n.isDestroyed && slices.Contains(g.nodes, n) })
-		if awaited != nil && len(destroyed) > 0 && !g.isDestroyed() {
-			isBlocked = isBlocked || !awaited.Reported && len(destroyed) > 1
-			for _, n := range destroyed {
-				names = append(names, n.Name)
+		for r := range g.iterateRoles {
+			status := r.member.GetStatus()
+			if g.findLeader() == nil {
+				awaited = append(awaited, status.AwaitedNodes...)
+			}
+			if g.findLeader() == nil || status.State != "recovering" {
+				unverified = append(unverified, status.UnverifiedNodes...)
 			}
 		}
 	}
-	if isBlocked {
-		s.countEvent("deletions of destroyed replicas")
-		edited := s.buildConfigWithout(names...)
-		reloadConfig(s.global.nodes, edited)
-		s.scheduleAfter(time.Second, func() { reloadConfig(s.nodes, edited) })
+	if leader := s.global.findLeader(); leader != nil {
+		awaited = append(awaited, leader.voter.GetStatus().UnfencedNodes...)
+	}
+	if nodes := s.selectNodes(func(n *node) bool {
+		return n.predecessor == nil && (n.isDestroyed && slices.Contains(awaited, n.Name) || slices.Contains(unverified, n.Name))
+	}); len(nodes) > 0 {
+		s.attestStopped(nodes...)
 	}
 }
 
-// attestCurrentDisks resumes the undamaged members that wait for a destroyed one.
-func (s *simulation) attestCurrentDisks() {
-	isDestroyed := func(name string) bool { return s.nodesByName[name].isDestroyed }
+// attestStopped is `meridian attest stopped`.
+func (s *simulation) attestStopped(nodes ...*node) { s.attestStoppedTo(allNodes, nodes) }
+
+func (s *simulation) attestStoppedTo(recipients nodeSet, nodes []*node) {
+	s.countEvent("attestations of stopped nodes")
+	attestation := &meridianv1.AttestStopped{}
+	for _, n := range nodes {
+		attestation.Nodes = append(attestation.Nodes, n.Name)
+	}
 	for _, g := range s.groups {
 		for r := range g.iterateRoles {
-			if g.findLeader() == nil && r.node.unrepairedCounts[r.group.slot] == 0 && slices.ContainsFunc(r.member.GetStatus().AwaitedNodes, isDestroyed) {
-				s.attestDiskCurrent(r)
+			if !recipients.contains(r.node) {
+				continue
 			}
+			request := &meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Group: r.groupName, Action: &meridianv1.AdminRequest_AttestStopped{AttestStopped: attestation}}
+			s.sendAdminRequest(request)
 		}
 	}
 }
@@ -220,4 +227,10 @@ func (s *simulation) attestDiskCurrent(r *role) {
 	s.sendAdminRequest(&meridianv1.AdminRequest{Node: r.node.Name, Role: r.kind, Group: r.groupName, Action: &meridianv1.AdminRequest_AttestDiskCurrent{
 		AttestDiskCurrent: &meridianv1.AttestDiskCurrent{},
 	}})
+}
+
+// moveOperator makes the operator use only the gateways of region.
+func (s *simulation) moveOperator(region string) {
+	s.operator = s.newClient("operator", s.listGateways(region))
+	s.runFor(exchangeTime)
 }

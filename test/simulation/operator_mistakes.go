@@ -164,3 +164,13 @@ func (s *simulation) attestLiveRegionDestroyed(region string) {
 		s.failCheck(checkHandover, "a node that answers was attested as destroyed: %v", s.directory)
 	}
 }
+
+// forceLeader falsely tells restored, and no voter, that the other nodes of g are stopped.
+func (s *simulation) forceLeader(g *group, restored []*node) {
+	s.runFor(2 * time.Second)
+	s.moveOperator("b")
+	s.attestStoppedTo(newNodeSet(restored...), g.nodes)
+	s.waitForCondition("the restored members elect a leader", func() bool {
+		return slices.ContainsFunc(restored, func(n *node) bool { return n.roles[g.slot].member.IsLeader() })
+	})
+}

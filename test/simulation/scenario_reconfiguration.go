@@ -45,8 +45,7 @@ func (s *simulation) waitForGlobalRecovery() {
 
 // runReloadAfterRollback restores the voters while one or two of five replicas are destroyed.
 //
-// Expected: one does not block the recovery. Two do, until one of them is deleted from the voters'
-// configuration.
+// Expected: they block the recovery until they are attested, even if the voters' configuration omits them.
 func runReloadAfterRollback(s *simulation) {
 	s.configureScript(5, 3, 3)
 	s.needsWallClocks = true
@@ -59,13 +58,12 @@ func runReloadAfterRollback(s *simulation) {
 	}
 	s.rebootNodes(g.nodes...)
 	s.rollBackDisks(s.global.nodes, image, true)
-	s.runFor(s.getRecoveryTime())
-	if destroyedCount == 2 {
-		if s.directory.Recovery == nil {
-			s.failCheck(checkHandover, "the global log recovered without a3 and a4")
-		}
-		reloadConfig(s.global.nodes, s.buildConfigWithout("a4"))
+	s.forceLeader(g, g.nodes[:5-destroyedCount])
+	reloadConfig(s.global.nodes, s.buildConfigWithout([]string{"a4", "a3"}[:destroyedCount]...))
+	if s.runFor(s.getRecoveryTime()); s.directory.Recovery == nil {
+		s.failCheck(checkHandover, "the global log recovered without a4")
 	}
+	s.attestAwaitedNodes()
 	s.waitForGlobalRecovery()
 	s.holdLock("b", scriptDuration)
 }
@@ -94,6 +92,7 @@ func (s *simulation) restoreFoundersBehindPartition() (running, others []*node, 
 	cuts = s.separateNodes(newNodeSet(running...), newNodeSet(others...), allKinds)
 	s.rollBackDisks(others, image, true)
 	g.nodes[0].config, g.nodes[1].config = founding, founding
+	s.forceLeader(g, g.nodes[:2])
 	s.runFor(s.getRecoveryTime())
 	return running, others, cuts
 }
@@ -129,20 +128,21 @@ func runRestartDuringFence(s *simulation) {
 	s.deleteServingMembers(drawItem(s.random, func(n *node) { n.kill(s.now) }, func(n *node) { s.rebootNodes(n) }))
 }
 
-// deleteServingMembers destroys a3 and a4, and deletes them from the voters' configuration. Every
-// group has measured a whole wait against that set of replicas.
+// deleteServingMembers destroys the serving replicas, deletes a3 and a4 from the voters' configuration, and attests
+// a2. Every other group has measured a whole wait against that set of replicas.
 func (s *simulation) deleteServingMembers(restartVoter func(*node)) {
 	s.restoreFoundersBehindPartition()
 	founding := s.groups[0].nodes[0].config
 	reloadConfig(slices.Concat(s.groups[1].nodes, s.groups[2].nodes), founding)
 	s.runFor(s.timing.MaxClockDrift.Stretch(protocol.MaxValidity) + 2*scriptDuration)
-	for _, n := range s.groups[0].nodes[3:] {
+	for _, n := range s.groups[0].nodes[2:] {
 		n.destroy()
 	}
 	reloadConfig(s.global.nodes, founding)
 	for _, n := range s.global.nodes {
 		restartVoter(n)
 	}
+	s.startRepairs()
 	s.addRemoteContendersFor(4 * scriptDuration)
 	s.waitForGlobalRecovery()
 }
@@ -164,7 +164,7 @@ func runReplyFromServingMember(s *simulation) {
 
 // runBackupWithStoppedReplica initializes the voters from a backup, and then cuts all power repeatedly.
 //
-// Expected: the cluster grants again without the destroyed replica, and without an operator.
+// Expected: the cluster grants again without the destroyed replica, once that is attested.
 func runBackupWithStoppedReplica(s *simulation) {
 	s.startThreeGroupScript()
 	backup := s.directory
@@ -176,6 +176,7 @@ func runBackupWithStoppedReplica(s *simulation) {
 		s.runFor(s.random.drawLogDuration(time.Second, 2*s.getRecoveryTime()))
 		s.rebootNodes(s.nodes...)
 	}
+	s.startRepairs()
 	s.runFor(s.getRecoveryTime())
 	s.holdLock("b", scriptDuration)
 }
@@ -231,6 +232,7 @@ func runDisjointMajorities(s *simulation) {
 	held := s.holdLock("a", scriptDuration)
 	cuts := s.separateNodes(newNodeSet(g.nodes[1:]...), newNodeSet(append(s.listGateways("a"), g.nodes[0])...), allKinds)
 	s.rollBackDisks(g.nodes[1:], image, true)
+	s.forceLeader(g, g.nodes[1:])
 	s.runFor(2 * scriptDuration)
 	s.removeRules(cuts...)
 	s.runFor(2 * scriptDuration)

@@ -21,6 +21,7 @@ var directedRollbacks = []Scenario{
 	{"single-attestation", runSingleAttestation},
 	{"reboot-during-maintenance", runRebootDuringMaintenance},
 	{"copied-disk", runCopiedDisk},
+	{"complete-power-failure", runCompletePowerFailure},
 	{"power-failure-with-machines-down", runPowerFailureWithMachinesDown},
 }
 
@@ -221,6 +222,7 @@ func runRestoredRemovedMembers(s *simulation) {
 		s.runFor(4 * scriptDuration)
 		s.rebootNodes(s.global.nodes...)
 	}
+	s.forceLeader(g, g.nodes[:3])
 	s.runFor(s.getRecoveryTime())
 	s.addRemoteContendersFor(4 * scriptDuration)
 	s.removeRules(cuts...)
@@ -289,7 +291,7 @@ func runSingleAttestation(s *simulation) {
 
 // runRebootDuringMaintenance leaves one of three replicas with a marker, and one without.
 //
-// Expected: those two grant again without an operator, and the third's return costs no lock.
+// Expected: those two grant again only once the third is attested as stopped, and the third's return costs no lock.
 func runRebootDuringMaintenance(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
@@ -299,6 +301,9 @@ func runRebootDuringMaintenance(s *simulation) {
 	s.groups[0].nodes[order[0]].kill(time.Hour)
 	s.runFor(time.Second)
 	s.rebootNodes(s.groups[0].nodes[order[1]])
+	s.runFor(3 * scriptDuration)
+	s.expectNoLeader(s.groups[0])
+	s.attestStopped(s.groups[0].nodes[order[0]])
 	held := s.holdLock("a", scriptDuration)
 	s.requireReturnKeepsLock(held)
 }
@@ -306,7 +311,7 @@ func runRebootDuringMaintenance(s *simulation) {
 // runCopiedDisk starts a copy of a0's disk on another machine, while a2 is cut off. The original machine may
 // be serving with a2.
 //
-// Expected: the copy and a1 do not recover until a2 answers or an operator attests the disk.
+// Expected: the copy and a1 do not recover until a2 answers, or an operator attests both a2 and a0's first machine.
 func runCopiedDisk(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
@@ -326,14 +331,20 @@ func runCopiedDisk(s *simulation) {
 		s.failCheck(checkDurability, "%s was elected with a copy of a disk", leader)
 	}
 	if s.random.drawBool(0.5) {
-		s.attestAllDisksCurrent(g)
+		g.nodes[2].cutPower(time.Hour)
+		s.attestStopped(g.nodes[2])
+		s.runFor(3 * scriptDuration)
+		s.expectNoLeader(g)
+		s.attestStopped(copied)
 	} else {
 		s.removeRules(cuts...)
 	}
 	s.holdLock("b", scriptDuration)
 	s.runFor(scriptDuration) // The copy recovers, so its next reboot is an ordinary one.
-	s.separateNodes(isolated, allNodes, allKinds)
+	g.nodes[2].cutPower(time.Hour)
 	s.rebootNodes(copied)
+	s.runFor(time.Second)
+	s.attestStopped(g.nodes[2])
 	s.holdLock("b", scriptDuration)
 }
 
@@ -347,11 +358,18 @@ func (s *simulation) requireReturnKeepsLock(held *grant) {
 	s.finishScript()
 }
 
-// runPowerFailureWithMachinesDown uses the default timing. One machine of each region stays
-// down, and the global leader changes during the wait.
+// runCompletePowerFailure lets every machine return, and changes the global leader during the wait.
 //
-// Expected: the first grant comes within 30 s, and the machines' return costs no lock.
-func runPowerFailureWithMachinesDown(s *simulation) {
+// Expected: the first grant comes within 30 s, without an operator.
+func runCompletePowerFailure(s *simulation) { s.runPowerFailure(0) }
+
+// runPowerFailureWithMachinesDown leaves one machine of each region down.
+//
+// Expected: the first grant comes within 30 s of one attestation, and the machines' return costs no lock.
+func runPowerFailureWithMachinesDown(s *simulation) { s.runPowerFailure(3) }
+
+// runPowerFailure uses the default timing.
+func (s *simulation) runPowerFailure(missingCount int) {
 	const maxTimeOnServerClocks = 30 * time.Second
 	s.configureScript(3, 3, 3)
 	s.timing, s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = config.DefaultTiming(), true, false, 3
@@ -360,13 +378,20 @@ func runPowerFailureWithMachinesDown(s *simulation) {
 	for _, n := range s.nodes {
 		n.wallClockError = s.random.drawDuration(-maxWallClockSkew, maxWallClockSkew)
 	}
-	for _, g := range s.groups[:3] {
-		drawItem(s.random, g.nodes...).cutPower(time.Hour)
+	var missingNodes []*node
+	for _, g := range s.groups[:missingCount] {
+		missingNodes = append(missingNodes, drawItem(s.random, g.nodes...))
+		missingNodes[len(missingNodes)-1].cutPower(time.Hour)
 	}
 	s.rebootNodes(s.nodes...)
 	startedAt := s.now
-	s.runFor(15 * time.Second)
-	s.global.findLeader().node.kill(s.now)
+	if s.runFor(15 * time.Second); missingCount > 0 {
+		s.expectNoLeader(s.global)
+		s.attestStopped(missingNodes...)
+		startedAt = s.now
+	} else {
+		s.global.findLeader().node.kill(s.now)
+	}
 	held := s.holdLock("a", scriptDuration)
 	if elapsed := s.now - startedAt; float64(elapsed)*float64(1-s.timing.MaxClockDrift) > float64(maxTimeOnServerClocks) {
 		s.failCheck(checkLiveness, "the first grant came %s after the power failure", elapsed)

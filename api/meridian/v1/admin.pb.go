@@ -107,6 +107,7 @@ type AdminRequest struct {
 	//	*AdminRequest_TransferLeadership
 	//	*AdminRequest_GetNodeStatus
 	//	*AdminRequest_AttestDiskCurrent
+	//	*AdminRequest_AttestStopped
 	Action        isAdminRequest_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -319,6 +320,15 @@ func (x *AdminRequest) GetAttestDiskCurrent() *AttestDiskCurrent {
 	return nil
 }
 
+func (x *AdminRequest) GetAttestStopped() *AttestStopped {
+	if x != nil {
+		if x, ok := x.Action.(*AdminRequest_AttestStopped); ok {
+			return x.AttestStopped
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Action interface {
 	isAdminRequest_Action()
 }
@@ -386,6 +396,10 @@ type AdminRequest_AttestDiskCurrent struct {
 	AttestDiskCurrent *AttestDiskCurrent `protobuf:"bytes,17,opt,name=attest_disk_current,json=attestDiskCurrent,proto3,oneof"`
 }
 
+type AdminRequest_AttestStopped struct {
+	AttestStopped *AttestStopped `protobuf:"bytes,18,opt,name=attest_stopped,json=attestStopped,proto3,oneof"`
+}
+
 func (*AdminRequest_GetDirectory) isAdminRequest_Action() {}
 
 func (*AdminRequest_CreateNamespace) isAdminRequest_Action() {}
@@ -415,6 +429,8 @@ func (*AdminRequest_TransferLeadership) isAdminRequest_Action() {}
 func (*AdminRequest_GetNodeStatus) isAdminRequest_Action() {}
 
 func (*AdminRequest_AttestDiskCurrent) isAdminRequest_Action() {}
+
+func (*AdminRequest_AttestStopped) isAdminRequest_Action() {}
 
 type GetDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1171,8 +1187,7 @@ func (x *GetNodeStatus) GetIdentityId() uint64 {
 	return 0
 }
 
-// AttestDiskCurrent states that a recovering node's disk was not restored or
-// rolled back, so that it need not hear from every member before it votes.
+// AttestDiskCurrent is AttestStopped for the name of the receiving node alone.
 type AttestDiskCurrent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1209,6 +1224,52 @@ func (*AttestDiskCurrent) Descriptor() ([]byte, []int) {
 	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
+// AttestStopped states that no process of nodes runs, now or in the next minute, apart
+// from those that answer the receiver. Send it to every running replica and voter.
+type AttestStopped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestStopped) Reset() {
+	*x = AttestStopped{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestStopped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestStopped) ProtoMessage() {}
+
+func (x *AttestStopped) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestStopped.ProtoReflect.Descriptor instead.
+func (*AttestStopped) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AttestStopped) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type AdminResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Directory  *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1228,7 +1289,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1301,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1314,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResponse) GetDirectory() *Directory {
@@ -1326,6 +1387,8 @@ type NodeStatus struct {
 	RecoveryRemainingMs uint32 `protobuf:"varint,141,opt,name=recovery_remaining_ms,json=recoveryRemainingMs,proto3" json:"recovery_remaining_ms,omitempty"`
 	// Set by the global leader while a restore could not exceed Directory.token_limit by the wall clock alone.
 	TokensAheadOfClock bool `protobuf:"varint,170,opt,name=tokens_ahead_of_clock,json=tokensAheadOfClock,proto3" json:"tokens_ahead_of_clock,omitempty"`
+	// Set by the global leader: the replicas that must answer their group, or be attested, for a recovery to continue.
+	UnfencedNodes []string `protobuf:"bytes,150,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
 	// Answers GetNodeStatus.identity_id, if that identity has connected to the gateway.
 	IdentityName string `protobuf:"bytes,142,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
 	// Set by a regional leader: the share of the recent time in which its one thread processed requests.
@@ -1340,7 +1403,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1415,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1428,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetNode() string {
@@ -1480,6 +1543,13 @@ func (x *NodeStatus) GetTokensAheadOfClock() bool {
 	return false
 }
 
+func (x *NodeStatus) GetUnfencedNodes() []string {
+	if x != nil {
+		return x.UnfencedNodes
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetIdentityName() string {
 	if x != nil {
 		return x.IdentityName
@@ -1523,7 +1593,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1605,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1618,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -1589,7 +1659,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1671,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1684,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -1666,7 +1736,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1748,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1761,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -1742,14 +1812,16 @@ type ConsensusStatus struct {
 	// Members that do not vote yet.
 	Learners []string `protobuf:"bytes,8,rep,name=learners,proto3" json:"learners,omitempty"`
 	// The members whose reply a recovering node still needs.
-	AwaitedNodes  []string `protobuf:"bytes,9,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitedNodes []string `protobuf:"bytes,9,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// Running members, possibly this one, that need AttestStopped because another machine may run under their name.
+	UnverifiedNodes []string `protobuf:"bytes,10,rep,name=unverified_nodes,json=unverifiedNodes,proto3" json:"unverified_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1833,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1846,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -1840,6 +1912,13 @@ func (x *ConsensusStatus) GetAwaitedNodes() []string {
 	return nil
 }
 
+func (x *ConsensusStatus) GetUnverifiedNodes() []string {
+	if x != nil {
+		return x.UnverifiedNodes
+	}
+	return nil
+}
+
 type LeaseStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1852,7 +1931,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1943,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1956,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -1930,7 +2009,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2021,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2034,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2036,7 +2115,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2127,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2140,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2110,7 +2189,8 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\xc1\t\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\x86\n" +
+	"\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12\x14\n" +
@@ -2133,7 +2213,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rremove_member\x18\x0e \x01(\v2\x19.meridian.v1.RemoveMemberH\x00R\fremoveMember\x12R\n" +
 	"\x13transfer_leadership\x18\x0f \x01(\v2\x1f.meridian.v1.TransferLeadershipH\x00R\x12transferLeadership\x12D\n" +
 	"\x0fget_node_status\x18\x10 \x01(\v2\x1a.meridian.v1.GetNodeStatusH\x00R\rgetNodeStatus\x12P\n" +
-	"\x13attest_disk_current\x18\x11 \x01(\v2\x1e.meridian.v1.AttestDiskCurrentH\x00R\x11attestDiskCurrentB\b\n" +
+	"\x13attest_disk_current\x18\x11 \x01(\v2\x1e.meridian.v1.AttestDiskCurrentH\x00R\x11attestDiskCurrent\x12C\n" +
+	"\x0eattest_stopped\x18\x12 \x01(\v2\x1a.meridian.v1.AttestStoppedH\x00R\rattestStoppedB\b\n" +
 	"\x06action\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
@@ -2181,7 +2262,9 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12 \n" +
 	"\videntity_id\x18\x8c\x01 \x01(\x06R\n" +
 	"identityId\"\x13\n" +
-	"\x11AttestDiskCurrent\"\x8d\x02\n" +
+	"\x11AttestDiskCurrent\"%\n" +
+	"\rAttestStopped\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8d\x02\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
@@ -2189,7 +2272,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\acluster\x18\xaa\x01 \x01(\tR\acluster\x120\n" +
 	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
-	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xd5\a\n" +
+	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xfd\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2211,7 +2294,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"state_size\x18\x14 \x01(\v2\x16.meridian.v1.StateSizeR\tstateSize\x125\n" +
 	"\bpromises\x18\x8c\x01 \x03(\v2\x18.meridian.v1.LeaseStatusR\bpromises\x123\n" +
 	"\x15recovery_remaining_ms\x18\x8d\x01 \x01(\rR\x13recoveryRemainingMs\x122\n" +
-	"\x15tokens_ahead_of_clock\x18\xaa\x01 \x01(\bR\x12tokensAheadOfClock\x12$\n" +
+	"\x15tokens_ahead_of_clock\x18\xaa\x01 \x01(\bR\x12tokensAheadOfClock\x12&\n" +
+	"\x0eunfenced_nodes\x18\x96\x01 \x03(\tR\runfencedNodes\x12$\n" +
 	"\ridentity_name\x18\x8e\x01 \x01(\tR\fidentityName\x12!\n" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
 	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +
@@ -2234,7 +2318,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12'\n" +
 	"\x05roles\x18\x04 \x03(\x0e2\x11.meridian.v1.RoleR\x05roles\x12+\n" +
-	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\x97\x02\n" +
+	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\xc2\x02\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2245,7 +2329,9 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\x06 \x01(\x04R\rsnapshotIndex\x12\x16\n" +
 	"\x06voters\x18\a \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\b \x03(\tR\blearners\x12#\n" +
-	"\rawaited_nodes\x18\t \x03(\tR\fawaitedNodes\"\x89\x01\n" +
+	"\rawaited_nodes\x18\t \x03(\tR\fawaitedNodes\x12)\n" +
+	"\x10unverified_nodes\x18\n" +
+	" \x03(\tR\x0funverifiedNodes\"\x89\x01\n" +
 	"\vLeaseStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -2289,7 +2375,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2308,19 +2394,20 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*TransferLeadership)(nil), // 14: meridian.v1.TransferLeadership
 	(*GetNodeStatus)(nil),      // 15: meridian.v1.GetNodeStatus
 	(*AttestDiskCurrent)(nil),  // 16: meridian.v1.AttestDiskCurrent
-	(*AdminResponse)(nil),      // 17: meridian.v1.AdminResponse
-	(*NodeStatus)(nil),         // 18: meridian.v1.NodeStatus
-	(*SteeringStatus)(nil),     // 19: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 20: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 21: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 22: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 23: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 24: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 25: meridian.v1.RouteStatus
-	nil,                        // 26: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 27: meridian.v1.Policy
-	(*Directory)(nil),          // 28: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 29: meridian.v1.ElectionSetStatus
+	(*AttestStopped)(nil),      // 17: meridian.v1.AttestStopped
+	(*AdminResponse)(nil),      // 18: meridian.v1.AdminResponse
+	(*NodeStatus)(nil),         // 19: meridian.v1.NodeStatus
+	(*SteeringStatus)(nil),     // 20: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 21: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 22: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 23: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 24: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 25: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 26: meridian.v1.RouteStatus
+	nil,                        // 27: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 28: meridian.v1.Policy
+	(*Directory)(nil),          // 29: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 30: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2339,28 +2426,29 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	14, // 13: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
 	15, // 14: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
 	16, // 15: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
-	27, // 16: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	27, // 17: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	28, // 18: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	18, // 19: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	0,  // 20: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	22, // 21: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	23, // 22: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	24, // 23: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	25, // 24: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	26, // 25: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	21, // 26: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	20, // 27: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	23, // 28: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	19, // 29: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 30: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	27, // 31: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	29, // 32: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 16: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
+	28, // 17: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	28, // 18: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	29, // 19: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	19, // 20: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	0,  // 21: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	23, // 22: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	24, // 23: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	25, // 24: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	26, // 25: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	27, // 26: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	22, // 27: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	21, // 28: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	24, // 29: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	20, // 30: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 31: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	28, // 32: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	30, // 33: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2386,6 +2474,7 @@ func file_api_meridian_v1_admin_proto_init() {
 		(*AdminRequest_TransferLeadership)(nil),
 		(*AdminRequest_GetNodeStatus)(nil),
 		(*AdminRequest_AttestDiskCurrent)(nil),
+		(*AdminRequest_AttestStopped)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2393,7 +2482,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,10 +17,10 @@ const abandonedTimeoutFactor = 3
 
 func (m *Machine) isReportAbandoned(local Local, now clock.Instant) bool {
 	if !m.IsRecovering(local) || m.knowsLeader(local, now) || !m.usesReportedMembership(local) ||
-		!local.hasOwnStore() || local.Membership.findID(local.MemberID) == nil || !m.hasConfiguredMajority() {
+		local.Last.Index <= FoundingIndex || local.Membership.findID(local.MemberID) == nil || !m.mayStartUnprovenHistory(local, now) {
 		return false
 	}
-	isUnresponsive := func(node string) bool { return node != m.options.Node && !m.hasRecentReply(node, now) }
+	isUnresponsive := func(node string) bool { return !m.isResponsive(node, now) }
 	return local.Membership.HasMajority(func(node string) bool { return !isUnresponsive(node) }) &&
 		!slices.ContainsFunc(m.reportedMembership.Members, func(member Member) bool { return !member.IsLearner && isUnresponsive(member.Node) })
 }

@@ -14,13 +14,13 @@
 //  2. Every other member answers two consecutive rounds of queries (rounds.go).
 //  3. The group commits, without this member, an entry that names a request made
 //     after the start (rejoin.go).
-//  4. A majority has no leader, and cannot use the other rules (majority.go).
+//  4. A majority has no leader, and the other members are attested as stopped (majority.go).
 //
 // By rules 2 and 3, the member adopts a term in which it will not vote, and a
 // vote floor: a log position that it treats as its own when it votes or campaigns.
 // They cover whatever it forgot, provided that each majority has a member that
-// remembers. If rule 2 cannot show that, and after rule 4 or an operator's attestation,
-// the group resumes with an unproven history (history.go).
+// remembers. If rule 2 cannot show that, and after rule 4, the group resumes with an
+// unproven history (history.go), provided that no other history can serve (attestation.go).
 //
 // Safety: a leader whose history is proven has every committed entry, or its state
 // machine has handled their loss.

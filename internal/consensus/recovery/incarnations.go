@@ -81,6 +81,7 @@ func (m *Machine) mergeIncarnations(known Incarnations) (hasChanged bool) {
 	for node, number := range known {
 		if number > m.marker.Incarnations[node] {
 			m.marker.Incarnations[node], hasChanged = number, true
+			m.hasPredecessor = m.hasPredecessor || node == m.options.Node
 		}
 	}
 	switch own := m.marker.Incarnation; {

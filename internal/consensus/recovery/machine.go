@@ -1,19 +1,12 @@
 package recovery
 
 import (
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
-)
-
-// The reasons for which Attest fails.
-var (
-	ErrJoining   = errors.New("its disk is empty or belongs to a replaced member, so it can only rejoin through a leader")
-	ErrHasLeader = errors.New("its group has a leader, so it recovers by itself")
 )
 
 // Options describes a Machine.
@@ -62,6 +55,9 @@ type Machine struct {
 	campaigns             map[string]campaign
 	exchangedAt           map[string]clock.Instant
 	nextDuplicateReportAt clock.Instant
+	attestedUntil         map[string]clock.Instant
+	// hasPredecessor is set if another process has begun an incarnation of this node.
+	hasPredecessor bool
 
 	actions []Action
 }
@@ -71,6 +67,7 @@ func New(options Options) *Machine {
 	m := &Machine{
 		options: options, bootID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
 		lastReplies: map[string]timedReply{}, campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
+		attestedUntil: map[string]clock.Instant{}, hasPredecessor: options.Marker.Incarnation != 0,
 	}
 	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.bootID
 	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)
@@ -128,6 +125,9 @@ func (m *Machine) ReceiveQuery(local Local, now clock.Instant, from string, quer
 		BootID:       m.bootID,
 		Proof:        m.getProof(local),
 		Incarnations: maps.Clone(m.marker.Incarnations),
+		JoinID:       local.getJoinID(),
+
+		IsStoreUnverified: !local.hasEmptyLog() && !m.IsStoreVerified(local, now),
 	}})
 	return m.takeActions()
 }
@@ -150,6 +150,7 @@ func (m *Machine) ReceiveReply(local Local, now clock.Instant, from string, repl
 		m.leaderExpiresAt = now.Add(m.options.ElectionTimeout)
 	}
 	m.recordReport(local, now, reply)
+	m.disownReplacedStore(&local)
 	if (m.isActive || m.hasMarker && m.IsJoining(local)) && reply.IsLeader && reply.Proof == ProofCurrent {
 		m.leaveOtherTimeline(local, reply.Term) // That leader sends nothing to a member ID that it does not know.
 	}
@@ -168,21 +169,6 @@ func (m *Machine) learnIncarnations(known Incarnations, now clock.Instant) {
 	if m.mergeIncarnations(known) && !m.isActive && len(m.round.replies) > 0 {
 		m.sendQuery(now)
 	}
-}
-
-// Attest ends a recovery on an operator's word, without the missing members. The
-// word may be false, so the history is then unproven.
-func (m *Machine) Attest(local Local, now clock.Instant) ([]Action, error) {
-	if m.IsJoining(local) {
-		return nil, ErrJoining
-	}
-	if m.IsRecovering(local) {
-		if m.knowsLeader(local, now) {
-			return nil, ErrHasLeader
-		}
-		m.activateWithoutMissingMembers(RuleAttestation, local, now)
-	}
-	return m.takeActions(), nil
 }
 
 func (m *Machine) activate(rule Rule, memberID uint64, term raftlog.Term, floor raftlog.Position) {

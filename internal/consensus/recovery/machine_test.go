@@ -132,8 +132,9 @@ func TestMemberWithEmptyLogNeitherVotesNorIsAttested(t *testing.T) {
 	m.rejoin(testPosition, testTerm)
 	require.True(t, m.IsActive())
 	require.False(t, m.MaySupport(m.local, testPosition))
-	_, err := m.Attest(m.local, m.now)
-	require.ErrorIs(t, err, ErrJoining)
+	m.AttestStopped([]string{"a", "b", "c"}, m.now)
+	m.tick()
+	require.False(t, m.MaySupport(m.local, testPosition))
 }
 
 func TestVoteIsForOneStartOfItsCandidate(t *testing.T) {
@@ -154,18 +155,6 @@ func TestMembershipOfAnotherLineageIsForgotten(t *testing.T) {
 	require.False(t, m.IsJoining(m.local))
 	m.rejoin(raftlog.Position{Term: testTerm, Index: 11}, testTerm, func(reply *Reply) { reply.Membership.Lineage = 2 })
 	require.True(t, m.IsActive())
-}
-
-func TestAttestationDeposesNoLeaderAndProvesNothing(t *testing.T) {
-	m := newTestMember("a", "b", "c")
-	m.receiveReply("b", markLeader)
-	_, err := m.Attest(m.local, m.now)
-	require.ErrorIs(t, err, ErrHasLeader)
-
-	_, err = m.Attest(m.local, m.now.Add(testTimeout))
-	require.NoError(t, err)
-	require.True(t, m.IsActive())
-	require.False(t, m.IsHistoryProven())
 }
 
 func TestAllRepliesWithADiskFromALaterTimelineAreUnproven(t *testing.T) {

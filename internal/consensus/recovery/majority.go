@@ -1,9 +1,9 @@
 package recovery
 
 // The other rules need every member, or a majority with markers. If a majority has had no
-// leader for a while and neither applies, its members resume with an unproven history.
-// Such a history assumes nothing about the missing members, so it need not hear from them.
-// history.go makes that safe. The conditions here only avoid its cost where waiting would do.
+// leader for a while and neither applies, its members resume with an unproven history, once
+// the missing members are attested as stopped. attestation.go and history.go make that safe.
+// The conditions here only avoid its cost where waiting would do.
 
 import (
 	"time"
@@ -45,12 +45,8 @@ func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
 	return local.HasLeader || now < m.leaderExpiresAt
 }
 
-// hasOwnStore is false for a store that init has just created, or that was copied from another
-// machine. Its machine may be a replacement for one that still runs.
-func (l Local) hasOwnStore() bool { return l.Last.Index > FoundingIndex && !l.IsStoreForeign }
-
 func (m *Machine) isLeaderless(local Local, now clock.Instant) bool {
-	return m.knowsMembership(local) && local.hasOwnStore() && !m.knowsLeader(local, now)
+	return m.knowsMembership(local) && m.IsStoreVerified(local, now) && !m.knowsLeader(local, now)
 }
 
 // hasRecentMajority reports whether the voters with a recent reply that matches are a
@@ -79,7 +75,7 @@ func (m *Machine) canOthersElect(local Local, now clock.Instant) bool {
 
 // isStalled reports whether a leaderless majority needs this member, which cannot help it.
 func (m *Machine) isStalled(local Local, now clock.Instant) bool {
-	if !m.IsRecovering(local) || !m.isLeaderless(local, now) || !m.hasConfiguredMajority() ||
+	if !m.IsRecovering(local) || !m.isLeaderless(local, now) ||
 		!m.hasRecentMajority(local, now, true, func(reply Reply) bool { return reply.IsLeaderless }) {
 		return false
 	}
@@ -99,7 +95,7 @@ func (m *Machine) getMissingMemberTimeout() time.Duration {
 }
 
 func (m *Machine) recoverByMajority(local Local, now clock.Instant) {
-	stalledTime := m.stall.measure(m.isStalled(local, now), now, m.getMaxReplyAge())
+	stalledTime := m.stall.measure(m.isStalled(local, now) && m.mayStartUnprovenHistory(local, now), now, m.getMaxReplyAge())
 	if stalledTime == 0 {
 		return
 	}

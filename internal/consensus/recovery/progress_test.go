@@ -6,6 +6,7 @@ package recovery
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,8 +71,8 @@ func TestAttestationClearsTheVoteFloorOfAnActiveMember(t *testing.T) {
 	require.True(t, m.IsActive())
 	require.False(t, m.MayCampaign(m.local))
 
-	_, err := m.Attest(m.local, m.now)
-	require.NoError(t, err)
+	m.AttestStopped([]string{"c"}, m.now)
+	m.runWithReplies(2*MissingMemberTimeout, "b")
 	require.True(t, m.MayCampaign(m.local))
 	require.False(t, m.IsHistoryProven())
 }
@@ -84,12 +85,13 @@ func TestRestoredFounderWaitsForAMajorityOfTheConfiguredNodes(t *testing.T) {
 		m.tick()
 	}
 	require.False(t, m.IsActive())
-	require.Equal(t, []string{"b", "c"}, m.ListAwaitedNodes(m.local))
+	require.Equal(t, []string{"b", "c"}, m.ListAwaitedNodes(m.local, m.now))
 
-	m.receiveReply("b")
-	for range 4 {
-		m.tick()
-	}
+	m.AttestStopped([]string{"b", "c"}, m.now)
+	m.runWithReplies(2 * MissingMemberTimeout)
+	require.False(t, m.IsActive(), "an attestation replaced the configured majority")
+
+	m.runWithReplies(time.Second, "b")
 	require.True(t, m.IsActive())
 	require.False(t, m.IsHistoryProven())
 }

@@ -41,7 +41,7 @@ func (m *Machine) needsRejoin(local Local, now clock.Instant) bool {
 		return m.FindSelf(local) == nil
 	}
 	hasTimedOut := now.Sub(m.round.firstQueryAt) > m.options.ElectionTimeout+rejoinDelay
-	return m.IsJoining(local) || hasTimedOut
+	return m.IsJoining(local) || hasTimedOut || !m.hasMarker && !m.IsStoreVerified(local, now)
 }
 
 // requestRejoin first makes sure that the leader knows this incarnation, which it

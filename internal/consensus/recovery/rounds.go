@@ -60,30 +60,6 @@ func getReportedPosition(local Local) raftlog.Position {
 	return local.Last
 }
 
-// ListAwaitedNodes returns the nodes whose inactivity delays this member's recovery.
-func (m *Machine) ListAwaitedNodes(local Local) []string {
-	if nodes := m.listUnresponsiveMembers(local); len(nodes) > 0 || m.hasConfiguredMajority() {
-		return nodes
-	}
-	return m.listUnresponsiveConfiguredNodes()
-}
-
-func (m *Machine) listUnresponsiveConfiguredNodes() []string {
-	return slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), m.hasHeardFrom)
-}
-
-// hasHeardFrom reports whether node is this one, or has answered a query of this process.
-func (m *Machine) hasHeardFrom(node string) bool {
-	_, hasReply := m.lastReplies[node]
-	return hasReply || node == m.options.Node
-}
-
-// hasConfiguredMajority is a condition for starting an unproven history. The membership
-// on a restored disk may be obsolete, and the unresponsive nodes may run as the current one.
-func (m *Machine) hasConfiguredMajority() bool {
-	return 2*len(m.listUnresponsiveConfiguredNodes()) < len(m.options.ListConfiguredNodes())
-}
-
 // listUnresponsiveMembers returns the other members that have not answered the current round.
 func (m *Machine) listUnresponsiveMembers(local Local) []string {
 	var nodes []string
@@ -107,6 +83,9 @@ func (m *Machine) completeRound(local Local, now clock.Instant) {
 	if !m.knowsMembership(local) || len(m.listUnresponsiveMembers(local)) > 0 { // Guard ALL_REPLIES
 		return
 	}
+	if !m.isActive && !m.IsStoreVerified(local, now) { // Guard FOREIGN_REJOIN
+		return // Only a rejoin entry records that the original of this store is replaced.
+	}
 	term, floor := m.summarizeReplies(local)
 	lacksProof := m.marker.Incarnation != 0 && m.lacksProof(local, floor)
 	switch {
@@ -114,7 +93,7 @@ func (m *Machine) completeRound(local Local, now clock.Instant) {
 		m.beginIncarnation(max(term, local.Term))
 	case !m.isRoundConfirmed(local):
 	case m.isActive && (m.MayCampaign(local) || !floor.IsBehind(m.marker.VoteFloor)):
-	case lacksProof && !m.hasConfiguredMajority():
+	case lacksProof && !m.mayStartUnprovenHistory(local, now):
 		return
 	case lacksProof && m.knowsLeader(local, now):
 		return // That leader either commits a rejoin entry, or loses its quorum.

@@ -43,6 +43,10 @@ func (m Membership) findID(id uint64) *Member {
 	return m.findMember(func(member Member) bool { return member.ID == id })
 }
 
+func (m Membership) hasNode(node string) bool {
+	return m.findMember(func(member Member) bool { return member.Node == node }) != nil
+}
+
 // HasMajority reports whether the nodes that match are a majority of the voters.
 func (m Membership) HasMajority(matches func(node string) bool) bool {
 	var voterCount, matchCount int
@@ -69,7 +73,7 @@ type Local struct {
 	Membership          Membership
 	IsLeader, HasLeader bool
 	LastLeaderContactAt clock.Instant
-	// IsStoreForeign is set if the member last recovered on another machine.
+	// IsStoreForeign is set unless the store is known to be the node's latest, on its own machine.
 	IsStoreForeign bool
 }
 
@@ -111,6 +115,10 @@ type Reply struct {
 	Proof        Proof
 	// Incarnations include those of the Query.
 	Incarnations Incarnations
+	// JoinID is that of the sender in the membership of its own store, or 0.
+	JoinID uint64
+	// IsStoreUnverified is set if the sender has a log, and Machine.IsStoreVerified is false there.
+	IsStoreUnverified bool
 }
 
 // CommittedEntry is an entry that was committed in CommitTerm or an earlier term.
@@ -156,7 +164,6 @@ const (
 	RuleMarker          Rule = "the disk has reached its marker"
 	RuleAllReplies      Rule = "every member replied"
 	RuleRejoin          Rule = "the group committed a rejoin entry"
-	RuleAttestation     Rule = "an operator attested the disk"
 	RuleMajority        Rule = "a majority has no leader"
 	RuleAbandonedReport Rule = "the voters of a newer membership elect no leader"
 	RuleNewTimeline     Rule = "this candidate starts a timeline"
@@ -187,6 +194,9 @@ type LowerTerm struct{ Term raftlog.Term }
 // DiscardStore replaces the member's store with an empty one, and its Machine with a new one.
 type DiscardStore struct{}
 
+// DisownStore durably sets Local.IsStoreForeign, before any later SendJoinRequest.
+type DisownStore struct{}
+
 // AbandonCampaign ends a campaign, which may have counted a superseded member's vote.
 type AbandonCampaign struct{}
 
@@ -195,6 +205,7 @@ type ReportDuplicate struct{ Witness string }
 
 func (LowerTerm) isAction()       {}
 func (DiscardStore) isAction()    {}
+func (DisownStore) isAction()     {}
 func (SaveMarker) isAction()      {}
 func (Deactivate) isAction()      {}
 func (AbandonCampaign) isAction() {}

@@ -15,6 +15,11 @@ type campaign struct {
 // MayCampaign reports whether the member's own log reaches its vote floor.
 func (m *Machine) MayCampaign(local Local) bool { return !local.Last.IsBehind(m.marker.VoteFloor) }
 
+// HasAppliedVoteFloor reports whether the member has applied every entry that an earlier process of its node has.
+func (m *Machine) HasAppliedVoteFloor(local Local) bool {
+	return !local.Applied.IsBehind(m.marker.VoteFloor) && local.Applied.Index >= m.marker.VoteFloor.Index
+}
+
 // LacksAcknowledgedEntries takes the term and commit index of a heartbeat. It reports that the leader
 // presumes this member to have the entry at its vote floor, although its log ends in an earlier term.
 func (m *Machine) LacksAcknowledgedEntries(last, commit raftlog.Position) bool {

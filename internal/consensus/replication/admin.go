@@ -31,8 +31,8 @@ func (m *Member) HandleAdminCall(call *peerpb.AdminCall) (handled bool) {
 		err = m.removeNode(call, action.RemoveMember.GetNode())
 	case *meridianv1.AdminRequest_TransferLeadership:
 		err = m.transferLeadershipTo(call, action.TransferLeadership.GetNode())
-	case *meridianv1.AdminRequest_AttestDiskCurrent:
-		err = m.attestDiskCurrent(call)
+	case *meridianv1.AdminRequest_AttestDiskCurrent, *meridianv1.AdminRequest_AttestStopped:
+		m.attestStopped(call)
 	default:
 		return false
 	}
@@ -140,31 +140,6 @@ func (m *Member) transferLeadershipTo(call *peerpb.AdminCall, name string) error
 	if !isDone && !m.TransferLeadership(func(node string) bool { return name == "" || node == name }) {
 		return fmt.Errorf("group %s has no responsive voter %q to hand leadership to", m.options.Group, name)
 	}
-	m.ReplyToAdminCall(call, &meridianv1.Response{})
-	return nil
-}
-
-// answerExpiredAttestation never answers with RETRY: a new ticket could cover another start of the node.
-func (m *Member) answerExpiredAttestation(call *peerpb.AdminCall) {
-	response := &meridianv1.Response{}
-	if local := m.describeLocal(); m.recovery.IsRecovering(local) || m.recovery.IsJoining(local) {
-		response.Status = meridianv1.Status_STATUS_FAILED_PRECONDITION
-		response.Message = fmt.Sprintf("the request expired or %s restarted, so its present disk is not attested", m.environment.Node().Name)
-	}
-	m.ReplyToAdminCall(call, response)
-}
-
-func (m *Member) attestDiskCurrent(call *peerpb.AdminCall) error {
-	local := m.describeLocal()
-	wasRecovering, awaitedNodes := m.recovery.IsRecovering(local), m.recovery.ListAwaitedNodes(local)
-	actions, err := m.recovery.Attest(local, m.environment.Now())
-	if err != nil {
-		return fmt.Errorf("%s of group %s was not attested: %w", m.environment.Node().Name, m.options.Group, err)
-	}
-	if wasRecovering {
-		m.environment.Logger().Warn("an operator attested that the disk is current", "awaited_nodes", awaitedNodes)
-	}
-	m.performActions(actions)
 	m.ReplyToAdminCall(call, &meridianv1.Response{})
 	return nil
 }

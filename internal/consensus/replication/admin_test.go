@@ -100,12 +100,13 @@ func TestDelayedAttestationDoesNotCoverLaterStart(t *testing.T) {
 	node.restartMember()
 	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
 	attestation := node.executeRequest(&meridianv1.AdminRequest{Node: node.name, Action: action})
-	require.NotEqual(t, "recovering", node.member.GetStatus().State)
+	require.True(t, node.member.IsAttested(node.name))
+	node.requireCallStatus(attestation, meridianv1.Status_STATUS_OK)
 
 	node.restartMember()
 	node.prepareCall(attestation.Request)
 	node.requireCallStatus(attestation, meridianv1.Status_STATUS_FAILED_PRECONDITION)
-	require.Equal(t, "recovering", node.member.GetStatus().State)
+	require.False(t, node.member.IsAttested(node.name))
 }
 
 func TestRejectedCallHasNoEffectOnceItsCauseHasEnded(t *testing.T) {

@@ -126,7 +126,7 @@ func startDivergedGroup(t *testing.T) (g *testGroup, absent *testNode) {
 	absent = followers[1]
 	loseCommit(leader, followers[0])
 	absent.isIsolated = true
-	action := &meridianv1.AdminRequest_AttestDiskCurrent{AttestDiskCurrent: &meridianv1.AttestDiskCurrent{}}
+	action := &meridianv1.AdminRequest_AttestStopped{AttestStopped: &meridianv1.AttestStopped{Nodes: []string{absent.name}}}
 	for _, node := range []*testNode{leader, followers[0]} {
 		node.executeRequest(&meridianv1.AdminRequest{Node: node.name, Action: action})
 	}
@@ -188,6 +188,11 @@ func TestInitializingMembersOfALiveGroupLosesNoEntry(t *testing.T) {
 		leader.commit("x")
 		for _, node := range []*testNode{leader, followers[0]}[:count] {
 			node.initializeMember()
+		}
+		if count == 2 { // These could be new machines, whose predecessors serve elsewhere.
+			g.runFor(10 * time.Second)
+			require.ElementsMatch(t, []string{leader.name, followers[0].name}, leader.member.GetStatus().UnverifiedNodes)
+			g.attestStopped(leader, followers[0])
 		}
 		require.Equal(t, count == 1, g.waitForLeader().member.IsHistoryProven())
 		for _, node := range g.nodes {

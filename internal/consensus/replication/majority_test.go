@@ -6,12 +6,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
+
+// attestStopped tells every member that subjects are stopped.
+func (g *testGroup) attestStopped(subjects ...*testNode) {
+	for _, node := range g.nodes {
+		for _, subject := range subjects {
+			node.member.recovery.AttestStopped([]string{subject.name}, g.now)
+		}
+	}
+}
 
 func TestMajorityWaitsForAMissingMemberOnlyWhileThatCouldProveTheHistory(t *testing.T) {
 	for absence, expectedProof := range map[time.Duration]bool{recovery.MissingMemberTimeout: true, 2 * recovery.MissingMemberTimeout: false} {
@@ -19,6 +27,7 @@ func TestMajorityWaitsForAMissingMemberOnlyWhileThatCouldProveTheHistory(t *test
 		leader.commit("x")
 		leader.isIsolated = true
 		followers[0].rebootMember(followers[0].fs)
+		g.attestStopped(leader)
 		g.runFor(absence)
 		leader.isIsolated = !expectedProof
 		leader = g.waitForLeader()
@@ -33,6 +42,7 @@ func TestMajorityCountsOnlyStoresOfTheGroup(t *testing.T) {
 		leader.isIsolated = true
 		followers[0].rebootMember(followers[0].fs)
 		replaceDisk(followers[1])
+		g.attestStopped(leader)
 		g.runFor(3 * recovery.MissingMemberTimeout)
 		require.False(t, followers[0].member.recovery.IsActive() || followers[1].member.recovery.IsActive())
 	}
@@ -44,6 +54,7 @@ func TestMemberThatCannotReachTheLeaderDoesNotDeposeIt(t *testing.T) {
 		return envelope.From != leader.name || envelope.To != followers[0].name
 	}
 	followers[0].rebootMember(followers[0].fs)
+	g.attestStopped(leader)
 	g.runFor(3 * recovery.MissingMemberTimeout)
 	require.False(t, followers[0].member.recovery.IsActive())
 }
@@ -51,9 +62,9 @@ func TestMemberThatCannotReachTheLeaderDoesNotDeposeIt(t *testing.T) {
 func TestMemberThatResumedAloneRejoinsAProvenGroup(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	leader.isIsolated = true
-	for followers[0].rebootMember(followers[0].fs); !followers[0].member.recovery.IsActive(); {
-		g.runFor(actor.TickInterval)
-	}
+	followers[0].rebootMember(followers[0].fs)
+	g.attestStopped(leader)
+	g.runUntil(followers[0].member.recovery.IsActive)
 	leader.isIsolated, followers[0].isIsolated, g.inFlight = false, true, nil
 	g.waitForLeader().commit("x")
 	followers[0].isIsolated = false
@@ -91,6 +102,7 @@ func TestPausedLeaderOfAnAbandonedTimelineGainsNoFollower(t *testing.T) {
 				node.rebootMember(node.fs)
 			}
 		}
+		g.attestStopped(helper)
 		g.waitForLeader().member.MarkHistoryHandled()
 	}
 	paused := g.waitForLeader()
@@ -100,6 +112,7 @@ func TestPausedLeaderOfAnAbandonedTimelineGainsNoFollower(t *testing.T) {
 			node.rebootMember(images[node.name])
 		}
 	}
+	g.attestStopped(paused)
 	g.runFor(recovery.MissingMemberTimeout)
 	g.waitForLeader().member.MarkHistoryHandled()
 	g.runFor(time.Second)
@@ -123,6 +136,7 @@ func TestMembersAbandonAMembershipThatOnlyARemovedNodeHas(t *testing.T) {
 	}
 	leader.isIsolated = true
 	followers[0].rebootMember(images[followers[0].name])
+	g.attestStopped(leader)
 	g.runFor(5 * recovery.MissingMemberTimeout)
 	require.False(t, followers[0].member.recovery.IsActive(), "the unresponsive voter may have the newer membership")
 

@@ -8,7 +8,9 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -46,11 +48,32 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 		m.marker.storeValue()
 		return recovery.Marker{}
 	}
+	m.marker.value.ExpiresAt = stored.ExpiresAt
 	return recovery.Marker{
 		Incarnation: recovery.Incarnation(stored.Incarnation), Incarnations: decodeIncarnations(stored.Incarnations),
 		AdoptedTerm: raftlog.Term(stored.AdoptedTerm), VoteFloor: raftlog.NewPosition(stored.FloorTerm, stored.FloorIndex),
 		IsHistoryUnproven: stored.IsHistoryUnproven,
 	}
+}
+
+// eraseExpiredMarker returns marker, unless the node was stopped for so long that another history may have served.
+func (m *Member) eraseExpiredMarker(marker recovery.Marker, startedAt clock.Instant) recovery.Marker {
+	if expiresAt := clock.Instant(m.marker.value.ExpiresAt); expiresAt == 0 || startedAt < expiresAt { // Guard MARKER_EXPIRY
+		return marker
+	}
+	m.environment.Logger().Info("the marker has expired, so this start counts as a reboot")
+	m.marker.storeValue()
+	return recovery.Marker{}
+}
+
+// refreshMarker postpones the expiry of the marker.
+func (m *Member) refreshMarker(now clock.Instant) {
+	lifetime := protocol.MaxValidity
+	if m.options.GetMarkerLifetime != nil {
+		lifetime = min(lifetime, m.options.GetMarkerLifetime())
+	}
+	m.marker.value.ExpiresAt = int64(now.Add(lifetime))
+	m.marker.storeIfRecovered()
 }
 
 // hasReachedMarker allows for a process that was killed between a sync and its marker.

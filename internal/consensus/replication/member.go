@@ -100,6 +100,11 @@ type Options struct {
 	IsStoreNeeded func() bool
 	// IsFoundingFinal, if set, is false while the replica may found its group again with other members.
 	IsFoundingFinal func() bool
+	// GetMarkerLifetime, if set, returns a time within which no other history of the group can start to serve.
+	GetMarkerLifetime func() time.Duration
+	// IsPredecessorEffective, if set, reports whether a superseded process of this node could still act
+	// outside the group. While it is true, a foreign store stays foreign until an operator's attestation.
+	IsPredecessorEffective func() bool
 	// Attachments may be nil.
 	Attachments Attachments
 }
@@ -120,6 +125,7 @@ type Member struct {
 	hasFailed            bool
 	pendingDiskWorkCount int
 	activationCount      uint64
+	attestationCount     uint64
 	// receivedSize counts the bytes of entries that have arrived since the last Flush.
 	receivedSize int
 
@@ -160,6 +166,8 @@ func (m *Member) Tick() {
 	now := m.environment.Now()
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
 	m.sampleCommitLatency(now)
+	m.refreshMarker(now)
+	m.refreshHardwareIDs(now)
 	if m.recovery.IsActive() {
 		isSoleVoter := m.recoveryMembership.HasMajority(func(node string) bool { return node == m.environment.Node().Name })
 		if isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal()) {
@@ -198,6 +206,9 @@ func (m *Member) Flush() {
 				continue
 			}
 			m.releaseIncomingSnapshot()
+			if m.IsStoreForeign() {
+				m.refreshHardwareIDs(m.environment.Now()) // A new voter may be named before the next tick.
+			}
 			m.maintainSnapshots()
 			return
 		}

@@ -44,6 +44,7 @@ func Initialize(fs vfs.FS, directory string, identity storage.Identity, nodes []
 func Open(options Options) (*Member, error) {
 	options.Tuning = options.Tuning.applyDefaults()
 	environment := options.Environment
+	startedAt := environment.Now()
 	storeOptions := options.buildStoreOptions()
 	store, recovered, err := storage.Open(storeOptions)
 	if errors.Is(err, storage.ErrCorrupt) {
@@ -65,12 +66,13 @@ func Open(options Options) (*Member, error) {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
 		}
 	}
-	if err := m.loadHardwareIDs(); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
 	m.node.LoadEntries(recovered.Entries)
 	m.writer.durable = m.node.LastPosition()
-	m.startRecovery(m.openMarker(storeOptions.Identity))
+	marker := m.openMarker(storeOptions.Identity)
+	if err := m.loadHardwareIDs(marker.Incarnation != 0); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	m.startRecovery(m.eraseExpiredMarker(marker, startedAt))
 	m.node.Restart()
 	return m, nil
 }
@@ -117,7 +119,7 @@ func (m *Member) replaceStore() error {
 	m.setMembership(m.Membership())
 	m.writer, m.snapshots, m.sender, m.receiver = writerState{}, snapshotState{}, snapshotSender{}, snapshotReceiver{}
 	clear(m.peers)
-	m.hardware.storedIDs = nil
+	m.hardware.storedIDs = nil // The next tick saves them again.
 	m.startRecovery(recovery.Marker{})
 
 	if err := m.store.Close(); err != nil {

@@ -16,7 +16,7 @@ func (m *Member) describeLocal() recovery.Local {
 		MemberID: state.MemberID, Term: state.Term, Commit: state.Commit,
 		Last: m.node.LastPosition(), Applied: m.node.Applied(), Membership: m.recoveryMembership,
 		IsLeader: m.isLeader, HasLeader: m.node.LeaderID() != 0, LastLeaderContactAt: m.node.LastLeaderContactAt(),
-		IsStoreForeign: m.hardware.isStoreForeign(),
+		IsStoreForeign: m.hardware.isStoreForeign,
 	}
 }
 
@@ -47,7 +47,12 @@ func (m *Member) performActions(actions []recovery.Action) {
 		case recovery.SendReply:
 			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeReply(action.Reply))
 		case recovery.SendJoinRequest:
-			m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeJoinRequest(action.Request))
+			if m.hardware.isSaved() {
+				m.sendMessage(action.To, peerpb.Lane_LANE_CONTROL, encodeJoinRequest(action.Request))
+			}
+		case recovery.DisownStore:
+			m.hardware.isStoreForeign = true
+			m.environment.Logger().Warn("this node has rejoined its group with another store, or a later state of this one")
 		case recovery.Activate:
 			m.activate(action)
 		case recovery.SaveMarker:
@@ -82,7 +87,7 @@ func (m *Member) listConfiguredNodes() []string {
 
 func (m *Member) activate(action recovery.Activate) {
 	m.activationCount++
-	m.saveHardwareIDs()
+	m.refreshHardwareIDs(m.environment.Now())
 	if action.Rule == recovery.RuleRejoin {
 		m.counters.rejoins++
 	}
@@ -178,4 +183,12 @@ func (m *Member) addRecoveryFields(to string, message *peerpb.RaftMessage) {
 	if kind == raftadapter.MessageVoteResponse || raftadapter.HasMembership(message) { // Guard INCARNATION_REJOIN
 		message.Incarnations = encodeIncarnations(known)
 	}
+}
+
+// GetActivationID identifies the member's last recovery in this process. It is 0 while the member is inactive.
+func (m *Member) GetActivationID() uint64 {
+	if !m.recovery.IsActive() {
+		return 0
+	}
+	return m.activationCount
 }

@@ -82,8 +82,10 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 			status.Learners = append(status.Learners, node)
 		}
 	}
-	if status.State == "recovering" {
-		status.AwaitedNodes = m.recovery.ListAwaitedNodes(m.describeLocal())
+	if local, now := m.describeLocal(), m.environment.Now(); status.State == "recovering" {
+		status.AwaitedNodes, status.UnverifiedNodes = m.recovery.ListAwaitedNodes(local, now), m.recovery.ListUnverifiedNodes(local, now)
+	} else if m.recovery.IsActive() && m.IsStoreForeign() && m.recovery.HasAppliedVoteFloor(local) {
+		status.UnverifiedNodes = []string{m.environment.Node().Name}
 	}
 	return status
 }

@@ -74,7 +74,7 @@ func (m *Member) hasExpired(issued *ticket) bool {
 
 // answerExpiredTicket answers with success if call has taken effect, and with RETRY only if it certainly has not.
 func (m *Member) answerExpiredTicket(call *peerpb.AdminCall, findResult func(*peerpb.AdminCall) *meridianv1.Response) {
-	if call.Request.GetAttestDiskCurrent() != nil {
+	if call.Request.GetAttestDiskCurrent() != nil || call.Request.GetAttestStopped() != nil {
 		m.answerExpiredAttestation(call)
 		return
 	}

@@ -78,6 +78,7 @@ func restoreWithoutLeader(t *testing.T, seed uint64, isPaused bool) (g *testGrou
 	for _, name := range restoredNames {
 		g.nodes[name].rebootMember(images[name])
 	}
+	g.attestStopped(absent)
 	leader := g.waitForLeader()
 	leader.commit("new")
 	leader.member.MarkHistoryHandled()

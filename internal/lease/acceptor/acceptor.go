@@ -8,6 +8,11 @@
 // and after a restart one linearizable read of that log, with no message to another
 // region, brings back everything that it has confirmed.
 //
+// Two processes may run under one name, and must still act as one acceptor. A replica reads its
+// log before each acknowledgement, which fails once it is superseded. A voter must acknowledge
+// without a global majority, so instead its successor confirms nothing until an operator has
+// attested that it is stopped.
+//
 // A comment such as "Guard ACK_EPOCH" names a condition of the models in spec/.
 package acceptor
 
@@ -32,6 +37,11 @@ type Log interface {
 	// ReadIndex calls done with true once the host has applied every entry that
 	// was committed before the call, or with false.
 	ReadIndex(done func(confirmed bool))
+	// GetActivationID changes whenever the host has superseded the other processes
+	// with its name. It is 0 while the host takes no part in its group.
+	GetActivationID() uint64
+	// IsStoreForeign reports whether a superseded process may still acknowledge.
+	IsStoreForeign() bool
 }
 
 // Acceptor connects Promises to the network. It runs on the thread of its host.
@@ -40,6 +50,7 @@ type Acceptor struct {
 	environment      actor.Environment
 	log              Log
 	isCatchUpPending bool
+	activationID     uint64
 	// reportedTo is the global leader that received the last report.
 	reportedTo string
 	reportedAt clock.Instant
@@ -54,6 +65,7 @@ func New(environment actor.Environment, log Log, promises *Promises) *Acceptor {
 
 // RequestCatchUp starts a catch-up if one is needed and possible.
 func (a *Acceptor) RequestCatchUp() {
+	a.coverPredecessors(a.environment.Now())
 	if a.isCaughtUp || a.isCatchUpPending || a.directory == nil || a.log.Leader() == "" {
 		return
 	}
@@ -78,12 +90,34 @@ func IdentifySender(cfg *config.Config, envelope *peerpb.Envelope) (id quorum.Ac
 // AnswerLeaseRequest replies to the LeaseRequest in envelope. Only a replica of a
 // group can renew that group's leases.
 func (a *Acceptor) AnswerLeaseRequest(envelope *peerpb.Envelope) {
+	switch {
+	case a.id.Group == "" || envelope.GetLeaseRequest().Probe:
+		a.sendLeaseReply(envelope, true)
+	case !a.isCaughtUp || a.log.Leader() == "":
+		a.sendLeaseReply(envelope, false)
+	default:
+		a.log.ReadIndex(func(confirmed bool) { a.sendLeaseReply(envelope, confirmed) }) // Guard ACK_AFTER_READ.
+	}
+}
+
+// coverPredecessors promises whatever another process with this name may have acknowledged.
+func (a *Acceptor) coverPredecessors(now clock.Instant) {
+	if a.id.Group == "" {
+		a.setPredecessorEffective(a.log.IsStoreForeign(), now) // Guard VOTER_PREDECESSOR.
+	} else if id := a.log.GetActivationID(); id == 0 || id != a.activationID { // Guard ACTIVATION_PROMISE.
+		a.activationID = id
+		a.restartPromises(now)
+	}
+}
+
+func (a *Acceptor) sendLeaseReply(envelope *peerpb.Envelope, mayAcknowledge bool) {
+	a.coverPredecessors(a.environment.Now())
 	request := envelope.GetLeaseRequest()
 	reply := &peerpb.LeaseReply{
 		BootId: request.BootId, SentAt: request.SentAt, FromAcceptor: true,
 		GlobalLogId: a.directory.GetLogId(), DirectoryIndex: a.directory.GetIndex(),
 	}
-	if sender, _ := IdentifySender(a.environment.Config(), envelope); sender.Group == request.Group {
+	if sender, _ := IdentifySender(a.environment.Config(), envelope); mayAcknowledge && sender.Group == request.Group {
 		reply.Leases = a.Acknowledge(request, a.environment.Now())
 	}
 	a.requestCount++
@@ -102,6 +136,7 @@ func (a *Acceptor) IsReportDue(globalLeader string, now clock.Instant) bool {
 
 // SendReport reports to globalLeader. ofHost has the fields that the host adds.
 func (a *Acceptor) SendReport(globalLeader string, ofHost *peerpb.AcceptorReport, now clock.Instant) {
+	a.coverPredecessors(now)
 	report := a.BuildReport(now)
 	report.Members, report.RoundTrips, report.RecoveryFence = ofHost.GetMembers(), ofHost.GetRoundTrips(), ofHost.GetRecoveryFence()
 	a.reportedTo, a.reportedAt = globalLeader, now

@@ -27,13 +27,17 @@ var promiseDuration = testDrift.Stretch(leaseDuration)
 // Group "owner" has the only lease.
 type fixture struct {
 	*actortest.Environment
-	acceptor    *Acceptor
-	directory   *meridianv1.Directory
-	now         clock.Instant
-	finishReads []func(confirmed bool)
+	acceptor                     *Acceptor
+	directory                    *meridianv1.Directory
+	now                          clock.Instant
+	finishReads                  []func(confirmed bool)
+	activationID                 uint64
+	isSuperseded, isStoreForeign bool
 }
 
 func (f *fixture) Leader() string            { return "peer" }
+func (f *fixture) GetActivationID() uint64   { return f.activationID }
+func (f *fixture) IsStoreForeign() bool      { return f.isStoreForeign }
 func (f *fixture) ReadIndex(done func(bool)) { f.finishReads = append(f.finishReads, done) }
 
 // newFixture returns an acceptor that has caught up, and whose promise at its start has expired.
@@ -42,7 +46,7 @@ func newFixture() *fixture {
 		RenewalQuorum: 1, DurationMs: clock.ToMilliseconds(leaseDuration),
 		Regions: []*meridianv1.AcceptorSet{{Acceptors: []*meridianv1.Acceptor{{Node: "peer", Group: "peer"}}}},
 	}
-	f := &fixture{now: clock.Instant(time.Hour), directory: &meridianv1.Directory{
+	f := &fixture{activationID: 1, now: clock.Instant(time.Hour), directory: &meridianv1.Directory{
 		Version: directory.LatestVersion, LogId: 7, Index: 10, DurationMs: terms.DurationMs, LongestDurationMs: terms.DurationMs,
 		Groups: []*meridianv1.Group{{Name: "owner", Leases: []*meridianv1.Lease{{Policy: anyPeer, Epoch: 5, Terms: terms}}}, {Name: "peer"}},
 	}}
@@ -50,6 +54,7 @@ func newFixture() *fixture {
 	f.Environment = actortest.NewEnvironment("peer", cfg, &f.now, actortest.NewRandom())
 	f.restartAcceptor()
 	f.catchUp(true)
+	f.sendReport()
 	f.advanceClock(2 * promiseDuration)
 	return f
 }
@@ -64,6 +69,10 @@ func (f *fixture) restartAcceptor() {
 
 func (f *fixture) catchUp(isConfirmed bool) {
 	f.acceptor.RequestCatchUp()
+	f.completeReads(isConfirmed)
+}
+
+func (f *fixture) completeReads(isConfirmed bool) {
 	for _, finishRead := range f.finishReads {
 		finishRead(isConfirmed)
 	}
@@ -87,6 +96,7 @@ func (f *fixture) renewLease(edits ...func(*peerpb.Envelope)) (isAcknowledged bo
 		edit(envelope)
 	}
 	f.acceptor.AnswerLeaseRequest(envelope)
+	f.completeReads(!f.isSuperseded)
 	return len(f.GetLastSent().GetLeaseReply().GetLeases()) > 0
 }
 
@@ -170,4 +180,38 @@ func TestReportIsDueAtAnExpiryAndForANewLeader(t *testing.T) {
 	require.False(t, f.acceptor.IsReportDue("owner", f.now))
 	require.True(t, f.acceptor.IsReportDue("owner", f.now.Add(1)))
 	require.True(t, f.acceptor.IsReportDue("peer", f.now))
+}
+
+func TestSupersededReplicaAcknowledgesNothing(t *testing.T) {
+	f := newFixture()
+	f.isSuperseded = true
+	require.False(t, f.renewLease())
+}
+
+func TestActivationCoversTheOtherProcessesOfAReplica(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.renewLease())
+	f.revokeLease()
+	f.activationID++
+	require.False(t, f.renewLease(), "another process may confirm the revocation")
+
+	for _, f.activationID = range []uint64{0, 0, 3} {
+		f.advanceClock(promiseDuration)
+		require.False(t, f.sendReport().Expired, "another process may have acknowledged until now")
+	}
+	f.advanceClock(promiseDuration)
+	require.True(t, f.sendReport().Expired)
+}
+
+func TestVoterWithAForeignStoreAcknowledgesButConfirmsNothing(t *testing.T) {
+	f := newFixture()
+	f.acceptor.id.Group, f.isStoreForeign = "", true
+	f.changeDirectory(func() { f.getLease().Terms.Regions, f.getLease().Terms.Voters = nil, []string{"peer"} })
+	require.True(t, f.renewLease())
+	for _, f.isStoreForeign = range []bool{true, false} {
+		f.advanceClock(promiseDuration)
+		require.False(t, f.sendReport().Expired || f.sendReport().PreviousExpired)
+	}
+	f.advanceClock(promiseDuration)
+	require.True(t, f.sendReport().Expired)
 }

@@ -30,6 +30,8 @@ type Promises struct {
 	group      *meridianv1.Group
 	isNamed    bool
 	isCaughtUp bool
+	// isPredecessorEffective is set while another process may acknowledge under this acceptor's name.
+	isPredecessorEffective bool
 	// allPromisedAt starts a promise to every lease, present or future.
 	allPromisedAt clock.Instant
 	byLease       map[directory.LeaseID]promise
@@ -45,6 +47,8 @@ type promise struct {
 	// acknowledgedUntil is the part of deadline that this process's acknowledgements have set.
 	acknowledgedUntil clock.Instant
 	renewingUntil     clock.Instant
+	// isInterrupted is set if another process may have confirmed since the last acknowledgement.
+	isInterrupted bool
 	// confirmedEpoch is the last epoch whose revocation was confirmed since the catch-up.
 	confirmedEpoch protocol.LeaseEpoch
 }
@@ -82,6 +86,30 @@ func (p *Promises) PromiseLease(id directory.LeaseID, now clock.Instant) {
 
 // PromiseEveryLease makes a promise to all leases that outlasts every existing grant.
 func (p *Promises) PromiseEveryLease(now clock.Instant) { p.allPromisedAt, p.reportChangesAt = now, 0 }
+
+// restartPromises follows a time in which another process may have been this acceptor.
+func (p *Promises) restartPromises(now clock.Instant) {
+	p.allPromisedAt = now
+	for id, entry := range p.byLease {
+		entry.isInterrupted = true // Guard ACTIVATION_INTERRUPTS.
+		p.byLease[id] = entry
+	}
+}
+
+func (p *Promises) setPredecessorEffective(isEffective bool, now clock.Instant) {
+	if p.isPredecessorEffective && !isEffective {
+		p.PromiseEveryLease(now) // Guard ATTESTATION_PROMISE.
+	}
+	p.isPredecessorEffective = isEffective
+}
+
+// knowsPromises reports whether this acceptor knows of every promise to lease that was made in its name.
+func (p *Promises) knowsPromises(lease *meridianv1.Lease) bool {
+	if p.isPredecessorEffective && (quorum.HasAcceptor(lease.Terms, p.id) || quorum.HasAcceptor(lease.PreviousTerms, p.id)) {
+		return false
+	}
+	return !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
+}
 
 func (p *Promises) getDeadlineFloor() clock.Instant { return p.allPromisedAt.Add(p.getLongestWait()) }
 
@@ -153,7 +181,8 @@ func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) 
 // in this process or an earlier one. So a revocation that commits after its lease was
 // renewed again stops no owner, even if the global log then loses its quorum.
 func (p *Promises) mayExtendRevokedLease(id directory.LeaseID, now clock.Instant) bool {
-	return p.directory.Version >= directory.ReinstatementVersion && now < p.byLease[id].acknowledgedUntil // Guard ACK_UNBROKEN.
+	return p.directory.Version >= directory.ReinstatementVersion && !p.byLease[id].isInterrupted &&
+		now < p.byLease[id].acknowledgedUntil // Guard ACK_UNBROKEN.
 }
 
 func (p *Promises) promiseGrant(id directory.LeaseID, grant *peerpb.LeaseGrant, now clock.Instant) {
@@ -166,6 +195,7 @@ func (p *Promises) promiseGrant(id directory.LeaseID, grant *peerpb.LeaseGrant, 
 	}
 	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(duration)))
 	entry.deadline = max(entry.deadline, entry.acknowledgedUntil)
+	entry.isInterrupted = false
 	entry.renewingUntil = now.Add(RenewingIntervalCount * protocol.GetLeaseRenewalInterval(duration))
 	p.byLease[id] = entry
 }
@@ -182,7 +212,7 @@ func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
 	}
 	report, floor := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}, p.getDeadlineFloor()
 	for id, lease := range directory.IterateLeases(p.directory) {
-		entry, knowsPromises := p.byLease[id], !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
+		entry, knowsPromises := p.byLease[id], p.knowsPromises(lease)
 		reported := &peerpb.PromiseReport{
 			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
 			Expired:         knowsPromises && hasPassed(max(entry.deadline, floor)),

@@ -21,11 +21,13 @@ type availability struct {
 	// canCommit is indexed by group, or globalLog.
 	canCommit map[string]bool
 	isVoting  map[quorum.AcceptorID]bool
+	// nodesToAttest includes the voters that confirm no expiry yet.
+	nodesToAttest []string
 }
 
 // predictAvailability supposes that the members for which hasFailed is true have failed too.
 func (b *builder) predictAvailability(hasFailed func(Member) bool) availability {
-	a := availability{directory: b.directory, canCommit: map[string]bool{}, isVoting: map[quorum.AcceptorID]bool{}}
+	a := availability{directory: b.directory, canCommit: map[string]bool{}, isVoting: map[quorum.AcceptorID]bool{}, nodesToAttest: b.report.NodesToAttest}
 	for _, group := range append([]Group{{Name: globalLog, Consensus: b.report.Global}}, b.report.Groups...) {
 		votingCount := 0
 		for _, member := range group.Members {
@@ -46,7 +48,7 @@ func (a availability) canAcknowledge(id quorum.AcceptorID) bool {
 // canConfirmExpiry counts an attestation as a confirmation, as the global leader does.
 func (a availability) canConfirmExpiry(id quorum.AcceptorID) bool {
 	if id.Group == globalLog {
-		return a.canAcknowledge(id) || directory.FindVoter(a.directory, id.Node).GetDestroyed()
+		return a.canAcknowledge(id) && !slices.Contains(a.nodesToAttest, id.Node) || directory.FindVoter(a.directory, id.Node).GetDestroyed()
 	}
 	return a.canAcknowledge(id) || directory.FindGroup(a.directory, id.Group).GetDestroyed()
 }

@@ -110,7 +110,9 @@ func TestAnyGatewayNamesTheLargestIdentityName(t *testing.T) {
 func TestGlobalRecoveryNamesTheReplicasThatBlockIt(t *testing.T) {
 	cluster := newFakeCluster()
 	cluster.directory.Recovery = &meridianv1.Recovery{Id: 7, Groups: []*meridianv1.RecoveryGroup{{Name: "b"}, {Name: "c"}}}
-	warnings := cluster.buildReport(t, "b2", "b3", "c3").Warnings
+	cluster.statuses[nodeRole{node: cluster.buildReport(t).Global.Leader, role: meridianv1.Role_ROLE_VOTER}].UnfencedNodes = []string{"b2", "c2", "c3"}
+	warnings := cluster.buildReport(t, "b2", "c3").Warnings
 	index := slices.IndexFunc(warnings, func(warning Warning) bool { return warning.Code == "global_recovery" })
-	require.Contains(t, warnings[index].Action, "start b2, b3;")
+	require.Contains(t, warnings[index].Action, "start or reconnect b2, c2, c3;")
+	require.Contains(t, warnings[index].Action, "`meridian attest stopped b2,c3 --confirm b2,c3`", "c2 answers")
 }

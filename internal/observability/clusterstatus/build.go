@@ -25,6 +25,7 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 			GatewayRegion:        observed.gateway.GetRegion(),
 			DirectoryIndex:       observed.directory.GetIndex(),
 			DelegationDurationMs: observed.directory.GetDurationMs(),
+			NodesToAttest:        observed.listNodesToAttest(),
 			// Empty lists are [] in JSON, never null.
 			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{}, Risks: []Risk{}, ElectionSets: []ElectionSet{},
 		},
@@ -123,6 +124,7 @@ func (b *builder) describeMember(node *meridianv1.NodeDescription, status *merid
 	member.Attested = voter.GetDestroyed() || group.GetDestroyed()
 	if consensus := status.GetConsensus(); consensus != nil {
 		member.State, member.AppliedIndex, member.AwaitedNodes = consensus.State, consensus.AppliedIndex, consensus.AwaitedNodes
+		member.UnverifiedNodes = consensus.UnverifiedNodes
 	} else if member.Attested {
 		member.State = MemberDestroyed
 	}

@@ -28,6 +28,8 @@ type Report struct {
 	UnaddedGroups []Group `json:"unadded_groups,omitempty"`
 	// RecoveryRemainingMs is the rest of the wait of a new or recovering global log.
 	RecoveryRemainingMs uint32 `json:"recovery_remaining_ms,omitempty"`
+	// NodesToAttest are the nodes for whose `attest stopped` the cluster waits.
+	NodesToAttest []string `json:"nodes_to_attest,omitempty"`
 }
 
 // Region is a region or a witness site.
@@ -68,6 +70,8 @@ type Member struct {
 	Attested     bool     `json:"attested,omitempty"`
 	AppliedIndex uint64   `json:"applied_index"`
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+	// UnverifiedNodes answer, but another machine may run under their names.
+	UnverifiedNodes []string `json:"unverified_nodes,omitempty"`
 	// Counters are totals since the node started, by metric name.
 	Counters map[string]uint64 `json:"counters,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -84,30 +85,16 @@ func (b *builder) checkRecovery() {
 	if len(awaitedGroups) > 0 {
 		progress = "it waits for a report from these groups: " + strings.Join(awaitedGroups, ", ")
 		action = "start or reconnect those groups; if one is destroyed, " + attestationAdvice
-		if replicas := b.listBlockingReplicas(awaitedGroups); len(replicas) > 0 {
-			action = "each group may lack only one replica: start " + strings.Join(replicas, ", ") +
-				"; or, if they are certain to be stopped, delete their [[node]] tables and run `systemctl reload meridian@NODE` on every server"
+		if replicas := b.statuses[nodeRole{node: b.report.Global.Leader, role: meridianv1.Role_ROLE_VOTER}].GetUnfencedNodes(); len(replicas) > 0 {
+			action = "start or reconnect " + strings.Join(replicas, ", ")
+			if b.needsAttestation(replicas) {
+				action += "; or " + b.adviseAttestation()
+			}
 		}
 	} else if b.report.RecoveryRemainingMs > 0 {
 		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"
 	}
 	b.addWarning(severity, "global_recovery", "global", cause+"; "+progress, action)
-}
-
-// listBlockingReplicas returns the unresponsive replicas of those groups that have a leader, but lack several.
-func (b *builder) listBlockingReplicas(groups []string) (replicas []string) {
-	for _, group := range groups {
-		var unresponsive []string
-		for _, target := range listTargets(b.gateway) {
-			if target.group == group && b.statuses[target] == nil {
-				unresponsive = append(unresponsive, target.node)
-			}
-		}
-		if len(unresponsive) > 1 && b.leaders[group] != nil {
-			replicas = append(replicas, unresponsive...)
-		}
-	}
-	return replicas
 }
 
 func (b *builder) checkLinks() {

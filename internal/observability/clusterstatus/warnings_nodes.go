@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -49,16 +48,17 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 			b.addWarning(SeverityCritical, "attested_node_running", member.Node,
 				fmt.Sprintf("%s %s is attested as destroyed, but answers", role, member.Node),
 				"stop it and empty its data directory; a group must also be removed and added again")
+		case member.IsVoting() && len(member.UnverifiedNodes) > 0:
+			b.addWarning(SeverityWarning, "predecessor_may_run", member.Node,
+				fmt.Sprintf("%s %s has a new disk or machine, so it confirms no lease's expiry while its earlier process may run", role, member.Node), b.adviseAttestation())
 		case member.IsVoting(), member.State == MemberDestroyed:
 		case member.State == "stalled":
 			b.addWarning(SeverityWarning, "node_stalled", member.Node,
 				fmt.Sprintf("%s %s cannot write its log, or leads and cannot commit", role, member.Node), "check the disks of its group")
 		case member.State == MemberUnreachable:
 			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
-		case len(member.AwaitedNodes) > 0 && consensus.Leader == "":
-			b.addWarning(SeverityCritical, "recovery_blocked", member.Node,
-				fmt.Sprintf("%s %s cannot vote until it hears from %s", role, member.Node, strings.Join(member.AwaitedNodes, ", ")),
-				fmt.Sprintf("start enough of those nodes for a majority; if they are no longer members, see `meridian attest disk-current %s --role %s --help`", member.Node, role))
+		case len(member.AwaitedNodes)+len(member.UnverifiedNodes) > 0 && consensus.Leader == "":
+			b.reportBlockedRecovery(member, role)
 		case consensus.Leader != "":
 			b.addWarning(SeverityWarning, "node_not_voting", member.Node,
 				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),

@@ -66,7 +66,7 @@ func newDirectory() *inode {
 
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
-	return &Memory{root: newDirectory(), locked: map[*inode]bool{}, markers: MemoryMarkers{}}
+	return &Memory{root: newDirectory(), locked: map[*inode]bool{}, markers: MemoryMarkers{}, HardwareIDs: []string{"memory"}}
 }
 
 func splitPath(path string) []string {

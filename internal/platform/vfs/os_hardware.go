@@ -2,26 +2,28 @@ package vfs
 
 import (
 	"io/fs"
+	"net/url"
 	"os"
 	"path"
 	"strings"
 )
 
-// ListHardwareIDs returns the permanent addresses of the physical network interfaces. A cloned
+// MachineIDVariable names the environment variable with which a platform identifies the machine.
+const MachineIDVariable = "MERIDIAN_MACHINE_ID"
+
+// ListHardwareIDs defaults to the permanent addresses of the physical network interfaces. A cloned
 // virtual machine gets new ones, and unlike the firmware's UUID they need no privilege.
 func (osFS) ListHardwareIDs() []string {
+	if id := os.Getenv(MachineIDVariable); id != "" {
+		return []string{"machine=" + url.QueryEscape(id)}
+	}
 	if os.Getenv("KUBERNETES_SERVICE_HOST") != "" {
-		return nil // A pod may start on any machine.
+		return nil // A pod's interfaces need not be its machine's.
 	}
 	return listHardwareIDs(os.DirFS("/"))
 }
 
 func listHardwareIDs(root fs.FS) (addresses []string) {
-	for _, containerFile := range []string{".dockerenv", "run/.containerenv"} {
-		if _, err := fs.Stat(root, containerFile); err == nil {
-			return nil
-		}
-	}
 	const permanentAddressType = "0" // NET_ADDR_PERM in Linux's netdevice.h.
 	devices, _ := fs.Glob(root, "sys/class/net/*/device")
 	for _, device := range devices {

@@ -41,7 +41,7 @@ type FS interface {
 	// The caller must hold the directory's lock.
 	OpenMarker(directory, identity string) (Marker, error)
 	// ListHardwareIDs returns identifiers of the machine that no image of a disk contains.
-	// It returns none in a container, or if they are unknown.
+	// It returns none if they are unknown.
 	ListHardwareIDs() []string
 	// GenerateSalt returns 64 random bits. It is part of FS so that file contents
 	// are unpredictable on a real disk and reproducible on a simulated one.

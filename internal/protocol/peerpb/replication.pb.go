@@ -792,7 +792,11 @@ type RecoveryReply struct {
 	Incarnations []*Incarnation  `protobuf:"bytes,9,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	Proof        Proof           `protobuf:"varint,10,opt,name=proof,proto3,enum=meridian.peer.Proof" json:"proof,omitempty"`
 	// The sender has a store of this group and knows no leader, so it counts in a recovery by a majority.
-	IsLeaderless  bool `protobuf:"varint,120,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
+	IsLeaderless bool `protobuf:"varint,120,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
+	// The sender's store may be a copy, whose original may still run.
+	IsStoreUnverified bool `protobuf:"varint,121,opt,name=is_store_unverified,json=isStoreUnverified,proto3" json:"is_store_unverified,omitempty"`
+	// The last join or rejoin of the sender's node that its own store has applied, or 0.
+	JoinId        uint64 `protobuf:"varint,122,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +908,20 @@ func (x *RecoveryReply) GetIsLeaderless() bool {
 	return false
 }
 
+func (x *RecoveryReply) GetIsStoreUnverified() bool {
+	if x != nil {
+		return x.IsStoreUnverified
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetJoinId() uint64 {
+	if x != nil {
+		return x.JoinId
+	}
+	return 0
+}
+
 // Marker is kept in memory that outlives the process, and is in no disk image.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -922,7 +940,9 @@ type Marker struct {
 	// Membership.lineage at the commit index on the disk.
 	Lineage uint64 `protobuf:"fixed64,11,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The term of the last write that was started.
-	WrittenTerm   uint64 `protobuf:"varint,120,opt,name=written_term,json=writtenTerm,proto3" json:"written_term,omitempty"`
+	WrittenTerm uint64 `protobuf:"varint,120,opt,name=written_term,json=writtenTerm,proto3" json:"written_term,omitempty"`
+	// The CLOCK_BOOTTIME after which a starting process erases the marker. Release 0.5.0 wrote none.
+	ExpiresAt     int64 `protobuf:"fixed64,121,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1057,13 @@ func (x *Marker) GetLineage() uint64 {
 func (x *Marker) GetWrittenTerm() uint64 {
 	if x != nil {
 		return x.WrittenTerm
+	}
+	return 0
+}
+
+func (x *Marker) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return 0
 }
@@ -1528,7 +1555,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xba\x03\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\x83\x04\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1544,7 +1571,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\fincarnations\x18\t \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12*\n" +
 	"\x05proof\x18\n" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x12#\n" +
-	"\ris_leaderless\x18x \x01(\bR\fisLeaderlessJ\x04\b\v\x10\f\"\x9e\x03\n" +
+	"\ris_leaderless\x18x \x01(\bR\fisLeaderless\x12.\n" +
+	"\x13is_store_unverified\x18y \x01(\bR\x11isStoreUnverified\x12\x17\n" +
+	"\ajoin_id\x18z \x01(\x04R\x06joinIdJ\x04\b\v\x10\f\"\xbd\x03\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1561,7 +1590,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x13is_history_unproven\x18\n" +
 	" \x01(\bR\x11isHistoryUnproven\x12\x18\n" +
 	"\alineage\x18\v \x01(\x06R\alineage\x12!\n" +
-	"\fwritten_term\x18x \x01(\x04R\vwrittenTerm\"[\n" +
+	"\fwritten_term\x18x \x01(\x04R\vwrittenTerm\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18y \x01(\x10R\texpiresAt\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +

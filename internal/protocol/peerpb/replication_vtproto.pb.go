@@ -303,6 +303,8 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.Committed = m.Committed.CloneVT()
 	r.Proof = m.Proof
 	r.IsLeaderless = m.IsLeaderless
+	r.IsStoreUnverified = m.IsStoreUnverified
+	r.JoinId = m.JoinId
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -337,6 +339,7 @@ func (m *Marker) CloneVT() *Marker {
 	r.IsHistoryUnproven = m.IsHistoryUnproven
 	r.Lineage = m.Lineage
 	r.WrittenTerm = m.WrittenTerm
+	r.ExpiresAt = m.ExpiresAt
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1018,6 +1021,12 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 	if this.IsLeaderless != that.IsLeaderless {
 		return false
 	}
+	if this.IsStoreUnverified != that.IsStoreUnverified {
+		return false
+	}
+	if this.JoinId != that.JoinId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1082,6 +1091,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		return false
 	}
 	if this.WrittenTerm != that.WrittenTerm {
+		return false
+	}
+	if this.ExpiresAt != that.ExpiresAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1991,6 +2003,25 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JoinId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinId))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.IsStoreUnverified {
+		i--
+		if m.IsStoreUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsLeaderless {
 		i--
 		if m.IsLeaderless {
@@ -2109,6 +2140,14 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiresAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiresAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.WrittenTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenTerm))
@@ -2896,6 +2935,12 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	if m.IsLeaderless {
 		n += 3
 	}
+	if m.IsStoreUnverified {
+		n += 3
+	}
+	if m.JoinId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2944,6 +2989,9 @@ func (m *Marker) SizeVT() (n int) {
 	}
 	if m.WrittenTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenTerm))
+	}
+	if m.ExpiresAt != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4873,6 +4921,45 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderless = bool(v != 0)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreUnverified = bool(v != 0)
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinId", wireType)
+			}
+			m.JoinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5159,6 +5246,16 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAt", wireType)
+			}
+			m.ExpiresAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiresAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7737,6 +7834,45 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderless = bool(v != 0)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreUnverified = bool(v != 0)
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinId", wireType)
+			}
+			m.JoinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8023,6 +8159,16 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAt", wireType)
+			}
+			m.ExpiresAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiresAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

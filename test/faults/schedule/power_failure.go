@@ -7,11 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
-// maxRecoveryTime is the promised time from the restart after a power failure to a grant in every region.
+// maxRecoveryTime is the promised time from the attestation after a power failure to a grant in every region.
 const maxRecoveryTime = 30 * time.Second
 
 // RunPowerFailures reboots the whole cluster repeatedly, and keeps one replica of each
@@ -42,12 +43,24 @@ func (i *injection) failPower(ctx context.Context) error {
 	if err := errors.Join(i.Cluster.CheckProcesses(), i.Cluster.Kill(sites...), i.Cluster.EmulateReboot(sites...)); err != nil {
 		return err
 	}
-	restartedAt := time.Now()
 	if err := i.Cluster.StartNodes(ctx, restarted...); err != nil {
 		return err
 	}
-	i.Workload.RequireGrantsBefore(ctx, restartedAt.Add(maxRecoveryTime))
-	i.logFault("%s: the wait for grants ended after %s", i.name, time.Since(restartedAt).Round(time.Millisecond))
+	if err := i.attestStopped(ctx, restarted[0], missing); err != nil {
+		return err
+	}
+	attestedAt := time.Now()
+	i.Workload.RequireGrantsBefore(ctx, attestedAt.Add(maxRecoveryTime))
+	i.logFault("%s: the wait for grants ended after %s", i.name, time.Since(attestedAt).Round(time.Millisecond))
 	retry.Sleep(ctx, workload.DrawDuration(i.random, 0, i.getDelegationDuration()))
 	return errors.Join(i.Cluster.StartNodes(ctx, missing...), i.Cluster.WaitUntilReady(ctx))
+}
+
+// attestStopped is `meridian attest stopped`, through the gateways of target.
+func (i *injection) attestStopped(ctx context.Context, target string, nodes []string) error {
+	operator, err := i.Cluster.Connect(ctx, target)
+	if err != nil {
+		return err
+	}
+	return errors.Join(clusterstatus.AttestStopped(ctx, operator, nodes), operator.Close())
 }

@@ -41,6 +41,8 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: MERIDIAN_MACHINE_ID
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - {name: RUNTIME_DIRECTORY, value: /run/meridian}
           ports:
             - {name: peer, containerPort: 7400}

@@ -20,7 +20,7 @@ ROLE_REPLICA: Role
 ROLE_VOTER: Role
 
 class AdminRequest(_message.Message):
-    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current")
+    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
@@ -41,6 +41,7 @@ class AdminRequest(_message.Message):
     TRANSFER_LEADERSHIP_FIELD_NUMBER: _ClassVar[int]
     GET_NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
     ATTEST_DISK_CURRENT_FIELD_NUMBER: _ClassVar[int]
+    ATTEST_STOPPED_FIELD_NUMBER: _ClassVar[int]
     node: str
     role: Role
     group: str
@@ -61,7 +62,8 @@ class AdminRequest(_message.Message):
     transfer_leadership: TransferLeadership
     get_node_status: GetNodeStatus
     attest_disk_current: AttestDiskCurrent
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ...) -> None: ...
+    attest_stopped: AttestStopped
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ...) -> None: ...
 
 class GetDirectory(_message.Message):
     __slots__ = ("cached", "complete")
@@ -181,6 +183,12 @@ class AttestDiskCurrent(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class AttestStopped(_message.Message):
+    __slots__ = ("nodes",)
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    nodes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class AdminResponse(_message.Message):
     __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired")
     DIRECTORY_FIELD_NUMBER: _ClassVar[int]
@@ -198,7 +206,7 @@ class AdminResponse(_message.Message):
     def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "identity_name", "busy_percent", "dominant_namespace", "steering")
+    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "identity_name", "busy_percent", "dominant_namespace", "steering")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -222,6 +230,7 @@ class NodeStatus(_message.Message):
     PROMISES_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_REMAINING_MS_FIELD_NUMBER: _ClassVar[int]
     TOKENS_AHEAD_OF_CLOCK_FIELD_NUMBER: _ClassVar[int]
+    UNFENCED_NODES_FIELD_NUMBER: _ClassVar[int]
     IDENTITY_NAME_FIELD_NUMBER: _ClassVar[int]
     BUSY_PERCENT_FIELD_NUMBER: _ClassVar[int]
     DOMINANT_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -242,11 +251,12 @@ class NodeStatus(_message.Message):
     promises: _containers.RepeatedCompositeFieldContainer[LeaseStatus]
     recovery_remaining_ms: int
     tokens_ahead_of_clock: bool
+    unfenced_nodes: _containers.RepeatedScalarFieldContainer[str]
     identity_name: str
     busy_percent: int
     dominant_namespace: str
     steering: SteeringStatus
-    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ...) -> None: ...
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ...) -> None: ...
 
 class SteeringStatus(_message.Message):
     __slots__ = ("degradation", "round_trip_us", "load")
@@ -287,7 +297,7 @@ class NodeDescription(_message.Message):
     def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., roles: _Optional[_Iterable[_Union[Role, str]]] = ..., additional_groups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ConsensusStatus(_message.Message):
-    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes")
+    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes", "unverified_nodes")
     STATE_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -297,6 +307,7 @@ class ConsensusStatus(_message.Message):
     VOTERS_FIELD_NUMBER: _ClassVar[int]
     LEARNERS_FIELD_NUMBER: _ClassVar[int]
     AWAITED_NODES_FIELD_NUMBER: _ClassVar[int]
+    UNVERIFIED_NODES_FIELD_NUMBER: _ClassVar[int]
     state: str
     leader: str
     term: int
@@ -306,7 +317,8 @@ class ConsensusStatus(_message.Message):
     voters: _containers.RepeatedScalarFieldContainer[str]
     learners: _containers.RepeatedScalarFieldContainer[str]
     awaited_nodes: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+    unverified_nodes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ..., unverified_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class LeaseStatus(_message.Message):
     __slots__ = ("group", "policy", "epoch", "remaining_ms")

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/admin.proto.
  */
 export const file_api_meridian_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIrMHCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIXCg5yZXF1ZXN0X3RpY2tldBiCASABKAgSDwoGdGlja2V0GIMBIAEoBhIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABI/ChRzZXRfZmFpbG92ZXJfcmVnaW9ucxg8IAEoCzIfLm1lcmlkaWFuLnYxLlNldEZhaWxvdmVyUmVnaW9uc0gAEiwKCmFkZF9tZW1iZXIYDSABKAsyFi5tZXJpZGlhbi52MS5BZGRNZW1iZXJIABIyCg1yZW1vdmVfbWVtYmVyGA4gASgLMhkubWVyaWRpYW4udjEuUmVtb3ZlTWVtYmVySAASPgoTdHJhbnNmZXJfbGVhZGVyc2hpcBgPIAEoCzIfLm1lcmlkaWFuLnYxLlRyYW5zZmVyTGVhZGVyc2hpcEgAEjUKD2dldF9ub2RlX3N0YXR1cxgQIAEoCzIaLm1lcmlkaWFuLnYxLkdldE5vZGVTdGF0dXNIABI9ChNhdHRlc3RfZGlza19jdXJyZW50GBEgASgLMh4ubWVyaWRpYW4udjEuQXR0ZXN0RGlza0N1cnJlbnRIAEIICgZhY3Rpb24iMAoMR2V0RGlyZWN0b3J5Eg4KBmNhY2hlZBgBIAEoCBIQCghjb21wbGV0ZRgCIAEoCCKSAQoPQ3JlYXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYChBmYWlsb3Zlcl9yZWdpb25zGAUgAygJEhMKC2NyZWF0aW9uX2lkGBQgASgGIi4KD0RlbGV0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWZvcmNlGAIgASgIImEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5IjwKElNldEZhaWxvdmVyUmVnaW9ucxIMCgRuYW1lGAEgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYAiADKAkiLwoLRHJhaW5SZWdpb24SDgoGcmVnaW9uGAEgASgJEhAKCGRyYWluaW5nGAIgASgIIigKCEFkZEdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJIhsKC1JlbW92ZUdyb3VwEgwKBG5hbWUYASABKAkiIgoLU2V0RHVyYXRpb24SEwoLZHVyYXRpb25fbXMYASABKA0iPwoPQXR0ZXN0RGVzdHJveWVkEg0KBXZvdGVyGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCSIZCglBZGRNZW1iZXISDAoEbm9kZRgBIAEoCSIcCgxSZW1vdmVNZW1iZXISDAoEbm9kZRgBIAEoCSIiChJUcmFuc2ZlckxlYWRlcnNoaXASDAoEbm9kZRgBIAEoCSIlCg1HZXROb2RlU3RhdHVzEhQKC2lkZW50aXR5X2lkGIwBIAEoBiITChFBdHRlc3REaXNrQ3VycmVudCLCAQoNQWRtaW5SZXNwb25zZRIpCglkaXJlY3RvcnkYASABKAsyFi5tZXJpZGlhbi52MS5EaXJlY3RvcnkSLAoLbm9kZV9zdGF0dXMYAiABKAsyFy5tZXJpZGlhbi52MS5Ob2RlU3RhdHVzEhAKB2NsdXN0ZXIYqgEgASgJEhwKE2NvbXByZXNzZWRfcmVzcG9uc2UYqwEgASgMEg8KBnRpY2tldBiCASABKAYSFwoOdGlja2V0X2V4cGlyZWQYgwEgASgIIuYFCgpOb2RlU3RhdHVzEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEh8KBHJvbGUYAyABKA4yES5tZXJpZGlhbi52MS5Sb2xlEg0KBWdyb3VwGAQgASgJEhcKD2RpcmVjdG9yeV9pbmRleBgFIAEoBBIvCgljb25zZW5zdXMYBiABKAsyHC5tZXJpZGlhbi52MS5Db25zZW5zdXNTdGF0dXMSKAoGbGVhc2VzGAcgAygLMhgubWVyaWRpYW4udjEuTGVhc2VTdGF0dXMSMAoKbmFtZXNwYWNlcxgIIAMoCzIcLm1lcmlkaWFuLnYxLk5hbWVzcGFjZVN0YXR1cxIoCgZyb3V0ZXMYCSADKAsyGC5tZXJpZGlhbi52MS5Sb3V0ZVN0YXR1cxI3Cghjb3VudGVycxgKIAMoCzIlLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRIuCgh0b3BvbG9neRgLIAMoCzIcLm1lcmlkaWFuLnYxLk5vZGVEZXNjcmlwdGlvbhIOCgZsb2dfaWQYDCABKAYSKgoKc3RhdGVfc2l6ZRgUIAEoCzIWLm1lcmlkaWFuLnYxLlN0YXRlU2l6ZRIrCghwcm9taXNlcxiMASADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIeChVyZWNvdmVyeV9yZW1haW5pbmdfbXMYjQEgASgNEh4KFXRva2Vuc19haGVhZF9vZl9jbG9jaxiqASABKAgSFgoNaWRlbnRpdHlfbmFtZRiOASABKAkSFAoMYnVzeV9wZXJjZW50GG4gASgNEhoKEmRvbWluYW50X25hbWVzcGFjZRhvIAEoCRItCghzdGVlcmluZxhQIAEoCzIbLm1lcmlkaWFuLnYxLlN0ZWVyaW5nU3RhdHVzGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJKCg5TdGVlcmluZ1N0YXR1cxITCgtkZWdyYWRhdGlvbhgBIAEoCRIVCg1yb3VuZF90cmlwX3VzGAIgASgNEgwKBGxvYWQYAyABKA0iigEKCVN0YXRlU2l6ZRINCgVieXRlcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSHQoVbGFyZ2VzdF9pZGVudGl0eV9uYW1lGAMgASgJEh4KFmxhcmdlc3RfaWRlbnRpdHlfYnl0ZXMYBCABKAQSHAoUaWRlbnRpdHlfc2hhcmVfYnl0ZXMYBSABKAQiewoPTm9kZURlc2NyaXB0aW9uEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiAKBXJvbGVzGAQgAygOMhEubWVyaWRpYW4udjEuUm9sZRIZChFhZGRpdGlvbmFsX2dyb3VwcxhuIAMoCSK6AQoPQ29uc2Vuc3VzU3RhdHVzEg0KBXN0YXRlGAEgASgJEg4KBmxlYWRlchgCIAEoCRIMCgR0ZXJtGAMgASgEEhIKCmxhc3RfaW5kZXgYBCABKAQSFQoNYXBwbGllZF9pbmRleBgFIAEoBBIWCg5zbmFwc2hvdF9pbmRleBgGIAEoBBIOCgZ2b3RlcnMYByADKAkSEAoIbGVhcm5lcnMYCCADKAkSFQoNYXdhaXRlZF9ub2RlcxgJIAMoCSJmCgtMZWFzZVN0YXR1cxINCgVncm91cBgBIAEoCRIjCgZwb2xpY3kYAiABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAyABKAQSFAoMcmVtYWluaW5nX21zGAQgASgNIuwBCg9OYW1lc3BhY2VTdGF0dXMSDAoEbmFtZRgBIAEoCRINCgVlcG9jaBgCIAEoBBIPCgdzZXJ2aW5nGAMgASgIEhUKDXNlc3Npb25fY291bnQYBCABKAQSEgoKbG9ja19jb3VudBgFIAEoBBIUCgx3YWl0ZXJfY291bnQYBiABKAQSFgoOc3VycmVuZGVyZWRfbXMYFCABKA0SGwoTcmVxdWVzdHNfcGVyX3NlY29uZBhuIAEoDRI1Cg1lbGVjdGlvbl9zZXRzGFogAygLMh4ubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRTdGF0dXMidgoLUm91dGVTdGF0dXMSDQoFZ3JvdXAYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmxlYWRlchgDIAEoCRIRCglyZWFjaGFibGUYBCABKAgSFQoNcm91bmRfdHJpcF91cxgFIAEoDRIOCgVyZWxheRiMASABKAkqUAoEUm9sZRIUChBST0xFX1VOU1BFQ0lGSUVEEAASEAoMUk9MRV9HQVRFV0FZEAESEAoMUk9MRV9SRVBMSUNBEAISDgoKUk9MRV9WT1RFUhADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z", [file_api_meridian_v1_directory, file_api_meridian_v1_election]);
+  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIukHCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIXCg5yZXF1ZXN0X3RpY2tldBiCASABKAgSDwoGdGlja2V0GIMBIAEoBhIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABI/ChRzZXRfZmFpbG92ZXJfcmVnaW9ucxg8IAEoCzIfLm1lcmlkaWFuLnYxLlNldEZhaWxvdmVyUmVnaW9uc0gAEiwKCmFkZF9tZW1iZXIYDSABKAsyFi5tZXJpZGlhbi52MS5BZGRNZW1iZXJIABIyCg1yZW1vdmVfbWVtYmVyGA4gASgLMhkubWVyaWRpYW4udjEuUmVtb3ZlTWVtYmVySAASPgoTdHJhbnNmZXJfbGVhZGVyc2hpcBgPIAEoCzIfLm1lcmlkaWFuLnYxLlRyYW5zZmVyTGVhZGVyc2hpcEgAEjUKD2dldF9ub2RlX3N0YXR1cxgQIAEoCzIaLm1lcmlkaWFuLnYxLkdldE5vZGVTdGF0dXNIABI9ChNhdHRlc3RfZGlza19jdXJyZW50GBEgASgLMh4ubWVyaWRpYW4udjEuQXR0ZXN0RGlza0N1cnJlbnRIABI0Cg5hdHRlc3Rfc3RvcHBlZBgSIAEoCzIaLm1lcmlkaWFuLnYxLkF0dGVzdFN0b3BwZWRIAEIICgZhY3Rpb24iMAoMR2V0RGlyZWN0b3J5Eg4KBmNhY2hlZBgBIAEoCBIQCghjb21wbGV0ZRgCIAEoCCKSAQoPQ3JlYXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYChBmYWlsb3Zlcl9yZWdpb25zGAUgAygJEhMKC2NyZWF0aW9uX2lkGBQgASgGIi4KD0RlbGV0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWZvcmNlGAIgASgIImEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5IjwKElNldEZhaWxvdmVyUmVnaW9ucxIMCgRuYW1lGAEgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYAiADKAkiLwoLRHJhaW5SZWdpb24SDgoGcmVnaW9uGAEgASgJEhAKCGRyYWluaW5nGAIgASgIIigKCEFkZEdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJIhsKC1JlbW92ZUdyb3VwEgwKBG5hbWUYASABKAkiIgoLU2V0RHVyYXRpb24SEwoLZHVyYXRpb25fbXMYASABKA0iPwoPQXR0ZXN0RGVzdHJveWVkEg0KBXZvdGVyGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCSIZCglBZGRNZW1iZXISDAoEbm9kZRgBIAEoCSIcCgxSZW1vdmVNZW1iZXISDAoEbm9kZRgBIAEoCSIiChJUcmFuc2ZlckxlYWRlcnNoaXASDAoEbm9kZRgBIAEoCSIlCg1HZXROb2RlU3RhdHVzEhQKC2lkZW50aXR5X2lkGIwBIAEoBiITChFBdHRlc3REaXNrQ3VycmVudCIeCg1BdHRlc3RTdG9wcGVkEg0KBW5vZGVzGAEgAygJIsIBCg1BZG1pblJlc3BvbnNlEikKCWRpcmVjdG9yeRgBIAEoCzIWLm1lcmlkaWFuLnYxLkRpcmVjdG9yeRIsCgtub2RlX3N0YXR1cxgCIAEoCzIXLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMSEAoHY2x1c3RlchiqASABKAkSHAoTY29tcHJlc3NlZF9yZXNwb25zZRirASABKAwSDwoGdGlja2V0GIIBIAEoBhIXCg50aWNrZXRfZXhwaXJlZBiDASABKAgi/wUKCk5vZGVTdGF0dXMSDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSHwoEcm9sZRgDIAEoDjIRLm1lcmlkaWFuLnYxLlJvbGUSDQoFZ3JvdXAYBCABKAkSFwoPZGlyZWN0b3J5X2luZGV4GAUgASgEEi8KCWNvbnNlbnN1cxgGIAEoCzIcLm1lcmlkaWFuLnYxLkNvbnNlbnN1c1N0YXR1cxIoCgZsZWFzZXMYByADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIwCgpuYW1lc3BhY2VzGAggAygLMhwubWVyaWRpYW4udjEuTmFtZXNwYWNlU3RhdHVzEigKBnJvdXRlcxgJIAMoCzIYLm1lcmlkaWFuLnYxLlJvdXRlU3RhdHVzEjcKCGNvdW50ZXJzGAogAygLMiUubWVyaWRpYW4udjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5Ei4KCHRvcG9sb2d5GAsgAygLMhwubWVyaWRpYW4udjEuTm9kZURlc2NyaXB0aW9uEg4KBmxvZ19pZBgMIAEoBhIqCgpzdGF0ZV9zaXplGBQgASgLMhYubWVyaWRpYW4udjEuU3RhdGVTaXplEisKCHByb21pc2VzGIwBIAMoCzIYLm1lcmlkaWFuLnYxLkxlYXNlU3RhdHVzEh4KFXJlY292ZXJ5X3JlbWFpbmluZ19tcxiNASABKA0SHgoVdG9rZW5zX2FoZWFkX29mX2Nsb2NrGKoBIAEoCBIXCg51bmZlbmNlZF9ub2RlcxiWASADKAkSFgoNaWRlbnRpdHlfbmFtZRiOASABKAkSFAoMYnVzeV9wZXJjZW50GG4gASgNEhoKEmRvbWluYW50X25hbWVzcGFjZRhvIAEoCRItCghzdGVlcmluZxhQIAEoCzIbLm1lcmlkaWFuLnYxLlN0ZWVyaW5nU3RhdHVzGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJKCg5TdGVlcmluZ1N0YXR1cxITCgtkZWdyYWRhdGlvbhgBIAEoCRIVCg1yb3VuZF90cmlwX3VzGAIgASgNEgwKBGxvYWQYAyABKA0iigEKCVN0YXRlU2l6ZRINCgVieXRlcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSHQoVbGFyZ2VzdF9pZGVudGl0eV9uYW1lGAMgASgJEh4KFmxhcmdlc3RfaWRlbnRpdHlfYnl0ZXMYBCABKAQSHAoUaWRlbnRpdHlfc2hhcmVfYnl0ZXMYBSABKAQiewoPTm9kZURlc2NyaXB0aW9uEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiAKBXJvbGVzGAQgAygOMhEubWVyaWRpYW4udjEuUm9sZRIZChFhZGRpdGlvbmFsX2dyb3VwcxhuIAMoCSLUAQoPQ29uc2Vuc3VzU3RhdHVzEg0KBXN0YXRlGAEgASgJEg4KBmxlYWRlchgCIAEoCRIMCgR0ZXJtGAMgASgEEhIKCmxhc3RfaW5kZXgYBCABKAQSFQoNYXBwbGllZF9pbmRleBgFIAEoBBIWCg5zbmFwc2hvdF9pbmRleBgGIAEoBBIOCgZ2b3RlcnMYByADKAkSEAoIbGVhcm5lcnMYCCADKAkSFQoNYXdhaXRlZF9ub2RlcxgJIAMoCRIYChB1bnZlcmlmaWVkX25vZGVzGAogAygJImYKC0xlYXNlU3RhdHVzEg0KBWdyb3VwGAEgASgJEiMKBnBvbGljeRgCIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgDIAEoBBIUCgxyZW1haW5pbmdfbXMYBCABKA0i7AEKD05hbWVzcGFjZVN0YXR1cxIMCgRuYW1lGAEgASgJEg0KBWVwb2NoGAIgASgEEg8KB3NlcnZpbmcYAyABKAgSFQoNc2Vzc2lvbl9jb3VudBgEIAEoBBISCgpsb2NrX2NvdW50GAUgASgEEhQKDHdhaXRlcl9jb3VudBgGIAEoBBIWCg5zdXJyZW5kZXJlZF9tcxgUIAEoDRIbChNyZXF1ZXN0c19wZXJfc2Vjb25kGG4gASgNEjUKDWVsZWN0aW9uX3NldHMYWiADKAsyHi5tZXJpZGlhbi52MS5FbGVjdGlvblNldFN0YXR1cyJ2CgtSb3V0ZVN0YXR1cxINCgVncm91cBgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGbGVhZGVyGAMgASgJEhEKCXJlYWNoYWJsZRgEIAEoCBIVCg1yb3VuZF90cmlwX3VzGAUgASgNEg4KBXJlbGF5GIwBIAEoCSpQCgRSb2xlEhQKEFJPTEVfVU5TUEVDSUZJRUQQABIQCgxST0xFX0dBVEVXQVkQARIQCgxST0xFX1JFUExJQ0EQAhIOCgpST0xFX1ZPVEVSEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_directory, file_api_meridian_v1_election]);
 
 /**
  * AdminRequest is an operator's action. It goes to node if that is set, else to
@@ -157,6 +157,12 @@ export type AdminRequest = Message<"meridian.v1.AdminRequest"> & {
      */
     value: AttestDiskCurrent;
     case: "attestDiskCurrent";
+  } | {
+    /**
+     * @generated from field: meridian.v1.AttestStopped attest_stopped = 18;
+     */
+    value: AttestStopped;
+    case: "attestStopped";
   } | { case: undefined; value?: undefined };
 };
 
@@ -515,8 +521,7 @@ export const GetNodeStatusSchema: GenMessage<GetNodeStatus> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_admin, 14);
 
 /**
- * AttestDiskCurrent states that a recovering node's disk was not restored or
- * rolled back, so that it need not hear from every member before it votes.
+ * AttestDiskCurrent is AttestStopped for the name of the receiving node alone.
  *
  * @generated from message meridian.v1.AttestDiskCurrent
  */
@@ -529,6 +534,26 @@ export type AttestDiskCurrent = Message<"meridian.v1.AttestDiskCurrent"> & {
  */
 export const AttestDiskCurrentSchema: GenMessage<AttestDiskCurrent> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_admin, 15);
+
+/**
+ * AttestStopped states that no process of nodes runs, now or in the next minute, apart
+ * from those that answer the receiver. Send it to every running replica and voter.
+ *
+ * @generated from message meridian.v1.AttestStopped
+ */
+export type AttestStopped = Message<"meridian.v1.AttestStopped"> & {
+  /**
+   * @generated from field: repeated string nodes = 1;
+   */
+  nodes: string[];
+};
+
+/**
+ * Describes the message meridian.v1.AttestStopped.
+ * Use `create(AttestStoppedSchema)` to create a new message.
+ */
+export const AttestStoppedSchema: GenMessage<AttestStopped> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_admin, 16);
 
 /**
  * @generated from message meridian.v1.AdminResponse
@@ -579,7 +604,7 @@ export type AdminResponse = Message<"meridian.v1.AdminResponse"> & {
  * Use `create(AdminResponseSchema)` to create a new message.
  */
 export const AdminResponseSchema: GenMessage<AdminResponse> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 16);
+  messageDesc(file_api_meridian_v1_admin, 17);
 
 /**
  * NodeStatus describes one role of one node.
@@ -686,6 +711,13 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
   tokensAheadOfClock: boolean;
 
   /**
+   * Set by the global leader: the replicas that must answer their group, or be attested, for a recovery to continue.
+   *
+   * @generated from field: repeated string unfenced_nodes = 150;
+   */
+  unfencedNodes: string[];
+
+  /**
    * Answers GetNodeStatus.identity_id, if that identity has connected to the gateway.
    *
    * @generated from field: string identity_name = 142;
@@ -719,7 +751,7 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 17);
+  messageDesc(file_api_meridian_v1_admin, 18);
 
 /**
  * SteeringStatus is what a gateway knows about its own speed.
@@ -754,7 +786,7 @@ export type SteeringStatus = Message<"meridian.v1.SteeringStatus"> & {
  * Use `create(SteeringStatusSchema)` to create a new message.
  */
 export const SteeringStatusSchema: GenMessage<SteeringStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 18);
+  messageDesc(file_api_meridian_v1_admin, 19);
 
 /**
  * StateSize describes the bytes of a group's sessions, locks and waiters.
@@ -798,7 +830,7 @@ export type StateSize = Message<"meridian.v1.StateSize"> & {
  * Use `create(StateSizeSchema)` to create a new message.
  */
 export const StateSizeSchema: GenMessage<StateSize> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 19);
+  messageDesc(file_api_meridian_v1_admin, 20);
 
 /**
  * @generated from message meridian.v1.NodeDescription
@@ -837,7 +869,7 @@ export type NodeDescription = Message<"meridian.v1.NodeDescription"> & {
  * Use `create(NodeDescriptionSchema)` to create a new message.
  */
 export const NodeDescriptionSchema: GenMessage<NodeDescription> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 20);
+  messageDesc(file_api_meridian_v1_admin, 21);
 
 /**
  * @generated from message meridian.v1.ConsensusStatus
@@ -893,6 +925,13 @@ export type ConsensusStatus = Message<"meridian.v1.ConsensusStatus"> & {
    * @generated from field: repeated string awaited_nodes = 9;
    */
   awaitedNodes: string[];
+
+  /**
+   * Running members, possibly this one, that need AttestStopped because another machine may run under their name.
+   *
+   * @generated from field: repeated string unverified_nodes = 10;
+   */
+  unverifiedNodes: string[];
 };
 
 /**
@@ -900,7 +939,7 @@ export type ConsensusStatus = Message<"meridian.v1.ConsensusStatus"> & {
  * Use `create(ConsensusStatusSchema)` to create a new message.
  */
 export const ConsensusStatusSchema: GenMessage<ConsensusStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 21);
+  messageDesc(file_api_meridian_v1_admin, 22);
 
 /**
  * @generated from message meridian.v1.LeaseStatus
@@ -932,7 +971,7 @@ export type LeaseStatus = Message<"meridian.v1.LeaseStatus"> & {
  * Use `create(LeaseStatusSchema)` to create a new message.
  */
 export const LeaseStatusSchema: GenMessage<LeaseStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 22);
+  messageDesc(file_api_meridian_v1_admin, 23);
 
 /**
  * @generated from message meridian.v1.NamespaceStatus
@@ -997,7 +1036,7 @@ export type NamespaceStatus = Message<"meridian.v1.NamespaceStatus"> & {
  * Use `create(NamespaceStatusSchema)` to create a new message.
  */
 export const NamespaceStatusSchema: GenMessage<NamespaceStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 23);
+  messageDesc(file_api_meridian_v1_admin, 24);
 
 /**
  * @generated from message meridian.v1.RouteStatus
@@ -1041,7 +1080,7 @@ export type RouteStatus = Message<"meridian.v1.RouteStatus"> & {
  * Use `create(RouteStatusSchema)` to create a new message.
  */
 export const RouteStatusSchema: GenMessage<RouteStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 24);
+  messageDesc(file_api_meridian_v1_admin, 25);
 
 /**
  * @generated from enum meridian.v1.Role

@@ -1,0 +1,23 @@
+package main
+
+// A name in upper case is a guard of a model in spec/.
+func init() {
+	safetyMutations = append(safetyMutations, []mutation{
+		{"AWAIT_EVERY_NODE", "consensus/recovery/attestation.go", "len(m.ListAwaitedNodes(local, now)) == 0", "true"},
+		{"REPLACED_STORE", "consensus/recovery/attestation.go", "return joinID != 0 &&", "return false &&"},
+		{"UNKNOWN_MACHINE", "consensus/replication/hardware.go", "!sharesID &&", "!sharesID && len(h.ownIDs) > 0 &&"},
+		{"MARKER_EXPIRY", "consensus/replication/marker.go", "expiresAt == 0 ||", "true ||"},
+		{"FENCE_RECORDED", "config/fencing.go", "(c.ListReplicas(group), recorded)", "(c.ListReplicas(group))"},
+		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "" ||`, "case true ||"},
+		{"VOTER_PREDECESSOR", "lease/acceptor/acceptor.go", "(a.log.IsStoreForeign(), now)", "(false, now)"},
+	}...)
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"VERIFIED_STORES", "consensus/recovery/attestation.go", "len(m.ListUnverifiedNodes(local, now)) == 0", "true"},
+		{"FOREIGN_REJOIN", "consensus/recovery/rounds.go", "!m.isActive && !m.IsStoreVerified(local, now)", "false"},
+		{"attestation-expiry", "consensus/recovery/attestation.go", "now < m.attestedUntil[node]", "0 < m.attestedUntil[node]"},
+		{"disowned-store", "consensus/recovery/machine.go", "m.disownReplacedStore(&local)", ""},
+		{"ACTIVATION_PROMISE", "lease/acceptor/acceptor.go", "a.restartPromises(now)", ""},
+		{"ACTIVATION_INTERRUPTS", "lease/acceptor/promises.go", "entry.isInterrupted = true", ""},
+		{"ATTESTATION_PROMISE", "lease/acceptor/promises.go", "p.isPredecessorEffective && !isEffective", "false"},
+	}...)
+}

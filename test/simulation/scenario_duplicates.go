@@ -1,0 +1,184 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+)
+
+// directedDuplicates run two machines under one name, or hide a serving majority for longer than a recovery takes.
+var directedDuplicates = []Scenario{
+	{"rebuilt-acceptor", runRebuiltAcceptor},
+	{"rebuilt-witness", runRebuiltWitness},
+	{"superseded-replica", func(s *simulation) { s.runSupersededReplicas(1) }},
+	{"two-superseded-replicas", func(s *simulation) { s.runSupersededReplicas(2) }},
+	{"copies-on-unknown-machines", runCopiesOnUnknownMachines},
+	{"undone-migration", runUndoneMigration},
+	{"images-before-replacement", runImagesBeforeReplacement},
+}
+
+// replaceMachine starts another machine with disk at the address of old, which keeps running.
+func (s *simulation) replaceMachine(old *node, disk *vfs.Memory) *node {
+	n := &node{Node: old.Node, simulation: s, config: old.config, index: len(s.nodes), groups: old.groups, disk: disk, predecessor: old}
+	n.clock = s.newClock(true, n.isRemoteAcceptor())
+	if disk.HardwareIDs != nil {
+		disk.HardwareIDs = []string{fmt.Sprint("machine-", n.index)}
+	}
+	for _, g := range n.groups {
+		g.nodes[slices.Index(g.nodes, old)] = n
+	}
+	s.nodes, s.nodesByName[n.Name], s.network.links = append(s.nodes, n), n, nil
+	s.connectNodes()
+	n.start()
+	return n
+}
+
+func (s *simulation) rebuildMachine(old *node, disk *vfs.Memory) *node {
+	n := s.replaceMachine(old, disk)
+	s.waitForCondition("the new machine votes", func() bool { return n.groups[0].isVoting(n) })
+	return n
+}
+
+// runRebuiltAcceptor rebuilds b0. The owner keeps its connection to the old b0, and is then cut off with it and b1.
+//
+// Expected: the old b0 renews no lease, so the namespace is taken over after the holder's deadline.
+func runRebuiltAcceptor(s *simulation) {
+	s.configureScript(1, 3, 1)
+	s.startScript()
+	held, g := s.holdLock("a", scriptDuration), s.groups[1]
+	ownerSide := s.selectRegion("a").with(newNodeSet(g.nodes[:2]...))
+	s.separateNodes(newNodeSet(g.nodes[0]), newNodeSet(g.nodes[1:]...), allKinds)
+	s.rebuildMachine(g.nodes[0], vfs.NewMemory()).predecessorPeers = s.selectRegion("a")
+	s.isolateNodes(ownerSide)
+	s.holdLock("c", scriptDuration)
+	s.expectLost(held)
+}
+
+// runRebuiltWitness rebuilds a witness that is cut off with the owner, and renews its lease there.
+//
+// Expected: the holder keeps the lock. The takeover follows only once the old witness is stopped and attested.
+func runRebuiltWitness(s *simulation) {
+	s.configureScript(3, 3, 3)
+	s.policies, s.witnessCount, s.hasSeparateVoters, s.votersPerRegion = []string{"majority"}, 2, false, 3
+	s.startScript()
+	held, old := s.holdLock("a", scriptDuration), s.listRegionNodes(witnessRegion)[0]
+	ownerSide := s.selectRegion("a").with(s.selectRegion(witnessRegion))
+	s.isolateNodes(ownerSide)
+	rebuilt := s.rebuildMachine(old, drawItem(s.random, vfs.NewMemory(), old.disk.Clone()))
+	rebuilt.predecessorPeers = ownerSide
+	waiter := s.addWaiter("c")
+	s.runFor(3 * scriptDuration)
+	drawItem(s.random, (*node).kill, (*node).cutPower)(rebuilt, s.now)
+	s.runFor(3 * scriptDuration)
+	s.requireHeld(held)
+
+	old.destroy()
+	s.moveOperator("c")
+	s.attestStopped(rebuilt)
+	s.waitForGrant(waiter)
+}
+
+// runSupersededReplicas rebuilds count replicas in turn. The old machines then regain their
+// addresses, and reach one other replica, while the rest of the group serves behind a partition.
+//
+// Expected: the old machines grant nothing, and the holder keeps the lock.
+func (s *simulation) runSupersededReplicas(count int) {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	g := s.groups[0]
+	oldSide := append(slices.Clone(g.nodes[:count]), g.nodes[2])
+	var cuts []*rule
+	for _, old := range oldSide[:count] {
+		cuts = append(cuts, s.isolateNodes(newNodeSet(old))...)
+		s.rebuildMachine(old, drawItem(s.random, vfs.NewMemory(), old.disk.Clone()))
+	}
+	s.transferLeadership(g, g.nodes[0])
+	s.runFor(time.Second)
+	held, servingSide := s.holdLock("a", scriptDuration), newNodeSet(slices.Concat(g.nodes[:2], s.listGateways("a"))...)
+	s.isolateNodes(servingSide)
+	for _, n := range g.nodes[:count] {
+		n.predecessorPeers = ^servingSide
+	}
+	s.rebootNodes(drawSubset(s.random, oldSide, 0.5)...)
+	s.removeRules(cuts...)
+	s.addRemoteContendersFor(6 * scriptDuration)
+	s.requireHeld(held)
+}
+
+// runCopiesOnUnknownMachines starts copies of two disks in containers, while the originals serve behind a partition.
+//
+// Expected: the copies grant nothing, and the holder keeps the lock.
+func runCopiesOnUnknownMachines(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	originals := slices.Clone(s.groups[0].nodes[:2])
+	s.transferLeadership(s.groups[0], originals[0])
+	s.runFor(time.Second)
+	held := s.holdLock("a", scriptDuration)
+	servingSide := newNodeSet(slices.Concat(originals, s.listGateways("a"))...)
+	s.isolateNodes(servingSide)
+	for _, original := range originals {
+		disk := original.disk.Clone()
+		disk.HardwareIDs = nil
+		s.replaceMachine(original, disk).predecessorPeers = servingSide
+	}
+	s.addRemoteContendersFor(6 * scriptDuration)
+	s.requireHeld(held)
+}
+
+// runUndoneMigration moves group a to other machines for one grant. Its first machines then start again, with their markers.
+//
+// Expected: the next grant starts after that one has ended, and has a higher token.
+func runUndoneMigration(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	nodes, markers := s.groups[0].nodes, map[*node]vfs.MemoryMarkers{}
+	for _, n := range nodes {
+		n.kill(s.now + exchangeTime)
+		markers[n], n.markers = n.markers, nil
+	}
+	image := s.saveClusterImage()
+	s.holdLock("a", scriptDuration)
+	s.rollBackDisks(nodes, image, false)
+	for _, n := range nodes {
+		n.markers = markers[n]
+	}
+	s.holdLock("b", scriptDuration)
+}
+
+// runImagesBeforeReplacement replaces a0 by a3. While a2 and a3 serve behind a partition, every other node returns to an
+// image from before that, with a configuration that omits a3. The operator then stops a2, attests it, and starts it again.
+//
+// Expected: the restored side grants only after the attestation, and a2 does not resume the earlier history.
+func runImagesBeforeReplacement(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.policies, s.needsWallClocks, s.hasSpares, s.witnessCount = []string{"pinned"}, true, true, 2
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.addSpare(g)
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
+	s.removeMembers(g, g.nodes[:1])
+	s.transferLeadership(g, g.nodes[2])
+	s.runFor(scriptDuration)
+	held, servingSide := s.holdLock("a", scriptDuration), newNodeSet(slices.Concat(g.nodes[2:], s.listGateways("a"))...)
+	s.isolateNodes(servingSide)
+	restored := s.selectNodes(allNodes.without(servingSide).contains)
+	s.rollBackDisks(restored, image, true)
+	reloadConfig(restored, s.buildConfigWithout(g.getSpare().Name))
+	waiter := s.addWaiter("b")
+	s.runFor(s.getRecoveryTime())
+	s.requireHeld(held)
+
+	s.moveOperator("b")
+	g.nodes[2].kill(s.now + time.Minute)
+	s.attestStoppedTo(^servingSide, g.nodes[2:3])
+	s.waitForGrant(waiter)
+	staleWaiter := s.addWaiter("a")
+	s.runFor(time.Minute)
+	s.expectWaiting(staleWaiter)
+}
