@@ -11,7 +11,8 @@ so the new owner had no route to the waiter before its probe timed out.
 **Fix.**
 
 - A frozen table renews until its ownership release. Such a renewal precedes the transfer, so the next owner's full TTL covers it.
-- After the release, the source still renews, with no deadline beyond max(TTL, 3 s) after it proposed the release. The next owner expires no session earlier.
+- After the release, the source still renews, with no deadline beyond max(TTL, 3 s) after it proposed the release. The next owner expires no session earlier,
+  and acknowledges a forced release only once no such deadline is more than one TTL away.
 - The adapter renews its waiting sessions at once after a change of owner or leader, as the client libraries do.
 - The timeout of a tentative grant starts again after an unfreeze or an election. It had kept running while the waiter could not answer.
 

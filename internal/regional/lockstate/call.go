@@ -49,6 +49,7 @@ func (t *Table) applyRequest(c *call) {
 		t.recordRevocation(c)
 		if t.revokeHolder(&c.command) {
 			c.response.State = t.describeLock(c.request.Name, c.Region)
+			t.delayForcedRelease(c)
 		}
 	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
 		t.moveElection(c)

@@ -44,6 +44,15 @@ func (t *Table) getEarliestExpiryTime(ttl time.Duration, drift clock.Drift) cloc
 	return t.importedAt.Add(drift.Stretch(minTransferTTL))
 }
 
+// delayForcedRelease replaces the response to an executed FORCE_RELEASE while the previous
+// owner can still give the holder a deadline that is more than one TTL away.
+func (t *Table) delayForcedRelease(c *call) {
+	holder := t.findSession(c.response.State.SessionId)
+	if holder != 0 && c.Now.Add(c.Drift.Shrink(t.getTTL(holder))) < t.getEarliestExpiryTime(t.getTTL(holder), c.Drift) {
+		c.reject(meridianv1.Status_STATUS_RETRY, "the previous owner of namespace %s may still renew the holder", c.request.Namespace)
+	}
+}
+
 // answerDuringTransfer sets the response to a request whose table is frozen, or nil.
 func (s *State) answerDuringTransfer(table *Table, c *call) {
 	c.response, c.isDeferred = meridianv1.Response{Id: c.request.Id}, false

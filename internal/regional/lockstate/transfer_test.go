@@ -115,3 +115,16 @@ func TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection(t *testing.T) {
 		require.NotEmpty(t, f.advanceClock(probeTimeout))
 	}
 }
+
+func TestForcedReleaseIsAcknowledgedOnlyOnceThePreviousOwnerCannotOutlastIt(t *testing.T) {
+	source := newFixture(t)
+	source.holdWithTTL(time.Second)
+	token := source.getLock("lock").Token
+	source.freezeForMove("remote")
+	destination := source.transferTable()
+	for _, expectedStatus := range []meridianv1.Status{statusRetry, statusOK} {
+		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "lock", Token: token}
+		require.Equal(t, expectedStatus, destination.write(request).Status)
+		destination.advanceClock(minTransferTTL)
+	}
+}
