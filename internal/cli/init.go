@@ -50,7 +50,7 @@ were initialized grant nothing until every group has reported to them and all ea
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&restore.backupPath, "from-backup", "", `a file written by "meridian backup"`)
+	command.Flags().StringVar(&restore.backupPath, "from-backup", "", `a file written by "meridian backup", or a directory of its parts in name order`)
 	command.Flags().StringSliceVar(&restore.destroyedNodes, "destroyed", nil, "members in the backup that the configuration omits, and that can never run again with their data")
 	command.Flags().Int64Var(&restore.tokenFloor, "token-floor", 0, "issue only tokens above this value; it must be equal on every voter")
 	command.Flags().BoolVar(&isReplicaOnly, "replica-only", false, "format only the node's replica, for a new or emptied group in a running cluster")

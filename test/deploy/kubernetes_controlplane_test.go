@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -83,7 +84,7 @@ func startControlPlane(t *testing.T) *controlPlane {
 func (c *controlPlane) newCommand(commandLine string) *exec.Cmd {
 	arguments := append(strings.Fields(commandLine), "--kubeconfig", filepath.Join(c.directory, "kubeconfig"))
 	command := newCommand(c.t, nil, arguments...)
-	command.Dir, command.Env = c.directory, []string{"HOME=" + c.directory}
+	command.Dir, command.Env = c.directory, []string{"HOME=" + c.directory, "PATH=" + os.Getenv("PATH")}
 	return command
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 type pod struct {
-	Metadata struct{ Name, UID string }
+	Metadata struct{ Name, UID, DeletionTimestamp string }
 	Spec     struct {
 		NodeName                   string
 		Containers, InitContainers []container
@@ -108,6 +108,11 @@ func (r *podRunner) mountVolumes(target pod) map[string]string {
 func (r *podRunner) projectSecret(source *projection, directory string) {
 	var secret struct{ Data map[string][]byte }
 	r.getObject(r.t, "secret "+source.Name, &secret)
+	if len(source.Items) == 0 {
+		for key, data := range secret.Data {
+			writeFile(r.t, filepath.Join(directory, key), string(data))
+		}
+	}
 	for _, item := range source.Items {
 		if data, found := secret.Data[item.Key]; found {
 			writeFile(r.t, filepath.Join(directory, item.Path), string(data))
@@ -120,7 +125,10 @@ func (r *podRunner) projectSecret(source *projection, directory string) {
 func (r *podRunner) projectConfig(source *projection, directory string) {
 	var configMap struct{ Data map[string]string }
 	r.getObject(r.t, "configmap "+source.Name, &configMap)
-	if len(configMap.Data) == 0 {
+	for _, item := range source.Items {
+		writeFile(r.t, filepath.Join(directory, item.Path), configMap.Data[item.Key])
+	}
+	if len(configMap.Data) == 0 || len(source.Items) > 0 {
 		return
 	}
 	cfg, err := config.Parse([]byte(configMap.Data["meridian.toml"]))

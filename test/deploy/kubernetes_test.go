@@ -19,7 +19,7 @@ import (
 
 const (
 	serverCount    = 5
-	installCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster"
+	installCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster,markerHostPath="
 	upgradeCommand = "helm upgrade us-east chart --reuse-values "
 )
 
@@ -89,9 +89,11 @@ func (r *release) prepareFiles() {
 
 func (r *release) checkInvalidValues() {
 	r.requireRejection("replicas", installCommand+" --set replicas=3")
+	r.requireRejection(`forbids markerHostPath ("/dev/shm")`, strings.TrimSuffix(installCommand, ",markerHostPath="))
 	for _, test := range []struct{ oldText, newText, expectedMessage string }{
 		{`"us-east-2"`, `"us-east-9"`, `config has no node "us-east-2"`},
 		{"/var/lib/meridian", "/data", `data_directory ("/data") of node "us-east-1" must be "/var/lib/meridian"`},
+		{"local:7400", "local:7500", `of node "us-east-1" must have port 7400`},
 		{"[tls]", "[tls", "config is not valid TOML"},
 	} {
 		r.editConfig("invalid.toml", test.oldText, test.newText)
@@ -146,7 +148,7 @@ func (r *release) waitUntilReady(index int) {
 			require.Equal(t, http.StatusOK, status, body)
 		})
 	}
-	r.setPodStatus(r.pods[index], `{"phase":"Running","conditions":[{"type":"Ready","status":"True"}]}`)
+	r.setPodStatus(r.pods[index], formatReadiness("True"))
 }
 
 func (r *release) checkPlacement() {

@@ -36,10 +36,9 @@ priorityClassName: ""
 podAnnotations: {}
 serviceAnnotations: {}
 
-# A directory in the host's memory that every user may write to, such as /dev/shm. With it,
-# a majority of the pods can be recreated at once without losing locks. It is off because
-# the baseline Pod Security Standard forbids host paths: see journal/kubernetes.md.
-markerHostPath: ""
+# A directory in the host's memory that every user may write to. Where host paths are forbidden,
+# set it to "". Recreating a majority of the pods at once then loses the region's locks.
+markerHostPath: /dev/shm
 
 # One DaemonSet of host agents for each client identity:
 #   agents:

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -80,7 +81,7 @@ func Write(path, cluster string, directory *meridianv1.Directory) error {
 
 // Read returns the directory in the backup at path. It rejects a backup that names a cluster other than cluster.
 func Read(path, cluster string) (*meridianv1.Directory, error) {
-	data, err := os.ReadFile(path)
+	data, err := readParts(path)
 	if err != nil {
 		return nil, fmt.Errorf("read backup: %w", err)
 	}
@@ -89,6 +90,19 @@ func Read(path, cluster string) (*meridianv1.Directory, error) {
 		return nil, fmt.Errorf("read backup %s: %w", path, err)
 	}
 	return directory, nil
+}
+
+// readParts returns the file at path or, for a directory, its files concatenated in the order of their names.
+func readParts(path string) (data []byte, err error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return os.ReadFile(path)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		part, readErr := os.ReadFile(filepath.Join(path, entry.Name()))
+		data, err = append(data, part...), errors.Join(err, readErr)
+	}
+	return data, err
 }
 
 func decodeDocument(data []byte, cluster string) (*meridianv1.Directory, error) {

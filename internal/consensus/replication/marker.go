@@ -28,7 +28,7 @@ type markerFile struct {
 // openMarker returns what recovery remembers, which is zero unless the loaded log
 // has reached the marker. A member without a marker is safe, but restarts as after a reboot.
 func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
-	memory, err := m.options.FS.OpenMarker(m.options.Directory, fmt.Sprintf("%#v", []any{identity.Cluster, identity.Generation, identity.Node}))
+	memory, err := m.options.FS.OpenMarker(m.options.Directory, identity.Cluster+"/"+identity.Node, fmt.Sprintf("%#v", []any{identity.Cluster, identity.Generation, identity.Node}))
 	if err != nil {
 		m.environment.Logger().Error("cannot keep a marker, so each restart counts as a reboot; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
 		memory = &vfs.MemoryMarker{}

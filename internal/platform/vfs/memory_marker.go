@@ -26,7 +26,7 @@ func (m *Memory) SetMarkers(markers MemoryMarkers) {
 }
 
 // OpenMarker implements FS. A marker that was opened earlier no longer has any effect.
-func (m *Memory) OpenMarker(directory, identity string) (Marker, error) {
+func (m *Memory) OpenMarker(directory, _, identity string) (Marker, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	key, marker := directory+"\x00"+identity, &MemoryMarker{}

@@ -3,7 +3,7 @@ package vfs
 // A marker is a memory-mapped file in a memory file system, so Store needs no system
 // call. The file has two slots, and then one byte that selects the valid slot, so a
 // process that is killed in Store leaves the previous contents. Beside each file is
-// a symbolic link to the directory that it describes.
+// a symbolic link to the directory that it describes, called MARKER.OWNER.directory.
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ const (
 
 type osMarker struct{ memory []byte }
 
-func (osFS) OpenMarker(directory, identity string) (Marker, error) {
+func (osFS) OpenMarker(directory, owner, identity string) (Marker, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
@@ -38,21 +38,30 @@ func (osFS) OpenMarker(directory, identity string) (Marker, error) {
 		return nil, fmt.Errorf("read the kernel's boot ID: %w", err)
 	}
 	// With the boot ID in its name, not even a file that survives a reboot is found again.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", bootID, directory, identity))
-	markerName := fmt.Sprintf("%x", digest[:16])
+	markerName := hashName(fmt.Sprintf("%q %q %q", bootID, directory, identity))
+	linkSuffix := "." + hashName(owner) + markerLinkSuffix
 	// Nothing else removes the markers of a deleted cluster, an earlier identity or an earlier boot.
-	markerDirectory, err := removeMarkers(func(name, described string) bool {
+	// Another owner's path may belong to another mount namespace, so it says nothing here.
+	markerDirectory, err := removeMarkers(func(linkName, described string) bool {
+		if !strings.HasSuffix(linkName, linkSuffix) {
+			return false
+		}
 		_, err := os.Stat(described)
-		return errors.Is(err, os.ErrNotExist) || described == directory && name != markerName
+		return errors.Is(err, os.ErrNotExist) || described == directory && linkName != markerName+linkSuffix
 	})
 	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(markerDirectory, markerName)
-	if err := os.Symlink(directory, path+markerLinkSuffix); err != nil && !errors.Is(err, os.ErrExist) {
+	if err := os.Symlink(directory, path+linkSuffix); err != nil && !errors.Is(err, os.ErrExist) {
 		return nil, err
 	}
 	return mapMarker(path)
+}
+
+func hashName(text string) string {
+	digest := sha256.Sum256([]byte(text))
+	return fmt.Sprintf("%x", digest[:16])
 }
 
 func mapMarker(path string) (Marker, error) {
@@ -94,15 +103,16 @@ func prepareMarkerDirectory() (string, error) {
 	return path, nil
 }
 
-// removeMarkers removes each marker that isObsolete, given its file name and the directory that it describes.
-func removeMarkers(isObsolete func(name, described string) bool) (markerDirectory string, err error) {
+// removeMarkers removes each marker that isObsolete, given the name of its link and the directory that it describes.
+func removeMarkers(isObsolete func(linkName, described string) bool) (markerDirectory string, err error) {
 	if markerDirectory, err = prepareMarkerDirectory(); err != nil {
 		return "", err
 	}
 	entries, err := os.ReadDir(markerDirectory)
 	for _, entry := range entries {
-		link, name := filepath.Join(markerDirectory, entry.Name()), strings.TrimSuffix(entry.Name(), markerLinkSuffix)
-		if described, linkErr := os.Readlink(link); linkErr == nil && isObsolete(name, described) {
+		link := filepath.Join(markerDirectory, entry.Name())
+		name, _, _ := strings.Cut(entry.Name(), ".")
+		if described, linkErr := os.Readlink(link); linkErr == nil && isObsolete(entry.Name(), described) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(markerDirectory, name)), os.RemoveAll(link))
 		}
 	}

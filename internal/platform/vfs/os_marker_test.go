@@ -10,7 +10,7 @@ import (
 )
 
 func openTestMarker(t testing.TB, directory, identity string) Marker {
-	marker, err := OS.OpenMarker(directory, identity)
+	marker, err := OS.OpenMarker(directory, "owner", identity)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, marker.Close()) })
 	return marker
@@ -57,15 +57,31 @@ func TestObsoleteMarkersDoNotAccumulate(t *testing.T) {
 	require.Len(t, paths, 2, "expected one marker and its link")
 }
 
+// Containers that share the marker directory have different volumes at one path, and lack each other's paths.
+func TestMarkersOfAnotherOwnerAreKept(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	commonPath, privatePath := t.TempDir(), t.TempDir()
+	openTestMarker(t, commonPath, "a").Store([]byte("common"))
+	openTestMarker(t, privatePath, "a").Store([]byte("private"))
+
+	require.NoError(t, os.Remove(privatePath))
+	neighbor, err := OS.OpenMarker(commonPath, "neighbor", "b")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(neighbor.Close(), os.Mkdir(privatePath, 0o700)))
+
+	require.Equal(t, "common", string(openTestMarker(t, commonPath, "a").Load()))
+	require.Equal(t, "private", string(openTestMarker(t, privatePath, "a").Load()))
+}
+
 func TestMarkerDirectoryThatOthersCanWriteToIsRejected(t *testing.T) {
 	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
 	path, err := prepareMarkerDirectory()
 	require.NoError(t, err)
 	require.NoError(t, os.Chmod(path, 0o770))
-	_, err = OS.OpenMarker(t.TempDir(), "a")
+	_, err = OS.OpenMarker(t.TempDir(), "owner", "a")
 	require.ErrorContains(t, err, "must be a directory that only user")
 
 	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(t.TempDir(), path)))
-	_, err = OS.OpenMarker(t.TempDir(), "a")
+	_, err = OS.OpenMarker(t.TempDir(), "owner", "a")
 	require.ErrorContains(t, err, "must be a directory that only user")
 }

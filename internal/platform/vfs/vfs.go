@@ -37,9 +37,9 @@ type FS interface {
 	// LockDirectory takes an exclusive lock, which lasts until it is closed or the
 	// process exits. It fails with ErrLocked instead of blocking.
 	LockDirectory(path string) (io.Closer, error)
-	// OpenMarker returns the marker of the owner of directory, whom identity names.
+	// OpenMarker returns the marker for directory and identity, and removes the obsolete markers of owner.
 	// The caller must hold the directory's lock.
-	OpenMarker(directory, identity string) (Marker, error)
+	OpenMarker(directory, owner, identity string) (Marker, error)
 	// ListHardwareIDs returns identifiers of the machine that no image of a disk contains.
 	// It returns none if they are unknown.
 	ListHardwareIDs() []string

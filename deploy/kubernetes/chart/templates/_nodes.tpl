@@ -13,6 +13,7 @@
   {{- $node := get $byName $name -}}
   {{- if not $node }}{{ fail (printf "config has no node %q: the nodes of a release must be numbered from 1 without gaps" $name) }}{{ end -}}
   {{- $nodes = append $nodes $node -}}
+  {{- if not (hasSuffix ":7400" (toString $node.peer_address)) }}{{ fail (printf "config: peer_address (%q) of node %q must have port 7400" (get $node "peer_address") $name) }}{{ end -}}
   {{- /* The Service lists every pod, so either all of them or none are gateways. */ -}}
   {{- $expected := dict "peer_listen_address" ":7400" "http_address" ":7402" "data_directory" "/var/lib/meridian"
     "client_address" (hasKey (first $nodes) "client_address" | ternary ":7401" "") -}}

@@ -17,5 +17,4 @@ metadata:
 {{- if .Values.initialize }}
 data:
   meridian.toml: {{ toJson .Values.config }}
-  directory.backup: {{ toJson .Values.backup }}
 {{- end }}

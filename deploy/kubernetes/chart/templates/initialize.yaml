@@ -7,6 +7,18 @@ runs init. A release either initializes or serves, and it initializes only volum
 {{- if or .Release.IsUpgrade (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) }}
 {{- fail (printf "initialize (%q) is only for the first installation of %s. %s" .Values.initialize .Release.Name $advice) }}
 {{- end }}
+{{- /* A ConfigMap holds at most 1 MiB, so the backup is split. */}}
+{{- $partSize := 1000000 }}
+{{- $partOffsets := untilStep 0 (len .Values.backup) $partSize }}
+{{- range $index, $offset := $partOffsets }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ $.Release.Name }}-backup-{{ $index }}
+data:
+  part: {{ substr $offset (add $offset $partSize | int) $.Values.backup | toJson }}
+{{- end }}
 {{- range include "meridian.nodes" . | fromJsonArray }}
 {{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .name) }}
 {{- fail (printf "initialize (%q) is rejected, because the volume claim data-%s exists. %s" $.Values.initialize .name $advice) }}
@@ -46,7 +58,7 @@ spec:
             {{- if eq $.Values.initialize "group" }}
             - --replica-only
             {{- else if $.Values.backup }}
-            - --from-backup=/etc/meridian/directory.backup
+            - --from-backup=/etc/meridian/backup
             {{- end }}
             {{- range $.Values.destroyedNodes }}
             - {{ print "--destroyed=" . | quote }}
@@ -62,6 +74,11 @@ spec:
           projected:
             sources:
               - configMap: {name: {{ $.Release.Name }}-init}
+              {{- range $index, $_ := $partOffsets }}
+              - configMap:
+                  name: {{ $.Release.Name }}-backup-{{ $index }}
+                  items: [{key: part, path: {{ printf "backup/%03d" $index }}}]
+              {{- end }}
         - name: data
           persistentVolumeClaim: {claimName: data-{{ .name }}}
 {{- end }}

@@ -1,3 +1,9 @@
+{{- if .Values.markerHostPath }}
+{{- $standard := lookup "v1" "Namespace" "" .Release.Namespace | dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "privileged" }}
+{{- if ne $standard "privileged" }}
+{{- fail (printf "namespace %s enforces the %s Pod Security Standard, which forbids markerHostPath (%q). Allow host paths, or pass --set markerHostPath= and accept that recreating a majority of the pods at once loses the region's locks" .Release.Namespace $standard .Values.markerHostPath) }}
+{{- end }}
+{{- end }}
 {{- if not .Values.initialize }}
 {{- $nodes := include "meridian.nodes" . | fromJsonArray }}
 {{- $secret := default (print .Release.Name "-certs") .Values.certificateSecret }}
@@ -6,6 +12,10 @@
 {{- if and $job (not (dig "status" "succeeded" 0 $job)) }}
 {{- fail (printf "the job %[1]s-init has not succeeded: wait for it, or see `kubectl logs job/%[1]s-init`" .name) }}
 {{- end }}
+{{- end }}
+{{- /* A server-side apply cannot remove the rollingUpdate field that the API server has defaulted. */}}
+{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name | dig "spec" "updateStrategy" "rollingUpdate" "" }}
+{{- fail (printf `the StatefulSet has rolling updates. First run: kubectl -n %s patch statefulset %s --patch '{"spec":{"updateStrategy":{"type":"OnDelete","rollingUpdate":null}}}'` .Release.Namespace .Release.Name) }}
 {{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -17,8 +27,10 @@ spec:
   replicas: {{ len $nodes }}
   # A pod's name is its node's name.
   ordinals: {start: 1}
-  # No pod is ready before a majority runs. Updates still replace one pod at a time.
+  # No pod is ready before a majority runs.
   podManagementPolicy: Parallel
+  # A rolling update ignores the disruption budget, and stops a server while another is down. rollout.sh evicts instead.
+  updateStrategy: {type: OnDelete}
   # Lets DNS caches learn a pod's new address before the next pod stops.
   minReadySeconds: 30
   selector:
@@ -66,27 +78,22 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - {name: config, mountPath: /etc/meridian, readOnly: true}
+            - {name: certificates, mountPath: /etc/meridian/certs, readOnly: true}
             - {name: data, mountPath: /var/lib/meridian}
-            - {name: markers, mountPath: /run/meridian}
+            # Releases in two namespaces may have the same cluster and node names.
+            - {name: markers, mountPath: /run/meridian, subPath: meridian.{{ .Release.Namespace }}}
       volumes:
         - name: config
           projected:
             defaultMode: 0440
             sources:
               - configMap: {name: {{ .Release.Name }}}
-              - secret:
-                  name: {{ quote $secret }}
-                  items:
-                    - {key: ca.crt, path: certs/ca.crt}
-                    {{- range $nodes }}
-                    - {key: {{ .name }}.crt, path: certs/{{ .name }}.crt}
-                    - {key: {{ .name }}.key, path: certs/{{ .name }}.key}
-                    {{- end }}
-              - secret:
-                  name: {{ quote $secret }}
-                  optional: true
-                  items:
-                    - {key: revoked.txt, path: certs/revoked.txt}
+        # It lists no keys, so that the template does not depend on the nodes.
+        - name: certificates
+          projected:
+            defaultMode: 0440
+            sources:
+              - secret: {name: {{ quote $secret }}}
         - name: markers
           {{- with .Values.markerHostPath }}
           hostPath: {path: {{ quote . }}, type: Directory}

@@ -1,0 +1,58 @@
+#!/usr/bin/env bash
+# Usage: rollout.sh NAMESPACE RELEASE [KUBECTL_FLAG...]
+#
+# Replaces the release's outdated server pods, one at a time. It evicts them, so the disruption
+# budget rejects a step while another server is down. It can be interrupted and run again.
+set -euo pipefail
+
+if (($# < 2)); then
+	echo "usage: $0 NAMESPACE RELEASE [KUBECTL_FLAG...]" >&2
+	exit 64
+fi
+namespace=$1 release=$2
+kubectl=(kubectl --namespace "$namespace" "${@:3}")
+last_message=
+
+print_progress() {
+	[[ $1 == "$last_message" ]] || echo "$1"
+	last_message=$1
+}
+
+# Prints "ready=STATUS NAME UID" for each server whose revision is not $1, with the ready ones last.
+list_outdated_pods() {
+	"${kubectl[@]}" get pods \
+		--selector "app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server,controller-revision-hash!=$1" \
+		--output 'jsonpath={range .items[*]}ready={.status.conditions[?(@.type=="Ready")].status} {.metadata.name} {.metadata.uid}{"\n"}{end}' |
+		sed 's/^ready=Unknown/ready=False/' | LC_ALL=C sort
+}
+
+# Evicts the pod with name $1 and UID $2.
+evict_pod() {
+	printf '{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "%s"}, "deleteOptions": {"preconditions": {"uid": "%s"}}}' "$1" "$2" |
+		"${kubectl[@]}" create --filename - --raw "/api/v1/namespaces/$namespace/pods/$1/eviction" >/dev/null
+}
+
+while true; do
+	state=$("${kubectl[@]}" get statefulset "$release" \
+		--output 'jsonpath={.metadata.generation},{.status.observedGeneration},{.spec.replicas},{.status.availableReplicas},{.status.updateRevision}')
+	IFS=, read -r generation observed_generation replica_count available_count revision <<<"$state"
+	outdated_pods=$(list_outdated_pods "$revision")
+	read -r readiness pod uid <<<"$outdated_pods"
+
+	if [[ $generation != "$observed_generation" ]]; then
+		print_progress "waiting for the StatefulSet controller"
+	elif [[ $available_count != "$replica_count" && (-z $pod || $readiness == ready=True) ]]; then
+		print_progress "waiting: $available_count of $replica_count servers are available"
+	elif [[ -z $pod ]]; then
+		echo "all $replica_count servers are up to date"
+		exit
+	elif error=$(evict_pod "$pod" "$uid" 2>&1); then
+		print_progress "evicted $pod"
+	elif [[ $error =~ \((TooManyRequests|Conflict|NotFound)\) ]]; then
+		print_progress "waiting to evict $pod: $error"
+	else
+		echo "cannot evict $pod: $error" >&2
+		exit 1
+	fi
+	sleep 1
+done
