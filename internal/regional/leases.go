@@ -27,6 +27,10 @@ const (
 	leaseRetryPeriod   = 2 * time.Second
 )
 
+// renewalAnswerTimeout is how long a leader requests promises without an answer from a quorum.
+// It is the most by which a region that can send but not receive delays its takeover.
+const renewalAnswerTimeout = 2500 * time.Millisecond
+
 // directoryQueryInterval is the least time between queries to acceptors that have a newer directory.
 const directoryQueryInterval = time.Second
 
@@ -41,8 +45,8 @@ type leaseTracker struct {
 
 type leaseState struct {
 	deadline clock.Instant
-	// quorumAt is the latest send time that a renewal quorum has answered.
-	quorumAt clock.Instant
+	// quorumAt is the latest send time that a renewal quorum has answered, and answeredAt is when that answer arrived in this leadership.
+	quorumAt, answeredAt clock.Instant
 	// retryUntil ends the retry period. A quorum of promises clears it.
 	retryUntil clock.Instant
 	// promises and answers are for one epoch only: a quorum must come from one set of terms.
@@ -54,7 +58,7 @@ type leaseState struct {
 func (l *leaseTracker) startLeading(now clock.Instant) {
 	l.requestedAt = 0
 	for i := range l.byPolicy {
-		l.byPolicy[i].quorumAt, l.byPolicy[i].retryUntil = now, now.Add(leaseRetryPeriod)
+		l.byPolicy[i].answeredAt, l.byPolicy[i].retryUntil = 0, now.Add(leaseRetryPeriod)
 	}
 }
 
@@ -98,7 +102,12 @@ func (r *Replica) tickLeases(now clock.Instant) {
 	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(r.state.View().DurationMs))
 	isRetrying := false
 	for _, lease := range r.state.Group().Leases {
-		if lease.Terms != nil && now < r.getLeaseState(lease).retryUntil {
+		if lease.Terms == nil {
+			continue
+		}
+		// The terms in force can be shorter than a duration that was raised since.
+		interval = min(interval, protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(lease.Terms.DurationMs)))
+		if now < r.getLeaseState(lease).retryUntil {
 			interval, isRetrying = min(interval, leaseRetryInterval), true
 		}
 	}
@@ -126,14 +135,13 @@ func (r *Replica) tickLeases(now clock.Instant) {
 	})
 }
 
-// renewLeases sends only dry runs for a lease whose quorum has not answered for a whole
-// duration. Otherwise a region that can send but not receive would block its
-// takeover forever.
+// renewLeases sends only dry runs for a lease whose quorum has not answered recently.
+// Otherwise a region that can send but not receive would block its takeover forever.
 func (r *Replica) renewLeases() {
 	now := r.environment.Now()
 	var renewed, dryRuns []*meridianv1.Lease
 	for _, lease := range r.state.Group().GetLeases() {
-		if now.Sub(r.leases.byPolicy[lease.Policy].quorumAt) > clock.FromMilliseconds(lease.Terms.GetDurationMs()) {
+		if r.leases.byPolicy[lease.Policy].needsDryRun(now) {
 			dryRuns = append(dryRuns, lease)
 		} else {
 			renewed = append(renewed, lease)
@@ -141,6 +149,10 @@ func (r *Replica) renewLeases() {
 	}
 	r.sendRenewal(renewed, false)
 	r.sendRenewal(dryRuns, true)
+}
+
+func (s *leaseState) needsDryRun(now clock.Instant) bool {
+	return s.answeredAt == 0 || now.Sub(s.answeredAt) > renewalAnswerTimeout
 }
 
 // sendRenewal sends one request for all of leases to each of their acceptors.
@@ -229,8 +241,11 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		state, expiry := r.getLeaseState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
 		if sender.Group == r.group && !reply.FromAcceptor {
 			state.deadline = max(state.deadline, expiry)
-		} else {
-			state.recordAnswer(lease.Terms, sender, sentAt, expiry)
+		} else if state.recordAnswer(lease.Terms, sender, sentAt, expiry) {
+			if state.needsDryRun(r.environment.Now()) {
+				r.leases.requestedAt = 0
+			}
+			state.answeredAt = r.environment.Now()
 		}
 	}
 }
@@ -244,8 +259,10 @@ func (r *Replica) queryDirectory(id quorum.AcceptorID) {
 	}
 }
 
-// recordAnswer counts an acceptor's answer. For a dry run, expiry equals sentAt.
-func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt, expiry clock.Instant) {
+// recordAnswer counts an acceptor's answer, and reports whether it completes a quorum for a later request.
+// For a dry run, expiry equals sentAt.
+func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt, expiry clock.Instant) bool {
+	previousQuorumAt := s.quorumAt
 	s.promises[sender], s.answers[sender] = max(s.promises[sender], expiry), max(s.answers[sender], sentAt)
 	promisedUntil := quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.promises[id] })
 	s.deadline = max(s.deadline, promisedUntil)
@@ -253,4 +270,5 @@ func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.Ac
 	if expiry > sentAt && promisedUntil >= expiry {
 		s.retryUntil = 0
 	}
+	return s.quorumAt > previousQuorumAt
 }

@@ -2,10 +2,12 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -15,6 +17,8 @@ import (
 // impliedDrift is the meaning of an envelope without max_clock_drift. It is part of
 // the peer protocol, and equals the default setting, which therefore costs no bytes.
 const impliedDrift clock.Drift = 0.1
+
+const driftAnnouncementInterval = 10 * time.Second
 
 // driftTracker raises this node's max_clock_drift to the highest setting among the
 // nodes that it hears from. Otherwise the cluster would be only as safe as its lowest
@@ -54,6 +58,25 @@ func (t *driftTracker) setConfig(configured *config.Config) {
 func (t *driftTracker) writeSetting(envelope *peerpb.Envelope) {
 	if own := t.state.Load().configured.Timing.MaxClockDrift; own != impliedDrift {
 		envelope.MaxClockDrift = float64(own)
+	}
+}
+
+// announceSetting sends the setting of node to every replica and voter until ctx ends. Some of
+// them may have heard an earlier process of node, and receive nothing else from this one.
+func (t *driftTracker) announceSetting(ctx context.Context, node string, send func(*peerpb.Envelope)) {
+	for ticks := time.Tick(driftAnnouncementInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, peer := range t.getEffectiveConfig().Nodes {
+			if peer.Name != node && (peer.Voter || peer.Group != "") {
+				envelope := &peerpb.Envelope{From: node, To: peer.Name}
+				t.writeSetting(envelope)
+				send(envelope)
+			}
+		}
 	}
 }
 

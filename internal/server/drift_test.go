@@ -3,6 +3,8 @@ package server
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +41,15 @@ func TestRollingRestartRaisesDriftAtFirstNodeAndLowersItAtLast(t *testing.T) {
 	nodes = nodes[1:]
 	trackers["c"].setConfig(buildConfig(0.01))
 	require.Equal(t, clock.Drift(0.01), trackers["c"].getEffectiveConfig().Timing.MaxClockDrift, "after the removal of node a")
+}
+
+func TestAnnouncementLowersTheDriftOfAPeerThatReceivesNothingElse(t *testing.T) {
+	cfg := &config.Config{Nodes: []config.Node{{Name: "a", Group: "east"}, {Name: "b", Group: "west"}}, Timing: config.DefaultTiming()}
+	sender, recipient := newDriftTracker(cfg, slog.New(slog.DiscardHandler)), newDriftTracker(cfg, slog.New(slog.DiscardHandler))
+	recipient.readSetting(&peerpb.Envelope{From: "a", MaxClockDrift: 0.3})
+	synctest.Test(t, func(t *testing.T) {
+		go sender.announceSetting(t.Context(), "a", recipient.readSetting)
+		time.Sleep(2 * driftAnnouncementInterval)
+		require.Equal(t, cfg.Timing, recipient.getEffectiveConfig().Timing)
+	})
 }

@@ -62,6 +62,7 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	if err := s.startHTTP(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	go s.drift.announceSetting(s.lifetime, name, s.transport.Send)
 	if s.credentials != nil {
 		go s.monitorCredentials() // Stop does not wait for it, because it can block on the disk.
 	}
