@@ -117,3 +117,72 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Release numbers](releases.md)
 - [Replacing the private vocabulary](vocabulary.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
+
+## Bugs of 0.5.0
+
+- [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
+- [Log readers that stall or exit](blocked-service-logs.md)
+- [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
+- [Clients accepted revoked gateways](clients-forget-revocations.md)
+- [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
+- [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
+- [`init` accepted a damaged or foreign backup](damaged-backup.md)
+- [A damaged store of another member](damaged-foreign-store.md)
+- [Store files that are deleted under a running node](deleted-store-files.md)
+- [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
+- [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
+- [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
+- [A closed or expired session took its lock again](ended-sessions-revive.md)
+- [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
+- [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
+- [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
+- [Planned moves ended live holders](holders-lost-in-moves.md)
+- [Hung preparations left elections without a leader](hung-preparations.md)
+- [Intermediates that expired without an alert](intermediate-expiry.md)
+- [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
+- [A replica that never caught up](lagging-replicas.md)
+- [Watches named former leaders as current](late-watches-not-stale.md)
+- [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
+- [Live clients lost their locks](live-clients-lose-locks.md)
+- [A lowered drift bound that did not apply](lowered-clock-drift.md)
+- [Undoing a migration gave two holders](marker-expiry.md)
+- [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
+- [Old voters returned beside a restored cluster](old-voters-after-restore.md)
+- [Late takeovers after a one-way cut](one-way-cuts.md)
+- [A reload that was applied, but logged as ignored](partly-failed-reload.md)
+- [An election poll could name another identity's session](poll-names-foreign-session.md)
+- [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
+- [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
+- [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
+- [Python campaigns outlived their terms](python-stop-notices.md)
+- [A duration that was raised soon after it was lowered](raised-duration.md)
+- [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
+- [Which assumptions of recovery remain](recovery-assumptions.md)
+- [A renewal that dropped host names](reissued-host-names.md)
+- [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
+- [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
+- [A rejected list change ended terms](rejected-list-change.md)
+- [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
+- [A restore that omits members of the backup](restore-with-omitted-members.md)
+- [One gateway pause turned release on exit off for good](return-to-the-agent.md)
+- [Serial numbers of several issuers](revocation-issuers.md)
+- [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
+- [Revoked certificates that still acted at a server](revoked-connections.md)
+- [Calls waited indefinitely when every gateway was revoked](revoked-gateways-not-reported.md)
+- [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
+- [Pods deleted each other's markers, and had none by default](shared-marker-directory.md)
+- [A move just after a recovery got few tokens](short-range-after-recovery.md)
+- [A shorter delegation duration terminated every command under `meridian lock`](shorter-delegation-ended-commands.md)
+- [Old images gave two holders](silent-nodes-in-recovery.md)
+- [Elections on slow disks](slow-disk-elections.md)
+- [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
+- [Groups that cannot commit](stalled-majority.md)
+- [Replica stores from another founding](stores-of-other-foundings.md)
+- [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
+- [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
+- [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
+- [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
+- [A TypeScript prefix watch reported a former leader as current](typescript-late-prefix-update.md)
+- [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
+- [A copied volume in a container gave two holders](unknown-machine-identity.md)
+- [Untrue answers to operators and HTTP callers](untrue-answers.md)
