@@ -67,6 +67,13 @@ func (n *testNode) WallTime() time.Time {
 	return time.Date(cmp.Or(n.wallClockYear, 2027), 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.Now()) + n.wallClockOffset)
 }
 
+// setWallClockYear acts as if the node had started with that clock, so the change is no forward step.
+func (n *testNode) setWallClockYear(year int) {
+	if n.wallClockYear = year; n.voter != nil {
+		n.voter.wallClockBaseline = wallClockBaseline{}
+	}
+}
+
 func (n *testNode) recordFailure(err error) {
 	require.True(n.cluster.t, n.mayFail, "node %s failed: %v", n.name, err)
 	n.failure = err
@@ -178,10 +185,7 @@ func startCluster(t *testing.T) *testCluster {
 	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil && c.findLeader().voter.Directory().GetLogId() != 0 })
 	c.runUntil(time.Minute, func() bool { return !c.reportRecovery() })
 	for _, node := range c.nodes {
-		node.wallClockYear = 0 // A year later, the token ranges reach their full size.
-		if node.voter != nil {
-			node.voter.wallClockBaseline = wallClockBaseline{} // The year does not count as a step.
-		}
+		node.setWallClockYear(0) // A year later, the token ranges reach their full size.
 	}
 	c.runFor(30 * time.Second)
 	return c

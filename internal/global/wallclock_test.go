@@ -13,7 +13,7 @@ func TestMinorityOfWallClocksDoesNotSetTokens(t *testing.T) {
 	c := startCluster(t)
 	for _, year := range []int{1970, 2026, 2150, 9999} {
 		for _, node := range []*testNode{c.findLeader(), c.nodes["witness-1"], c.nodes["witness-2"]} {
-			node.wallClockYear = year
+			node.setWallClockYear(year)
 		}
 		c.runFor(2 * wallClockQueryInterval)
 		require.WithinDuration(t, c.nodes["a"].WallTime(), time.Unix(0, c.findLeader().voter.leader.getWallClock()), maxWallClockAge)
@@ -35,17 +35,17 @@ func TestRecoveryWaitsWhileMissingWallClocksCouldMoveTheMedian(t *testing.T) {
 	c := startCluster(t)
 	voters := c.findLeader().voter.member.ListVoters()
 	for _, name := range voters[:len(voters)/2] {
-		c.nodes[name].wallClockYear = 1970 // The reading counts as missing.
+		c.nodes[name].setWallClockYear(1970) // The reading counts as missing.
 	}
 	for _, year := range []int{0, 2026, 2150} {
-		c.nodes[voters[len(voters)/2]].wallClockYear = year
+		c.nodes[voters[len(voters)/2]].setWallClockYear(year)
 		c.runFor(2 * wallClockQueryInterval)
 		command := &delegation.Command{Action: &delegation.Command_FinishRestore{FinishRestore: &delegation.FinishRestoreCommand{}}}
 		c.findLeader().voter.leader.proposeCommand(command)
 		require.Equal(t, year == 0, command.WallClock != 0, year)
 	}
 	for _, name := range voters[len(voters)/2 : len(voters)-1] {
-		c.nodes[name].wallClockYear = 2150
+		c.nodes[name].setWallClockYear(2150)
 	}
 	c.runFor(2 * wallClockQueryInterval)
 	require.Less(t, time.Unix(0, c.findLeader().voter.leader.getWallClock()).Year(), 2150)
