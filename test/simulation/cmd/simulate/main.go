@@ -60,7 +60,7 @@ func selectScenarios(name string) ([]simulation.Scenario, error) {
 		return directed, nil
 	}
 	names := []string{"all", "directed"}
-	for _, scenario := range all {
+	for _, scenario := range slices.Concat(all, simulation.KnownIssues) {
 		if scenario.Name == name {
 			return []simulation.Scenario{scenario}, nil
 		}

@@ -1,0 +1,114 @@
+package knownissues
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/clustertest"
+)
+
+const (
+	usEast    = "us-east"
+	euCentral = "eu-central"
+	saEast    = "sa-east"
+
+	// stepTimeout bounds one step of a set-up, on a loaded machine too.
+	stepTimeout = 90 * time.Second
+	testTimeout = 5 * time.Minute
+)
+
+var (
+	oneRegion    = []string{usEast}
+	twoRegions   = []string{usEast, euCentral}
+	threeRegions = []string{usEast, euCentral, saEast}
+)
+
+// testCluster binds a cluster to the test that its methods fail.
+type testCluster struct {
+	*devcluster.Cluster
+	t   *testing.T
+	ctx context.Context
+}
+
+// startCluster runs a cluster until t ends. A node that has exited by itself fails t.
+func startCluster(t *testing.T, options devcluster.Options) *testCluster {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	options.Binary, options.DataDirectory = meridianBinary, clustertest.CreateDataDirectory(t)
+	cluster, err := devcluster.Start(ctx, options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		assert.NoError(t, cluster.CheckProcesses())
+		cluster.Stop()
+	})
+	return &testCluster{cluster, t, ctx}
+}
+
+func (c *testCluster) newClient() *client.Client {
+	connection, err := c.Connect(c.ctx, usEast)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+// newSession returns a session with its own connection and the longest TTL.
+func (c *testCluster) newSession() *client.Session {
+	session, err := c.newClient().NewSession(client.WithTTL(c.Config().Timing.DelegationDuration))
+	require.NoError(c.t, err)
+	return session
+}
+
+// acquireLock waits for the lock at path in a new session of a client in usEast.
+func (c *testCluster) acquireLock(path string) *client.Grant {
+	grant, err := c.newSession().Acquire(c.ctx, path, client.WithWaitForAvailability())
+	require.NoError(c.t, err)
+	return grant
+}
+
+// newCommand returns a meridian command that connects to the gateways of usEast.
+func (c *testCluster) newCommand(arguments ...string) *exec.Cmd {
+	settings, err := c.GetClientSettings(usEast)
+	require.NoError(c.t, err)
+	command := exec.CommandContext(c.ctx, meridianBinary, arguments...)
+	command.Env = append(os.Environ(), settings.FormatEnvironment()...)
+	return command
+}
+
+func (c *testCluster) runCommand(arguments ...string) {
+	output, err := c.newCommand(arguments...).CombinedOutput()
+	require.NoError(c.t, err, "meridian %v: %s", arguments, output)
+}
+
+// rebootNodes kills targets, and starts them without their markers.
+func (c *testCluster) rebootNodes(targets ...string) {
+	require.NoError(c.t, c.Kill(targets...))
+	require.NoError(c.t, c.EmulateReboot(targets...))
+	require.NoError(c.t, c.StartNodes(c.ctx, targets...))
+}
+
+// isHeldFor reports whether grant stays valid for duration.
+func isHeldFor(grant *client.Grant, duration time.Duration) bool {
+	select {
+	case <-grant.Context().Done():
+	case <-time.After(duration):
+	}
+	return grant.Valid()
+}
+
+// isMetWithin reports whether condition becomes true before timeout.
+func isMetWithin(timeout time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}

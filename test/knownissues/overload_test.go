@@ -1,0 +1,111 @@
+package knownissues
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// This test is not parallel, so that it starves no other cluster.
+func TestOverloadIsRejectedPromptly(t *testing.T) {
+	const identity, connectionCount, maxDelay = "bulk", 16, 100 * time.Millisecond
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
+		cfg.Access = append(cfg.Access, config.AccessRule{Identity: identity, Namespaces: oneRegion, Rights: []string{"lock"}})
+	}})
+	leader, err := c.FindLeader(c.ctx, usEast)
+	require.NoError(t, err)
+	settings, err := c.GetClientSettings(leader)
+	require.NoError(t, err)
+	directory := c.CertificateDirectory()
+	c.runCommand("certs", "client", "--cert-dir", directory, identity)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, pki.GetCertificatePath(directory, identity), pki.GetKeyPath(directory, identity))
+	require.NoError(t, err)
+
+	neighbor := c.newSession()
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	var tasks errgroup.Group
+	delaysByConnection := make([][]time.Duration, connectionCount)
+	for index := range delaysByConnection {
+		tasks.Go(func() (err error) {
+			delaysByConnection[index], err = measureRejectionDelays(ctx, settings.Endpoints[0], tlsConfig, uint64(index+1))
+			return err
+		})
+	}
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if grant, err := neighbor.TryAcquire(ctx, "us-east/interactive"); err == nil {
+			grant.ReleaseAsync(nil)
+		}
+	}
+	require.NoError(t, tasks.Wait())
+	delays := slices.Sorted(slices.Values(slices.Concat(delaysByConnection...)))
+	require.NotEmpty(t, delays, "the group was not overloaded")
+	p99 := delays[len(delays)*99/100]
+	expectFailure(t, p99 <= maxDelay, "the p99 of %d rejections (%s) is at most %s", len(delays), p99, maxDelay)
+}
+
+// measureRejectionDelays acquires and cancels free locks on one pipelined connection until ctx ends.
+func measureRejectionDelays(ctx context.Context, endpoint string, tlsConfig *tls.Config, sessionID uint64) (delays []time.Duration, _ error) {
+	const windowSize, frameRequestCount = 60000, 200
+	socket, err := tls.Dial("tcp", endpoint, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { socket.NetConn().Close() })
+	window := make(chan struct{}, windowSize)
+	var sendTimesByFrame sync.Map
+	go func() {
+		for frameIndex, err := uint64(1), protocol.WritePreface(socket, protocol.ClientMagic); err == nil; frameIndex++ {
+			var items []byte
+			for index := range uint64(frameRequestCount) {
+				select {
+				case window <- struct{}{}:
+				case <-ctx.Done():
+					return
+				}
+				id := frameIndex*frameRequestCount + index
+				items = protocol.AppendItem(items, &meridianv1.Request{
+					Id: id, Operation: [...]meridianv1.Operation{meridianv1.Operation_OPERATION_ACQUIRE, meridianv1.Operation_OPERATION_CANCEL}[index%2],
+					Namespace: usEast, SessionId: sessionID, Attach: &meridianv1.Attach{TtlMs: 15000, Nonce: 1}, Name: fmt.Sprint(sessionID, "-", index/2), AcquireId: id &^ 1,
+				})
+			}
+			sendTimesByFrame.Store(frameIndex, time.Now())
+			_, err = socket.Write(protocol.AppendFrame(nil, items))
+		}
+	}()
+
+	frames := protocol.NewFrameReader(socket, protocol.MaxFrameSize)
+	for err = protocol.ReadPreface(socket, protocol.ClientMagic); err == nil; {
+		var payload []byte
+		var frame meridianv1.ResponseFrame
+		if payload, err = frames.ReadFrame(); err == nil {
+			err = frame.UnmarshalVT(payload)
+		}
+		for _, response := range frame.Responses {
+			if sentAt, isAnswer := sendTimesByFrame.Load(response.Id / frameRequestCount); isAnswer {
+				<-window
+				if response.Status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
+					delays = append(delays, time.Since(sentAt.(time.Time)))
+				}
+			}
+		}
+	}
+	if ctx.Err() == nil {
+		return nil, err
+	}
+	return delays, nil
+}

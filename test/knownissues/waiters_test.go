@@ -1,0 +1,115 @@
+package knownissues
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+// handoverTimeout is ten times the promised delay for skipping a waiter, and a third of a session's TTL.
+const handoverTimeout = 5 * time.Second
+
+func (c *testCluster) waitForWaiterCount(path string, expectedCount int) {
+	connection := c.newClient()
+	require.True(c.t, isMetWithin(stepTimeout, func() bool {
+		state, err := connection.Get(c.ctx, path)
+		return err == nil && int(state.WaiterCount) == expectedCount
+	}), "%s does not have %d waiters", path, expectedCount)
+}
+
+// startWaiter queues a new session for path, and returns a function that reports whether it was granted the lock.
+func (c *testCluster) startWaiter(path string) (isGranted func() bool) {
+	result := make(chan error, 1)
+	c.newSession().AcquireAsync(c.ctx, path, func(_ *client.Grant, err error) { result <- err }, client.WithWaitForAvailability())
+	return func() bool {
+		select {
+		case err := <-result:
+			require.NoError(c.t, err)
+			return true
+		default:
+			return false
+		}
+	}
+}
+
+// openHTTPSession returns a session in usEast that has the longest TTL and is never renewed.
+func (c *testCluster) openHTTPSession() (service meridianv1connect.LockServiceClient, session string) {
+	settings, err := c.GetClientSettings(usEast)
+	require.NoError(c.t, err)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(c.t, err)
+	transport := &http.Transport{TLSClientConfig: tlsConfig}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	service = meridianv1connect.NewLockServiceClient(&http.Client{Transport: transport}, settings.HTTPURL, connect.WithProtoJSON())
+	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+	require.NoError(c.t, err)
+	return service, opened.Session
+}
+
+func TestFrozenWaiterForSeveralLocksIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	grant := c.acquireLock("us-east/a")
+	c.acquireLock("us-east/b")
+	frozen := c.newCommand("lock", "--ttl", c.Config().Timing.DelegationDuration.String(), "us-east/a", "us-east/b", "--", "true")
+	require.NoError(t, frozen.Start())
+	t.Cleanup(func() { _ = frozen.Wait() })
+	c.waitForWaiterCount("us-east/a", 1)
+	isGranted := c.startWaiter("us-east/a")
+	c.waitForWaiterCount("us-east/a", 2)
+	require.NoError(t, frozen.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(1500 * time.Millisecond)
+
+	require.NoError(t, grant.Release(c.ctx))
+	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
+}
+
+func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	grant := c.acquireLock("us-east/a")
+	c.acquireLock("us-east/b")
+	service, session := c.openHTTPSession()
+	_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AcquireId: 1, WaitMs: 100})
+	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), err)
+	c.waitForWaiterCount("us-east/a", 1)
+	isGranted := c.startWaiter("us-east/a")
+	c.waitForWaiterCount("us-east/a", 2)
+	go func() {
+		_, _ = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/b", AcquireId: 2, WaitMs: 30000})
+	}()
+	c.waitForWaiterCount("us-east/b", 1)
+	time.Sleep(4 * time.Second)
+
+	require.NoError(t, grant.Release(c.ctx))
+	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
+}
+
+func TestForcedReleaseDoesNotProlongADeadHolder(t *testing.T) {
+	t.Parallel()
+	const path = "us-east/job"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	connection, ttl := c.newClient(), c.Config().Timing.DelegationDuration
+	service, session := c.openHTTPSession()
+	granted, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: path, AcquireId: 1})
+	require.NoError(t, err)
+	// The promised bound is 1.42 TTLs and 0.3 s. The rest is for the election.
+	deadline := time.Now().Add(ttl * 7 / 4)
+	isGranted := c.startWaiter(path)
+	time.Sleep(ttl * 4 / 5)
+	state, err := connection.ForceRelease(c.ctx, path, granted.Token)
+	require.NoError(t, err)
+	require.True(t, state.Held)
+
+	c.runCommand("member", "transfer-leadership", "--group", usEast)
+	expectFailure(t, isMetWithin(time.Until(deadline), isGranted), "the lock passes on within 1.75 TTLs of the last renewal")
+}

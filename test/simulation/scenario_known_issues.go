@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+)
+
+// CheckKnownIssue is the Violation.Check of the one condition that a scenario of KnownIssues is expected to violate.
+const CheckKnownIssue = "known issue"
+
+// These scenarios are the expected failures of test/knownissues.
+var (
+	LeaderChangeOnSlowDisks = Scenario{"leader-change-on-slow-disks", runLeaderChangeOnSlowDisks}
+	PartialPowerFailure     = Scenario{"partial-power-failure", runPartialPowerFailure}
+	RequestsAcrossCutLink   = Scenario{"requests-across-cut-link", runRequestsAcrossCutLink}
+	WaiterBehindDelaySpike  = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
+
+	KnownIssues = []Scenario{LeaderChangeOnSlowDisks, PartialPowerFailure, RequestsAcrossCutLink, WaiterBehindDelaySpike}
+)
+
+// startDefaultTimingScript starts regionCount regions, each with three machines that have every role.
+func (s *simulation) startDefaultTimingScript(regionCount int) {
+	s.configureOutages(regionCount)
+	s.groupSizes[0], s.policies, s.hasSeparateVoters, s.hasSeparateGateways, s.votersPerRegion = 3, s.policies[:1], false, false, 3
+	s.hasSharedNodes = false
+	s.wanDelay, s.lanDelay, s.diskDelay = 125*time.Millisecond, min(s.lanDelay, time.Millisecond), min(s.diskDelay, 2*time.Millisecond)
+	s.startScript()
+	s.waitUntil(s.checkMembersVote)
+}
+
+// finishKnownIssue reports the known issue only after all other checks have passed.
+func (s *simulation) finishKnownIssue(isCorrect bool, format string, values ...any) {
+	s.finishScript()
+	if !isCorrect {
+		s.failCheck(CheckKnownIssue, format, values...)
+	}
+}
+
+// runLeaderChangeOnSlowDisks kills a group's leader while each write takes about 3 s.
+//
+// Expected: a holder with the default TTL keeps its lock.
+func runLeaderChangeOnSlowDisks(s *simulation) {
+	s.startDefaultTimingScript(3)
+	held, normalDelay := s.holdLock("a", probeTTL), s.diskDelay
+	leader, _ := s.splitMembers(s.groups[0])
+	s.diskDelay = 5 * time.Second // A job takes 9/16 of this on average.
+	s.runFor(2 * probeTTL)
+	s.requireHeld(held)
+	leader.kill(never)
+	s.runFor(2 * probeTTL)
+	s.diskDelay = normalDelay
+	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the election", held)
+}
+
+// runPartialPowerFailure reboots three of five regions, but not the global leader.
+//
+// Expected: the owner grants again within the bound for a power failure of the whole cluster.
+func runPartialPowerFailure(s *simulation) {
+	const maxRecoveryTime = 30 * time.Second
+	s.livenessTimeout *= 2
+	s.startDefaultTimingScript(5)
+	failed := s.selectRegion("a").with(s.selectRegion("b")).with(s.selectRegion("c"))
+	survivor := s.global.nodes[slices.IndexFunc(s.global.nodes, s.selectRegion("d").contains)]
+	s.transferLeadership(s.global, survivor)
+	s.waitForCondition("leadership is transferred", survivor.roles[roleVoter].member.IsLeader)
+	s.runFor(time.Second)
+	for _, n := range s.selectNodes(failed.contains) {
+		n.cutPower(s.now + exchangeTime)
+	}
+	restartedAt := s.now
+	s.holdLock("d", probeTTL)
+	elapsed, limit := s.now-restartedAt, s.timing.MaxClockDrift.Stretch(maxRecoveryTime)
+	s.finishKnownIssue(elapsed <= limit, "the first grant took %s, expected at most %s", elapsed, limit)
+}
+
+// runRequestsAcrossCutLink cuts the link between a client's region and the owner, while the
+// first machine of each region is down.
+//
+// Expected: no request fails.
+func runRequestsAcrossCutLink(s *simulation) {
+	s.startDefaultTimingScript(5)
+	for _, g := range s.groups[:len(s.groupSizes)] {
+		g.nodes[0].kill(never)
+	}
+	s.runFor(2 * serviceTimeout)
+	c := s.addClient(s.listGateways("b")[1:], probeTTL)
+	sendRequests := func() {
+		for end := s.now + probeTTL; s.now < end; s.runFor(probeInterval) {
+			c.runStep(func() {
+				c.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: fmt.Sprint(int64(s.now))}, func(g *grant) { g.release("") })
+			})
+		}
+	}
+	sendRequests()
+	s.requireNoError(c.lastError)
+	s.separateNodes(s.selectRegion("a"), s.selectRegion("b"), allKinds)
+	sendRequests()
+	s.finishKnownIssue(c.lastError == nil, "a request across the cut link failed: %v", c.lastError)
+}
+
+// runWaiterBehindDelaySpike releases a lock during a spike of 2 s on the link to its first waiter's region.
+//
+// Expected: that waiter is granted the lock before a later, local one.
+func runWaiterBehindDelaySpike(s *simulation) {
+	s.startDefaultTimingScript(3)
+	held := s.holdLock("a", probeTTL)
+	remote := s.requestLock("b", probeTTL, func(*grant) {})
+	s.runFor(serviceTimeout)
+	local := s.requestLock("a", probeTTL, func(*grant) {})
+	s.runFor(serviceTimeout)
+	s.addRuleUntil(s.now+2*time.Second, &rule{from: s.selectRegion("b"), to: s.selectRegion("a"), kinds: allKinds, effect: effectHold})
+	s.runFor(time.Second / 2)
+	s.releaseLock(held)
+	s.waitForCondition("a waiter is granted the lock", func() bool { return remote.grant != nil || local.grant != nil })
+	s.finishKnownIssue(local.grant == nil, "%s passed the live waiter %s", local.client.name, remote.client.name)
+}
