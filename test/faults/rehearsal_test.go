@@ -16,7 +16,7 @@ import (
 )
 
 // previousRelease is the commit from which a rolling upgrade must work.
-const previousRelease = "578a659"
+const previousRelease = "27d6037"
 
 const (
 	operatorRegion = "us-east"
