@@ -1,10 +1,12 @@
 import asyncio
+import contextlib
 import time
 
 import pytest
 
 import meridian
 from meridian import aio
+from tests.polling import TIMEOUT
 
 
 @pytest.fixture
@@ -55,5 +57,25 @@ def test_suspend_ends_the_grant_before_its_timer(run_with_client, path, monkeypa
         )
         assert not grant.is_valid()
         await ended.wait()
+
+    run_with_client(run_scenario)
+
+
+def test_lost_campaign_is_canceled_until_it_returns(run_with_client, path):
+    async def run_scenario(client):
+        has_returned = asyncio.Event()
+
+        async def run_campaign(campaign):
+            await campaign.wait_for_leadership()
+            time.sleep(1)  # noqa: ASYNC251
+            try:
+                with contextlib.suppress(asyncio.CancelledError):  # So does wait_for in Python 3.11.
+                    await has_returned.wait()
+                await has_returned.wait()
+            finally:
+                has_returned.set()
+
+        await client.start_elector(meridian.ElectorConfig(path, ["a"], label="worker", ttl=1), run_campaign)
+        await asyncio.wait_for(has_returned.wait(), TIMEOUT)
 
     run_with_client(run_scenario)

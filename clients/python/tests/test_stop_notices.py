@@ -65,6 +65,15 @@ def test_loss_replaces_the_cause_of_a_handover(client, path):
             wait_until(lambda: isinstance(campaign.stop_cause, meridian.LockLostError))
 
 
+def test_lost_campaign_overlaps_no_other_of_its_election(client, path):
+    with lead_election(client, path, ttl=2) as (_, campaign):
+        with block_loop_thread(client):
+            assert campaign.wait_for_stop(TIMEOUT)
+        wait_until(lambda: not client.get(path + "/a").held)
+        time.sleep(3)
+        assert not client.get(path + "/a").held
+
+
 def test_campaign_sleeps_while_the_loop_thread_is_late(client, path):
     with lead_election(client, path, ttl=10) as (_, campaign), block_loop_thread(client):
         time.sleep(0.5)

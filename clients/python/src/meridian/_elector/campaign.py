@@ -9,6 +9,8 @@ from meridian._core.grant import Grant
 from meridian._fork import ForkDetector, create_fork_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
 
+CANCELLATION_INTERVAL = 0.5
+
 
 class CampaignOwner(Protocol):
     async def acquire_election(self, election: str) -> Grant: ...
@@ -61,7 +63,7 @@ class CampaignState:
         if self.grant and not self.is_revoked:
             self.is_revoked = True
             asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self._start_release)
-            self.request_stop(_create_revocation_error())
+            self._stop_lost_term(_create_revocation_error())
 
     def release_grant(self) -> None:
         if not self.is_revoked:
@@ -81,8 +83,15 @@ class CampaignState:
             self._owner.report_change()
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
-        self.request_stop(cause)
+        if not self.is_revoked:
+            self._stop_lost_term(cause)
         self._owner.report_change()
+
+    def _stop_lost_term(self, cause: MeridianError) -> None:
+        """Cancels the callback until it returns. In Python 3.11, asyncio.wait_for can discard a cancellation."""
+        self.stop_cause = self.stop_cause or cause
+        if self.callback_task and self.callback_task.cancel():
+            self.callback_task.get_loop().call_later(CANCELLATION_INTERVAL, self._stop_lost_term, cause)
 
 
 class Leadership:
