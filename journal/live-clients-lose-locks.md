@@ -4,7 +4,7 @@ Independent model-run tests of the clients and of certificate rotation found the
 
 | Trigger | Cause | Fix | Test |
 |---|---|---|---|
-| A reconnect while the new key is installed, but not yet its certificate | Python and TypeScript kept no earlier credentials | They keep the last files that were complete and matched, as Go does | The conformance scenario `PartialRotationKeepsCredentials` |
+| A reconnect while the new key is installed, but not yet its certificate | Java, Python and TypeScript kept no earlier credentials | They keep the last files that were complete and matched, as Go does | The conformance scenario `PartialRotationKeepsCredentials` |
 | A reconnect while Node's thread pool is full | Each read of a TLS file waited in its queue | The files are read synchronously | `dial.test.ts` |
 | Closing a blocking Python elector with 12,000 campaigns | All threads woke at once, and starved the one that renews | 64 wake in each iteration of the event loop | `test_campaign_threads_wake_in_batches` |
 | A request between regions is lost, and its grant arrives after 3.2 s of a TTL of 3.3 to 3.5 s | The grant ended before its first renewal was answered | A grant with less than a fifth of its validity left is requested again, not delivered | `vectors/late_grants.yaml` |

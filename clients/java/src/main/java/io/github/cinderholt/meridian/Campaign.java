@@ -25,7 +25,7 @@ public interface Campaign {
 
   /**
    * Returns why the handler must return, once it must: {@code HANDOVER}, {@code LOCK_LOST}, or the
-   * elector's end.
+   * elector's end. It reads the clock, and the loss of the term replaces an earlier cause.
    */
   Optional<MeridianException> getStopCause();
 

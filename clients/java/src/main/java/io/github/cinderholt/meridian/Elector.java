@@ -5,8 +5,8 @@ import java.util.Collection;
 /** A member of an election set. It campaigns again after a loss, and waits through outages. */
 public interface Elector extends AutoCloseable {
   /**
-   * Replaces the list at once, and waits for the planner's answer. Terms of the remaining elections
-   * continue.
+   * Replaces the list, unless the planner rejects it. Terms of the remaining elections continue.
+   * After an interruption, the elector keeps offering the list.
    */
   void setElections(Collection<String> elections) throws InterruptedException;
 

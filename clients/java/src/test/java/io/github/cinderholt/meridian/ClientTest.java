@@ -43,6 +43,24 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
+  void anyCompletionWithdrawsBeforeDependentStagesRun() throws Exception {
+    Session session = client.createSession();
+    session.acquire(path);
+    CompletableFuture<Grant> completed = session.acquireAsync(List.of(path), CallOptions.DEFAULT);
+    CompletableFuture<Grant> expiring = session.acquireAsync(List.of(path), CallOptions.DEFAULT);
+    waitUntil(() -> client.get(path).waiterCount() == 2);
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    expiring.whenComplete((grant, error) -> unblocked.join());
+    try {
+      completed.complete(null);
+      expiring.orTimeout(1, TimeUnit.MILLISECONDS);
+      waitUntil(() -> client.get(path).waiterCount() == 0);
+    } finally {
+      unblocked.complete(null);
+    }
+  }
+
+  @Test
   void cancellationThatRacesGrantLeaksNoLock() throws Exception {
     Session session = client.createSession();
     for (int delayMicros = 0; delayMicros < 5000; delayMicros += 50) {
@@ -64,6 +82,13 @@ class ClientTest extends ServerFixture {
         grant.onEnd().thenApply(cause -> client.getAsync(path, CallOptions.DEFAULT).join());
     grant.releaseAsync().get();
     assertEquals("test", nested.get().region());
+  }
+
+  @Test
+  void releaseWithInvalidSuccessorFreesLock() throws Exception {
+    Grant grant = client.createSession().acquire(path);
+    assertFails(Code.INVALID_ARGUMENT, () -> grant.releaseTo("line\n"));
+    assertFalse(client.get(path).held());
   }
 
   @Test

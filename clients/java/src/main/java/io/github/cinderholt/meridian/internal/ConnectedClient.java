@@ -14,12 +14,13 @@ import io.github.cinderholt.meridian.Watch;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.ClientSession;
 import io.github.cinderholt.meridian.internal.core.ClientState;
+import io.github.cinderholt.meridian.internal.core.InactivityMonitor;
 import io.github.cinderholt.meridian.internal.core.LockWatch;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.PrefixWatch;
 import io.github.cinderholt.meridian.internal.core.Read;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
-import io.github.cinderholt.meridian.internal.core.InactivityMonitor;
+import io.github.cinderholt.meridian.internal.core.Watchdog;
 import io.github.cinderholt.meridian.internal.elector.SetMember;
 import io.github.cinderholt.meridian.internal.link.Link;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public final class ConnectedClient implements MeridianClient {
   private final Scheduler scheduler = channel.getScheduler();
   private final InactivityMonitor inactivityMonitor = new InactivityMonitor(channel);
   private final Set<SetMember> electors = new HashSet<>();
+  private final Watchdog watchdog = new Watchdog(scheduler, this::repairState);
   private final Link link;
 
   private ConnectedClient(ClientConfig config) {
@@ -49,6 +51,7 @@ public final class ConnectedClient implements MeridianClient {
       throws InterruptedException {
     ConnectedClient client = new ConnectedClient(config);
     try {
+      client.watchdog.start();
       client.startCall(() -> client.link.connect(options)).await();
       return client;
     } catch (InterruptedException | RuntimeException error) {
@@ -107,10 +110,18 @@ public final class ConnectedClient implements MeridianClient {
     } finally {
       scheduler.runLocked(
           () -> {
+            watchdog.stop();
             link.close();
             state.finishClose();
           });
     }
+  }
+
+  private void repairState(Throwable failure) {
+    state.resetSessions(failure);
+    List.copyOf(electors).forEach(SetMember::checkGrants);
+    inactivityMonitor.restartTimer();
+    link.reconnect(failure.toString());
   }
 
   private Outcome<Elector> addElector(ElectorConfig config, Campaign.Handler handler) {

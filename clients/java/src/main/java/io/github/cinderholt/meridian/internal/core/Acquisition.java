@@ -76,7 +76,13 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   @Override
   void handleOutcome(Response response) {
     switch (response.getStatus()) {
-      case STATUS_OK -> acceptGrant(response.getToken());
+      case STATUS_OK -> {
+        if (namespaceSession.isNearlyExpired(response)) {
+          transmit();
+        } else {
+          acceptGrant(response.getToken());
+        }
+      }
       case STATUS_QUEUED -> {
         wasQueued = true;
         park();

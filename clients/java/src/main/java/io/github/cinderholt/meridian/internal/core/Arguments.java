@@ -7,7 +7,8 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * The gateway validates every request. These checks cover what it could not answer: a value that
- * cannot be encoded, or that is large enough to cost the connection.
+ * cannot be encoded, or that is large enough to cost the connection. They also cover the names of
+ * an acquisition, whose CANCEL would be rejected and repeated indefinitely.
  */
 public final class Arguments {
   public static final int MAX_NAME_SIZE = 512;
@@ -47,6 +48,14 @@ public final class Arguments {
         parameter,
         text);
     return text;
+  }
+
+  public static void checkName(String parameter, String name) {
+    check(
+        !name.isEmpty() && name.chars().noneMatch(Character::isISOControl),
+        "%s \"%s\" must not be empty or contain control characters",
+        parameter,
+        name);
   }
 
   public static String checkLabel(String label) {

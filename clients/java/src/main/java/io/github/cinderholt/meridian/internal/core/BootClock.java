@@ -3,7 +3,6 @@ package io.github.cinderholt.meridian.internal.core;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,8 +26,8 @@ public final class BootClock {
   private final LongSupplier monotonicClock;
   private final LongSupplier wallClock;
   private final LongSupplier uptimeClock;
-  private long offsetMs;
-  private long lastWallTime = Long.MIN_VALUE;
+  private volatile long offsetMs;
+  private volatile long lastWallTime = Long.MIN_VALUE;
   // Bounds on the wall clock less the monotonic clock, which only a suspend or a step changes.
   private long minWallOffsetMs = Long.MIN_VALUE;
   private long maxWallOffsetMs = Long.MAX_VALUE;
@@ -45,20 +44,26 @@ public final class BootClock {
     return SYSTEM.readMillis();
   }
 
-  synchronized long readMillis() {
+  long readMillis() {
+    return wallClock.getAsLong() == lastWallTime
+        ? monotonicClock.getAsLong() + offsetMs
+        : updateAndReadMillis();
+  }
+
+  private synchronized long updateAndReadMillis() {
     long before = monotonicClock.getAsLong();
     long wallTime = wallClock.getAsLong();
     // Any suspend changes the wall clock, so the system calls run at most once per millisecond.
     if (wallTime == lastWallTime) {
       return before + offsetMs;
     }
-    lastWallTime = wallTime;
     if (uptimeClock != null) {
       offsetMs = Math.max(offsetMs, uptimeClock.getAsLong() - monotonicClock.getAsLong());
     } else {
       // With a reading on each side, preemption is not taken for a jump.
       recordWallOffset(wallTime - monotonicClock.getAsLong() - 2, wallTime - before + 2);
     }
+    lastWallTime = wallTime; // This publishes offsetMs to readMillis.
     return monotonicClock.getAsLong() + offsetMs;
   }
 
@@ -82,8 +87,16 @@ public final class BootClock {
     return () -> {
       try {
         file.seek(0);
-        String text = new String(buffer, 0, file.read(buffer), StandardCharsets.US_ASCII);
-        return Math.round(Double.parseDouble(text.substring(0, text.indexOf(' '))) * 1000);
+        // The first field has two decimals. Parsing it in place works with a full heap.
+        long centiseconds = 0;
+        for (int index = 0, size = file.read(buffer); index < size; index++) {
+          if (buffer[index] == ' ') {
+            break;
+          } else if (buffer[index] != '.') {
+            centiseconds = 10 * centiseconds + buffer[index] - '0';
+          }
+        }
+        return 10 * centiseconds;
       } catch (IOException error) {
         throw new UncheckedIOException("read /proc/uptime", error);
       }

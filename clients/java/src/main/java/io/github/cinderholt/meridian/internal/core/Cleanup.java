@@ -43,16 +43,16 @@ final class Cleanup extends Command implements NamespaceSession.Dependent {
     }
     if (response.getStatus() == Status.STATUS_OK) {
       complete(successorError);
-    } else if (UNEXECUTED_STATUSES.contains(response.getStatus())
-        && request.getOperation() != Operation.OPERATION_CLOSE_SESSION) {
-      park();
-      namespaceSession.rejectedCleanups.add(this);
-      outcome.settle(createResponseError(response));
     } else if (!request.getSuccessor().isEmpty()) {
       // The lock is still held, but its grant cannot become valid again.
       successorError = createResponseError(response);
       request.clearSuccessor();
       transmit();
+    } else if (UNEXECUTED_STATUSES.contains(response.getStatus())
+        && request.getOperation() != Operation.OPERATION_CLOSE_SESSION) {
+      park();
+      namespaceSession.rejectedCleanups.add(this);
+      outcome.settle(createResponseError(response));
     } else {
       complete(createResponseError(response));
     }

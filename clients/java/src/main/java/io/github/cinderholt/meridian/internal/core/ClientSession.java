@@ -126,8 +126,7 @@ public final class ClientSession implements Session {
   }
 
   void removeNamespaceSession(NamespaceSession namespaceSession) {
-    client.renewer.namespaceSessions.remove(namespaceSession.sessionId);
-    namespaceSessions.remove(namespaceSession.namespace);
+    namespaceSessions.remove(namespaceSession.namespace, namespaceSession);
     if (namespaceSessions.isEmpty()) {
       client.activeSessions.remove(this);
     }

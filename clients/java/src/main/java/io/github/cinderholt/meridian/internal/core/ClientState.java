@@ -41,6 +41,11 @@ public final class ClientState {
     renewer.close(closeCause);
   }
 
+  /** Ends all grants after {@code failure}. The server expires them, and acquisitions restart. */
+  public void resetSessions(Throwable failure) {
+    renewer.reset(new MeridianException(Code.LOCK_LOST, "the client was reset after " + failure));
+  }
+
   void checkOpen() {
     if (closeCause != null) {
       throw new MeridianException(closeCause);

@@ -78,6 +78,11 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     return namespaceSession.getRemainingMs() + NamespaceSession.EXPIRY_MARGIN_MS;
   }
 
+  /** Returns false only if the namespace session is valid. Needs no mutex. */
+  public boolean mayHaveExpired() {
+    return namespaceSession.getEndCause() != null || namespaceSession.getRemainingMs() == 0;
+  }
+
   public void addEndListener(Consumer<MeridianException> listener) {
     ended.addListener((cause, error) -> listener.accept(cause));
   }
@@ -171,18 +176,18 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   }
 
   /** Returns why the grant has ended, or null. */
-  private MeridianException checkValidity() {
+  public MeridianException checkValidity() {
     namespaceSession.checkDeadline();
     return endCause != null ? endCause : namespaceSession.getEndCause();
   }
 
   private void end(MeridianException cause) {
     endCause = cause;
-    namespaceSession.dependents.remove(this);
     while (!proclamations.isEmpty()) {
       proclamations.remove().complete(cause);
     }
     ended.succeed(cause);
+    namespaceSession.dependents.remove(this);
   }
 
   private final class Proclamation extends Command {

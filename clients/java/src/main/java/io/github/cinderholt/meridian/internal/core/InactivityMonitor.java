@@ -15,9 +15,16 @@ public final class InactivityMonitor {
   final Channel channel;
   private final Set<WatchCall<?>> watches = new HashSet<>();
   private boolean isRunning;
+  private Scheduler.Timer timer;
 
   public InactivityMonitor(Channel channel) {
     this.channel = channel;
+  }
+
+  /** Replaces the timer, which a failure may have lost. */
+  public void restartTimer() {
+    Scheduler.Timer.cancel(timer);
+    checkInactivity(-1, 0);
   }
 
   void addWatch(WatchCall<?> watch) {
@@ -38,9 +45,10 @@ public final class InactivityMonitor {
     }
     long responseCount = channel.getResponseCount();
     int unresponsiveTicks = responseCount == previousResponseCount ? previousTicks + 1 : 0;
-    channel
-        .getScheduler()
-        .schedule(TICK_MS, () -> checkInactivity(responseCount, unresponsiveTicks));
+    timer =
+        channel
+            .getScheduler()
+            .schedule(TICK_MS, () -> checkInactivity(responseCount, unresponsiveTicks));
     if (unresponsiveTicks == PING_TICKS) {
       channel.sendRequest(Request.newBuilder().setOperation(Operation.OPERATION_PING), null);
     } else if (unresponsiveTicks == STALE_TICKS) {

@@ -23,6 +23,7 @@ public record LockNames(String namespace, String name, List<String> additionalNa
   static LockNames parsePaths(List<String> paths) {
     Arguments.checkRange("path count", paths.size(), 1, MAX_LOCKS_PER_ACQUISITION);
     LockNames first = parsePath(paths.get(0));
+    Arguments.checkName("name", first.name);
     List<String> additionalNames = new ArrayList<>();
     for (String path : paths.subList(1, paths.size())) {
       LockNames other = parsePath(path);
@@ -31,6 +32,9 @@ public record LockNames(String namespace, String name, List<String> additionalNa
           "paths must share a namespace, not \"%s\" and \"%s\"",
           first.namespace,
           other.namespace);
+      Arguments.checkName("name", other.name);
+      Arguments.check(
+          paths.indexOf(path) == paths.lastIndexOf(path), "path \"%s\" must not occur twice", path);
       additionalNames.add(other.name);
     }
     return new LockNames(first.namespace, first.name, additionalNames);

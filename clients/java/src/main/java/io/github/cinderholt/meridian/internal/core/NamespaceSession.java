@@ -72,10 +72,10 @@ final class NamespaceSession {
   private final Attach attach;
   private final boolean releaseOnExit;
   private long incarnation;
-  private MeridianException endCause;
+  private volatile MeridianException endCause;
 
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
-  private long endsAt = NEVER;
+  private volatile long endsAt = NEVER;
 
   private long renewAt = NEVER;
   private long extendedAt = BootClock.now();
@@ -113,6 +113,11 @@ final class NamespaceSession {
     return endsAt != NEVER;
   }
 
+  /** Returns whether a new grant might end before its first renewal. */
+  boolean isNearlyExpired(Response response) {
+    return getRemainingMs() < getValidityMs(response) / Renewer.RENEWALS_PER_TTL;
+  }
+
   long getRemainingMs() {
     return Math.max(0, endsAt - BootClock.now());
   }
@@ -143,10 +148,16 @@ final class NamespaceSession {
       return;
     }
     endCause = cause;
+    finishEnd();
+  }
+
+  /** It is idempotent, and the renewer keeps the namespace session until it has succeeded. */
+  void finishEnd() {
     sendBinding();
     Scheduler.Timer.cancel(timer);
     session.removeNamespaceSession(this);
-    notifyDependents(dependent -> dependent.handleNamespaceSessionEnd(cause));
+    notifyDependents(dependent -> dependent.handleNamespaceSessionEnd(endCause));
+    renewer.namespaceSessions.remove(sessionId);
   }
 
   void notifyDependents(Consumer<Dependent> notification) {
@@ -291,10 +302,13 @@ final class NamespaceSession {
     return endCause == null;
   }
 
+  private long getValidityMs(Response response) {
+    return Math.min(Integer.toUnsignedLong(response.getValidityMs()), ttlMs);
+  }
+
   private void extendDeadline(long sentAt, Response response) {
-    long validityMs = Math.min(Integer.toUnsignedLong(response.getValidityMs()), ttlMs);
     extendedAt = Math.max(extendedAt, sentAt);
-    endsAt = Math.max(endsAt, sentAt + validityMs - EXPIRY_MARGIN_MS);
+    endsAt = Math.max(endsAt, sentAt + getValidityMs(response) - EXPIRY_MARGIN_MS);
   }
 
   /**

@@ -9,17 +9,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** The result of a call. It completes under the mutex, and reaches the application outside it. */
 public final class Outcome<T> {
-  /** It is unbounded, so that a callback that blocks cannot delay the notice of a loss. */
-  private static final Executor CALLBACK_EXECUTOR =
-      Executors.newCachedThreadPool(task -> Scheduler.createThread("callback", task));
-
   private final CompletableFuture<T> future = new CompletableFuture<>();
 
   /** As stages of the future, they could run on a thread that waits for it, without the mutex. */
@@ -139,32 +133,19 @@ public final class Outcome<T> {
 
   /** Returns a future for the application. Completing it in any other way withdraws the call. */
   public CompletableFuture<T> toFuture() {
-    CompletableFuture<T> exposed = new CompletableFuture<>();
-    exposed.whenComplete(
-        (value, error) -> {
-          if (error != null) {
-            scheduler.runLocked(withdrawal);
-          }
-        });
-    future.whenCompleteAsync(
-        (value, error) -> {
-          if (error != null) {
-            exposed.completeExceptionally(error);
-          } else if (!exposed.complete(value)) {
-            scheduler.runLocked(withdrawal);
-          }
-        },
-        CALLBACK_EXECUTOR);
+    ExposedFuture<T> exposed = new ExposedFuture<>(() -> scheduler.runLocked(withdrawal));
+    Runnable delivery = () -> exposed.deliverResult(result, failure);
+    future.whenComplete((value, error) -> CallbackPool.execute(delivery));
     return exposed;
   }
 
   private void complete(T value, MeridianException error) {
     if (!isComplete) {
+      scheduler.deferWakeup(
+          error == null ? () -> future.complete(value) : () -> future.completeExceptionally(error));
       isComplete = true;
       result = value;
       failure = error;
-      scheduler.deferWakeup(
-          error == null ? () -> future.complete(value) : () -> future.completeExceptionally(error));
       listeners.forEach(listener -> listener.accept(value, error));
     }
   }

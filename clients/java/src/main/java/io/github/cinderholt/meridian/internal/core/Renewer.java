@@ -48,6 +48,20 @@ final class Renewer implements Channel.Listener {
         .forEach(namespaceSession -> namespaceSession.end(cause));
   }
 
+  /** Ends all namespace sessions, whose state may be inconsistent, and forgets the timers. */
+  void reset(MeridianException cause) {
+    Scheduler.Timer.cancel(suspendTimer);
+    suspendTimer = null;
+    dueByNamespace.clear();
+    for (NamespaceSession namespaceSession : List.copyOf(namespaceSessions.values())) {
+      if (namespaceSession.getEndCause() == null) {
+        namespaceSession.end(cause);
+      } else {
+        namespaceSession.finishEnd();
+      }
+    }
+  }
+
   void recordCommand(long now) {
     lastCommandAt = now;
   }

@@ -19,7 +19,8 @@ public final class Scheduler {
   private final ReentrantLock mutex = new ReentrantLock();
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(1, task -> createThread("timer", task));
-  private List<Runnable> wakeups = new ArrayList<>();
+  private List<Runnable> wakeups = List.of();
+  private volatile Throwable failure;
 
   /** A scheduled action. */
   public static final class Timer {
@@ -66,6 +67,9 @@ public final class Scheduler {
     mutex.lock();
     try {
       return action.get();
+    } catch (Error error) {
+      recordFailure(error);
+      throw error;
     } finally {
       releaseMutex();
     }
@@ -80,8 +84,49 @@ public final class Scheduler {
             action.run();
           }
         };
-    timer.future = timers.schedule(() -> runLocked(guardedAction), delayMs, TimeUnit.MILLISECONDS);
+    Runnable task = recordFailures(() -> runLocked(guardedAction));
+    timer.future = timers.schedule(task, delayMs, TimeUnit.MILLISECONDS);
     return timer;
+  }
+
+  /** Runs {@code task}, which may block, on another thread after the release of the mutex. */
+  public void deferTask(Runnable task) {
+    deferWakeup(() -> CallbackPool.execute(task));
+  }
+
+  /** Returns a task that passes whatever {@code task} throws to the {@link Watchdog}. */
+  public Runnable recordFailures(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error error) {
+        recordFailure(error);
+      }
+    };
+  }
+
+  /** Needs no mutex. */
+  void recordFailure(Throwable error) {
+    failure = error;
+  }
+
+  /** Returns null, or a failure since the last call. Needs no mutex. */
+  Throwable takeFailure() {
+    Throwable taken = failure;
+    if (taken != null) {
+      failure = null;
+    }
+    return taken;
+  }
+
+  /** Replaces the threads of timers and callbacks if they have ended. Needs no mutex. */
+  void restartThreads() {
+    try {
+      CallbackPool.startWorker(1);
+      timers.prestartCoreThread();
+    } catch (OutOfMemoryError error) {
+      // The next call tries again.
+    }
   }
 
   Condition createCondition() {
@@ -110,6 +155,9 @@ public final class Scheduler {
 
   /** Runs {@code wakeup} after the release of the mutex, for which a woken thread would wait. */
   void deferWakeup(Runnable wakeup) {
+    if (wakeups.isEmpty()) {
+      wakeups = new ArrayList<>();
+    }
     wakeups.add(wakeup);
   }
 
@@ -117,7 +165,7 @@ public final class Scheduler {
     List<Runnable> due = List.of();
     if (mutex.getHoldCount() == 1 && !wakeups.isEmpty()) {
       due = wakeups;
-      wakeups = new ArrayList<>();
+      wakeups = List.of(); // An allocation could fail, and leave the mutex locked.
     }
     mutex.unlock();
     due.forEach(Runnable::run);

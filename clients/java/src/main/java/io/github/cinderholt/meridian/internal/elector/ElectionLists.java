@@ -23,10 +23,7 @@ final class ElectionLists {
     for (String election : elections) {
       Arguments.checkText(
           "an election's lock name", setName + "/" + election, Arguments.MAX_NAME_SIZE);
-      Arguments.check(
-          !election.isEmpty() && election.chars().noneMatch(Character::isISOControl),
-          "election \"%s\" must not be empty or contain control characters",
-          election);
+      Arguments.checkName("election", election);
       sorted.add(ByteString.copyFromUtf8(election));
     }
     Arguments.checkRange("election count", sorted.size(), 0, MAX_ELECTION_COUNT);

@@ -11,7 +11,9 @@ import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -41,6 +43,8 @@ final class Poll extends Call implements Channel.Listener {
   private final ElectionSetPoll.Builder declaration;
   private final Queue<Outcome<Void>> pendingChanges = new ArrayDeque<>();
   private List<String> elections = List.of();
+  private List<String> acceptedElections = elections;
+  private Map<String, Integer> indexes = Map.of();
   private ElectionAssignment assignment;
   private ElectionSetPoll sent;
   private int unknownDigestCount;
@@ -62,17 +66,14 @@ final class Poll extends Call implements Channel.Listener {
     return elections;
   }
 
+  /** Returns null if {@code election} is not in the list. */
+  Integer findIndex(String election) {
+    return indexes.get(election);
+  }
+
   /** Polls with a sorted list. The result is the planner's first answer. */
   Outcome<Void> setElections(List<String> elections) {
-    String terminatedNames =
-        elections.stream().map(name -> name + "\0").collect(Collectors.joining());
-    ByteString digest = ByteString.copyFrom(Digests.computeSha256(terminatedNames));
-    if (!digest.equals(declaration.getElectionsDigest())) {
-      this.elections = elections;
-      assignment = null;
-      unknownDigestCount = 0;
-      declaration.setMemberId(declaration.getMemberId() + 1).setElectionsDigest(digest);
-    }
+    replaceList(elections);
     Outcome<Void> result = new Outcome<>(scheduler);
     pendingChanges.add(result);
     transmit();
@@ -146,7 +147,7 @@ final class Poll extends Call implements Channel.Listener {
       handleReply(response.getElectionSet());
     } else if (status == Status.STATUS_FAILED_PRECONDITION && hasJoined) {
       settleChanges(createResponseError(response));
-      schedulePoll(REJECTED_POLL_DELAY_MS);
+      schedulePoll(replaceList(acceptedElections) ? 0 : REJECTED_POLL_DELAY_MS);
     } else {
       handleFatalError(createResponseError(response));
       return;
@@ -171,8 +172,29 @@ final class Poll extends Call implements Channel.Listener {
     if (reply.hasAssignment()) {
       assignment = reply.getAssignment();
     }
+    if (acceptedElections != elections) {
+      member.stopUnlistedCampaigns();
+      acceptedElections = elections;
+    }
     settleChanges(null);
     schedulePoll(Integer.toUnsignedLong(reply.getPollAfterMs()));
+  }
+
+  /** Returns whether {@code next} differs from the current list. */
+  private boolean replaceList(List<String> next) {
+    String terminatedNames = next.stream().map(name -> name + "\0").collect(Collectors.joining());
+    ByteString digest = ByteString.copyFrom(Digests.computeSha256(terminatedNames));
+    if (digest.equals(declaration.getElectionsDigest())) {
+      return false;
+    }
+    Map<String, Integer> nextIndexes = new HashMap<>();
+    next.forEach(election -> nextIndexes.put(election, nextIndexes.size()));
+    elections = next;
+    indexes = nextIndexes;
+    assignment = null;
+    unknownDigestCount = 0;
+    declaration.setMemberId(declaration.getMemberId() + 1).setElectionsDigest(digest);
+    return true;
   }
 
   private void schedulePoll(long delayMs) {

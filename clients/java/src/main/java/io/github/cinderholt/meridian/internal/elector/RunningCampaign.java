@@ -9,12 +9,15 @@ import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.internal.core.HeldGrant;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
+import io.github.cinderholt.meridian.internal.core.Watchdog;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * A campaign and its thread. It lasts until the handler has returned. The methods of {@link
@@ -25,23 +28,28 @@ final class RunningCampaign implements Campaign {
 
   /** Starting thousands of threads under the mutex would delay renewals by seconds. */
   private static final ThreadPoolExecutor THREAD_STARTER =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          task -> Scheduler.createThread("campaign-starter", task));
+      createExecutor("campaign-starter", Integer.MAX_VALUE);
+
+  /** The application's log may block. */
+  private static final ThreadPoolExecutor LOG_WRITER = createExecutor("log", 16_384);
+
+  /** How often awaitStop checks whether the term has started. */
+  private static final long LEADERSHIP_POLL_INTERVAL_MS = 1000;
 
   private final SetMember member;
   private final Scheduler scheduler;
   private final String election;
   private final Thread thread;
-  private final CompletableFuture<MeridianException> stopCause = new CompletableFuture<>();
+  private final CountDownLatch stopRequested = new CountDownLatch(1);
+  private final Object interruptionLock = new Object();
+  private final AtomicBoolean isInterruptionPending = new AtomicBoolean();
+  private final AtomicBoolean isStartDecided = new AtomicBoolean();
+  private final Consumer<RunningCampaign> finish;
   private final Outcome<Lease> leadership;
   private Outcome<Grant> acquisition;
-  private Term term;
-  private boolean hasGrantEnded;
+  private volatile MeridianException stopCause;
+  private volatile Term term;
+  private volatile boolean hasGrantEnded;
   private String successor = "";
 
   RunningCampaign(SetMember member, Scheduler scheduler, String election, Handler handler) {
@@ -49,13 +57,19 @@ final class RunningCampaign implements Campaign {
     this.scheduler = scheduler;
     this.election = election;
     leadership = new Outcome<>(scheduler);
+    finish = campaign -> scheduler.runLocked(() -> member.finishCampaign(campaign));
     thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
+  }
+
+  /** If this throws, the handler never runs. */
+  void start() {
     Runnable start = this::startThread;
     try {
       THREAD_STARTER.execute(start);
     } catch (OutOfMemoryError error) {
       // The task stays queued if the starter's thread fails, and would run without its member.
-      if (THREAD_STARTER.remove(start)) {
+      if (isStartDecided.compareAndSet(false, true)) {
+        THREAD_STARTER.remove(start);
         throw error;
       }
     }
@@ -70,24 +84,56 @@ final class RunningCampaign implements Campaign {
   public Lease awaitLeadership() throws InterruptedException {
     scheduler.runLocked(
         () -> {
-          if (acquisition == null && !stopCause.isDone()) {
+          if (acquisition == null && stopCause == null) {
             acquisition = member.acquireElection(election);
             acquisition.addListener(this::handleAcquisition);
           }
         });
-    return leadership.await();
+    try {
+      takeInterruption();
+      return leadership.await();
+    } finally {
+      takeInterruption();
+    }
   }
 
   @Override
   public Optional<MeridianException> getStopCause() {
-    return Optional.ofNullable(stopCause.getNow(null));
+    if (term != null && !hasGrantEnded && term.grant.mayHaveExpired()) {
+      scheduler.runLocked(this::checkGrant);
+    }
+    MeridianException cause = stopCause;
+    takeInterruption();
+    return Optional.ofNullable(cause);
   }
 
   @Override
   public MeridianException awaitStop() {
-    MeridianException cause = stopCause.join();
-    scheduler.runLocked(Thread::interrupted); // The mutex orders this after the interruption.
-    return cause;
+    while (getStopCause().isEmpty()) {
+      long waitMs = term == null ? LEADERSHIP_POLL_INTERVAL_MS : term.getRemaining().toMillis();
+      try {
+        // Thousands of threads can share a deadline, and must not all wake at once.
+        stopRequested.await(Scheduler.addJitter(waitMs) + 1, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException error) {
+        // Only a stop cause ends the wait.
+      }
+    }
+    scheduler.runLocked(() -> {}); // The mutex orders this after the request of the interruption.
+    takeInterruption();
+    Thread.interrupted();
+    return stopCause;
+  }
+
+  /** Reads the clock, and stops the campaign if its grant has ended. */
+  void checkGrant() {
+    MeridianException cause = term == null ? null : term.grant.checkValidity();
+    if (cause != null) {
+      handleGrantEnd(cause);
+    }
+  }
+
+  boolean isStopping() {
+    return stopCause != null;
   }
 
   boolean hasStartedWork() {
@@ -103,12 +149,8 @@ final class RunningCampaign implements Campaign {
   }
 
   void requestStop(MeridianException cause) {
-    if (stopCause.complete(cause)) {
-      thread.interrupt();
-      leadership.settle(cause);
-      if (acquisition != null && term == null) {
-        acquisition.withdraw();
-      }
+    if (stopCause == null) {
+      replaceStopCause(cause);
     }
   }
 
@@ -120,7 +162,7 @@ final class RunningCampaign implements Campaign {
       term.revoke(cause);
       HeldGrant grant = term.grant;
       scheduler.schedule(grant.getTimeToDeadlineMs(), () -> grant.startRelease(successor));
-      requestStop(cause);
+      replaceStopCause(cause);
     }
   }
 
@@ -137,42 +179,93 @@ final class RunningCampaign implements Campaign {
       return;
     }
     term = new Term((HeldGrant) grant);
-    term.grant.addEndListener(
-        cause -> {
-          hasGrantEnded = true;
-          requestStop(cause);
-          member.reportChange();
-        });
+    term.grant.addEndListener(this::handleGrantEnd);
     leadership.succeed(term);
     member.reportChange();
   }
 
+  private void handleGrantEnd(MeridianException cause) {
+    if (hasGrantEnded) {
+      return;
+    }
+    if (stopCause == null || cause.getCode() != Code.NOT_HELD) {
+      replaceStopCause(cause);
+    }
+    hasGrantEnded = true;
+    member.reportChange();
+  }
+
+  private void replaceStopCause(MeridianException cause) {
+    // An interruption waits for the thread's current operation on a FileChannel.
+    scheduler.deferTask(this::deliverInterruption);
+    isInterruptionPending.set(true);
+    stopCause = cause;
+    stopRequested.countDown();
+    leadership.settle(cause);
+    if (acquisition != null && term == null) {
+      acquisition.withdraw();
+    }
+  }
+
+  private void deliverInterruption() {
+    synchronized (interruptionLock) {
+      if (isInterruptionPending.getAndSet(false)) {
+        thread.interrupt();
+      }
+    }
+  }
+
+  /** Keeps a late interruption out of the cleanup of a handler that has seen its stop cause. */
+  private void takeInterruption() {
+    if (stopCause != null && Thread.currentThread() == thread) {
+      deliverInterruption();
+    }
+  }
+
+  /** Returns an executor with one thread, which discards tasks beyond {@code capacity}. */
+  private static ThreadPoolExecutor createExecutor(String name, int capacity) {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        1,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(capacity),
+        task -> Scheduler.createThread(name, task),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
   private void startThread() {
     try {
-      thread.start();
+      if (isStartDecided.compareAndSet(false, true)) {
+        thread.start();
+      }
     } catch (OutOfMemoryError error) { // The process has reached its limit of threads.
+      Watchdog.retryUntilMemoryIsFree(finish, this);
       logFailure(error);
-      scheduler.runLocked(() -> member.finishCampaign(this));
     }
   }
 
   private void logFailure(Throwable error) {
-    LOGGER.log(
-        System.Logger.Level.ERROR, "The campaign for election " + election + " has failed", error);
+    String message = "The campaign for election " + election + " has failed";
+    try {
+      LOG_WRITER.execute(() -> LOGGER.log(System.Logger.Level.ERROR, message, error));
+    } catch (OutOfMemoryError threadError) {
+      // At the limit of threads, the record stays queued until the next one.
+    }
   }
 
   private void runHandler(Handler handler) {
     try {
-      if (!stopCause.isDone()) { // An interruption before the thread's start may have no effect.
+      if (stopCause == null) { // An interruption before the thread's start may have no effect.
         handler.runCampaign(this);
       }
     } catch (Exception error) {
       boolean isStop = error instanceof InterruptedException || error instanceof MeridianException;
-      if (!isStop || !stopCause.isDone()) {
+      if (!isStop || stopCause == null) {
         logFailure(error);
       }
     } finally {
-      scheduler.runLocked(() -> member.finishCampaign(this));
+      Watchdog.retryUntilMemoryIsFree(finish, this);
     }
   }
 }

@@ -46,7 +46,6 @@ public final class SetMember implements Elector {
   private final Poll poll;
   private final Outcome<Void> result;
   private final Map<String, RunningCampaign> campaigns = new HashMap<>();
-  private final Map<String, Integer> indexes = new HashMap<>();
   private final Set<String> declined = new HashSet<>();
   private boolean isLeaving;
   private MeridianException failure;
@@ -85,6 +84,11 @@ public final class SetMember implements Elector {
             });
     channel.addListener(poll);
     return joined;
+  }
+
+  /** Stops each campaign whose grant has ended, in case a failure has lost that notice. */
+  public void checkGrants() {
+    campaigns.values().forEach(RunningCampaign::checkGrant);
   }
 
   public ClientSession getSession() {
@@ -141,7 +145,7 @@ public final class SetMember implements Elector {
       }
     }
     allDeclined.stream()
-        .map(indexes::get)
+        .map(poll::findIndex)
         .filter(Objects::nonNull)
         .sorted()
         .forEach(request::addDeclinedIndexes);
@@ -153,6 +157,15 @@ public final class SetMember implements Elector {
       stop(null);
     } else if (assignment != null) {
       applyAssignment(assignment);
+    }
+  }
+
+  void stopUnlistedCampaigns() {
+    for (RunningCampaign campaign : campaigns.values()) {
+      if (poll.findIndex(campaign.getElection()) == null) {
+        campaign.requestStop(
+            new MeridianException(Code.HANDOVER, "the election was removed from the list"));
+      }
     }
   }
 
@@ -174,11 +187,10 @@ public final class SetMember implements Elector {
 
   void finishCampaign(RunningCampaign campaign) {
     String election = campaign.getElection();
-    if (campaign.getStopCause().isEmpty()) {
-      declined.add(election);
-      scheduler.schedule(DECLINE_DURATION_MS, () -> declined.remove(election));
+    if (!campaign.isStopping()) {
+      declineElection(election);
     }
-    campaigns.remove(election);
+    campaigns.remove(election, campaign);
     campaign.requestStop(new MeridianException(Code.NOT_HELD, "the handler has returned"));
     campaign.releaseGrant();
     reportChange();
@@ -193,16 +205,7 @@ public final class SetMember implements Elector {
     if (isLeaving) {
       throw createClosedError();
     }
-    List<String> sorted = ElectionLists.sortElections(set.name(), elections);
-    indexes.clear();
-    sorted.forEach(election -> indexes.put(election, indexes.size()));
-    for (RunningCampaign campaign : campaigns.values()) {
-      if (!indexes.containsKey(campaign.getElection())) {
-        campaign.requestStop(
-            new MeridianException(Code.HANDOVER, "the election was removed from the list"));
-      }
-    }
-    return poll.setElections(sorted);
+    return poll.setElections(ElectionLists.sortElections(set.name(), elections));
   }
 
   /** Hands each election to the successor that the planner names. */
@@ -228,7 +231,7 @@ public final class SetMember implements Elector {
     }
     Set<Long> revokedTokens = Set.copyOf(assignment.getRevokedTokensList());
     for (RunningCampaign campaign : campaigns.values()) {
-      Integer index = indexes.get(campaign.getElection());
+      Integer index = poll.findIndex(campaign.getElection());
       campaign.setSuccessor(successors.getOrDefault(index, ""));
       campaign.applyRevocations(revokedTokens);
       if (campaign.hasStartedWork()
@@ -242,11 +245,23 @@ public final class SetMember implements Elector {
 
   private void startCampaign(int index) {
     List<String> elections = poll.getElections();
-    if (index >= 0 && index < elections.size() && !declined.contains(elections.get(index))) {
-      campaigns.computeIfAbsent(
-          elections.get(index),
-          election -> new RunningCampaign(this, scheduler, election, handler));
+    String election = index >= 0 && index < elections.size() ? elections.get(index) : null;
+    if (election == null || declined.contains(election) || campaigns.containsKey(election)) {
+      return;
     }
+    try {
+      RunningCampaign campaign = new RunningCampaign(this, scheduler, election, handler);
+      campaigns.put(election, campaign);
+      campaign.start();
+    } catch (OutOfMemoryError error) { // The process may have reached its limit of threads.
+      campaigns.remove(election);
+      declineElection(election);
+    }
+  }
+
+  private void declineElection(String election) {
+    scheduler.schedule(DECLINE_DURATION_MS, () -> declined.remove(election));
+    declined.add(election);
   }
 
   private void closeIfIdle() {

@@ -71,14 +71,14 @@ final class Connection {
    */
   void open(long inactivityTimeoutMs) throws IOException, InterruptedException {
     long deadline = BootClock.now() + DIAL_TIMEOUT_MS;
-    Scheduler.createThread("reader", this::readFrames).start();
     try {
+      Scheduler.createThread("reader", scheduler.recordFailures(this::readFrames)).start();
       if (detectInactivity(inactivityTimeoutMs)) {
         close(new SocketTimeoutException("no response for " + inactivityTimeoutMs + " ms"));
       } else if (!handshakeEnded.await(deadline - BootClock.now(), TimeUnit.MILLISECONDS)) {
         close(new IOException("the handshake took over " + DIAL_TIMEOUT_MS + " ms"));
       }
-    } catch (InterruptedException error) {
+    } catch (InterruptedException | OutOfMemoryError error) {
       close();
       throw error;
     }
@@ -188,8 +188,8 @@ final class Connection {
           error instanceof EOFException
               ? new IOException("the peer closed the connection")
               : error);
-    } finally {
-      close();
+    } catch (RuntimeException | OutOfMemoryError error) {
+      close(new IOException(error));
     }
   }
 
@@ -209,8 +209,13 @@ final class Connection {
 
   private void startWriter(OutputStream output) {
     if (closeCause == null) {
-      writer = Scheduler.createThread("writer", () -> writeFrames(output));
-      writer.start();
+      Runnable task = scheduler.recordFailures(() -> writeFrames(output));
+      try {
+        writer = Scheduler.createThread("writer", task);
+        writer.start();
+      } catch (OutOfMemoryError error) { // The process may have reached its limit of threads.
+        close(new IOException(error));
+      }
     }
   }
 
@@ -230,7 +235,7 @@ final class Connection {
       }
     } catch (IOException error) {
       close(error);
-    } catch (InterruptedException error) {
+    } catch (InterruptedException | OutOfMemoryError error) {
       close();
     }
   }

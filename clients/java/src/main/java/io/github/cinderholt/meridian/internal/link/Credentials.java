@@ -14,15 +14,19 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
@@ -41,6 +45,9 @@ final class Credentials {
   private static final Pattern PRIVATE_KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
 
+  /** Every serial number that each revocation list has had since the process started. */
+  private static final Map<Path, Set<BigInteger>> REVOKED_SERIALS = new ConcurrentHashMap<>();
+
   private final SSLContext context;
   private final Set<BigInteger> revokedSerials;
 
@@ -57,7 +64,11 @@ final class Credentials {
       }
       Certificate[] chain = readCertificates(files.certFile());
       char[] password = {};
-      identity.setKeyEntry("client", readKey(files.keyFile(), chain[0]), password, chain);
+      PrivateKey key = readKey(files.keyFile(), chain[0]);
+      if (!isKeyPair(key, chain[0].getPublicKey())) {
+        throw new IOException(files.keyFile() + " is not the key of " + files.certFile());
+      }
+      identity.setKeyEntry("client", key, password, chain);
 
       TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
       trustManagers.init(authorities);
@@ -81,25 +92,30 @@ final class Credentials {
 
   /**
    * Reads a list that need not exist: a hexadecimal serial number on each line, and comments after
-   * "#".
+   * "#". It adds every valid line to the set that earlier calls returned, even if it throws.
    */
   static Set<BigInteger> readRevokedSerials(Path file) throws IOException {
+    Set<BigInteger> serials =
+        REVOKED_SERIALS.computeIfAbsent(
+            file.toAbsolutePath(), key -> ConcurrentHashMap.newKeySet());
     List<String> lines;
     try {
       lines = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList();
     } catch (NoSuchFileException error) {
-      return Set.of();
+      return serials;
     }
-    Set<BigInteger> serials = new HashSet<>();
-    for (int index = 0; index < lines.size(); index++) {
+    int invalidLineNumber = 0;
+    for (int index = lines.size() - 1; index >= 0; index--) {
       String digits = lines.get(index).replaceAll("^\\x{FEFF}|#.*|:", "").strip();
-      if (!digits.matches("\\p{XDigit}*")) {
-        throw new IOException(
-            file + ": line " + (index + 1) + " must be a hexadecimal serial number");
-      }
-      if (!digits.isEmpty()) {
+      if (digits.matches("\\p{XDigit}+")) {
         serials.add(new BigInteger(digits, 16));
+      } else if (!digits.isEmpty()) {
+        invalidLineNumber = index + 1;
       }
+    }
+    if (invalidLineNumber > 0) {
+      throw new IOException(
+          file + ": line " + invalidLineNumber + " must be a hexadecimal serial number");
     }
     return serials;
   }
@@ -126,6 +142,21 @@ final class Credentials {
       throw new SSLPeerUnverifiedException(description + " is revoked");
     }
     return secured;
+  }
+
+  private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    if (privateKey instanceof RSAKey privateRsa && publicKey instanceof RSAKey publicRsa) {
+      return privateRsa.getModulus().equals(publicRsa.getModulus());
+    }
+    String algorithm = publicKey.getAlgorithm();
+    Signature signer = Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : "EdDSA");
+    signer.initSign(privateKey);
+    signer.update((byte) 0);
+    byte[] signature = signer.sign();
+    signer.initVerify(publicKey);
+    signer.update((byte) 0);
+    return signer.verify(signature);
   }
 
   private static boolean isNodeCertificate(X509Certificate certificate) {

@@ -42,6 +42,7 @@ final class Dialer {
   private final Scheduler scheduler;
   private final ClientConfig.TlsFiles tlsFiles;
   private final AddressResolver resolver;
+  private volatile Credentials lastCredentials;
 
   Dialer(Scheduler scheduler, ClientConfig config, String hostId) {
     this.scheduler = scheduler;
@@ -56,7 +57,7 @@ final class Dialer {
    */
   Connection dialAnyAddress(List<String> endpoints, SocketAddress previous)
       throws IOException, InterruptedException {
-    Credentials credentials = tlsFiles == null ? null : new Credentials(tlsFiles);
+    Credentials credentials = tlsFiles == null ? null : reloadCredentials();
     List<String> lookupFailures = new ArrayList<>();
     Queue<Attempt> attempts = new ArrayDeque<>();
     for (SocketAddress address : resolver.listAddresses(endpoints, previous, lookupFailures)) {
@@ -92,6 +93,18 @@ final class Dialer {
     } finally {
       degraded.forEach(Connection::close);
     }
+  }
+
+  /** While the files are partly written or do not match, the previous ones stay in use. */
+  private Credentials reloadCredentials() throws IOException {
+    try {
+      lastCredentials = new Credentials(tlsFiles);
+    } catch (IOException error) {
+      if (lastCredentials == null) {
+        throw error;
+      }
+    }
+    return lastCredentials;
   }
 
   private IOException summarizeFailures(

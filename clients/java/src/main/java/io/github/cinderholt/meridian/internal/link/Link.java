@@ -5,7 +5,6 @@ import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
-import java.io.IOException;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,6 +70,13 @@ public final class Link implements Connection.Listener {
     return region;
   }
 
+  /** Replaces the connection and any pass, whose threads may have failed. */
+  public void reconnect(String cause) {
+    close();
+    channel.setDisconnected(cause);
+    replaceConnection(MIN_REDIAL_DELAY_MS);
+  }
+
   public void close() {
     cancelDialing();
     dropConnection(0);
@@ -108,7 +114,7 @@ public final class Link implements Connection.Listener {
         error -> handleFailedPass(error, delayMs));
   }
 
-  private void handleFailedPass(Exception error, long delayMs) {
+  private void handleFailedPass(Throwable error, long delayMs) {
     long nextDelayMs = Math.min(2 * delayMs, MAX_REDIAL_DELAY_MS);
     redialTimer =
         scheduler.schedule(Scheduler.addJitter(delayMs), () -> replaceConnection(nextDelayMs));
@@ -135,7 +141,7 @@ public final class Link implements Connection.Listener {
         isNamed ? List.of(address) : config.endpoints(),
         next -> followRedirect(next, isNamed),
         error -> {});
-    if (isNamed) {
+    if (isNamed && pass != null) {
       scheduler.schedule(NAMED_REDIRECT_TIMEOUT_MS, pass::interrupt);
     }
   }
@@ -167,19 +173,24 @@ public final class Link implements Connection.Listener {
    * canceled.
    */
   private void startPass(
-      List<String> targets, Consumer<Connection> onSuccess, Consumer<Exception> onFailure) {
+      List<String> targets, Consumer<Connection> onSuccess, Consumer<Throwable> onFailure) {
     SocketAddress previous = lastAddress;
     Runnable runPass =
         () -> {
           try {
             Connection next = dialer.dialAnyAddress(targets, previous);
             finishPass(() -> onSuccess.accept(next), next::close);
-          } catch (IOException | InterruptedException | RuntimeException error) {
+          } catch (Exception | OutOfMemoryError error) {
             finishPass(() -> onFailure.accept(error), () -> {});
           }
         };
-    pass = Scheduler.createThread("dialer", runPass);
-    pass.start();
+    try {
+      pass = Scheduler.createThread("dialer", scheduler.recordFailures(runPass));
+      pass.start();
+    } catch (OutOfMemoryError error) { // The process may have reached its limit of threads.
+      pass = null;
+      onFailure.accept(error);
+    }
   }
 
   private void finishPass(Runnable ifCurrent, Runnable ifCanceled) {

@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian.internal.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.github.cinderholt.meridian.ThreadLimit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -10,6 +11,24 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class OutcomeTest {
+  @Test
+  void futuresCompleteAtThreadLimit() throws Exception {
+    Scheduler scheduler = new Scheduler();
+    Outcome<Void> outcome = new Outcome<>(scheduler);
+    scheduler.runLocked(() -> outcome.succeed(null));
+    outcome.toFuture().get(1, TimeUnit.MINUTES);
+    Outcome<Void> pending = new Outcome<>(scheduler);
+    CompletableFuture<?>[] stages = new CompletableFuture<?>[200];
+    for (int index = 0; index < stages.length; index++) {
+      stages[index] = pending.toFuture().thenRun(() -> LockSupport.parkNanos(5_000_000));
+    }
+    try (ThreadLimit limit = new ThreadLimit()) {
+      limit.setReached(true);
+      scheduler.runLocked(() -> pending.succeed(null));
+      CompletableFuture.allOf(stages).get(1, TimeUnit.MINUTES);
+    }
+  }
+
   /** Only the completing thread holds the mutex. */
   @Test
   void listenersRunOnlyOnCompletingThread() throws Exception {
