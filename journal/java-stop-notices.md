@@ -16,6 +16,7 @@ Running a failed timer again was rejected: the error can end any update halfway,
 With 10,000 `onEnd` stages that all block, notices came after the next holder's grant. The timer thread started their threads one at a time.
 The pool's workers now start them in parallel, so renewals no longer wait. The notices can still be late: a `CompletableFuture` runs
 its stages on the thread that completes it, so each blocked stage needs a thread, and the JVM limits the rate of starts.
+On three cores, 1,800 of the 10,000 were late, by up to 0.8 s. This is still open.
 
 ## Cost
 
