@@ -67,15 +67,6 @@ var scenarios = map[string]func(*fixture){
 	"RepeatedExpiryIsReported":         checkRepeatedExpiryIsReported,
 }
 
-// knownFailures has the subtests that a client does not pass yet.
-var knownFailures = map[string]bool{
-	"java/RevocationOutlastsItsFile":       true,
-	"java/PartialRotationKeepsCredentials": true,
-	"java/Vectors/invalid_input":           true,
-	"java/Vectors/late_grants":             true,
-	"java/Vectors/list_changes":            true,
-}
-
 func TestClients(t *testing.T) {
 	binary, err := devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
@@ -94,12 +85,7 @@ func TestClients(t *testing.T) {
 	// as they would be by t.Parallel.
 	var group sync.WaitGroup
 	for language, driverPath := range driverPaths {
-		startSubtest := func(name string, run func(*testing.T)) {
-			if knownFailures[language+"/"+name] {
-				run = func(t *testing.T) { t.Skip("this is a known failure") }
-			}
-			group.Go(func() { t.Run(language+"/"+name, run) })
-		}
+		startSubtest := func(name string, run func(*testing.T)) { group.Go(func() { t.Run(language+"/"+name, run) }) }
 		for name, runScenario := range scenarios {
 			startSubtest(name, func(t *testing.T) { runScenario(newFixture(t, cluster, binary, []string{driverPath})) })
 		}
