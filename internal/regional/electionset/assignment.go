@@ -21,6 +21,9 @@ const (
 	// plan. While a holder is unknown, as at a new leader, it waits for up to recoveryDelay.
 	startDelay    = 200 * time.Millisecond
 	recoveryDelay = idleInterval + responseTimeout
+	// lateMemberTimeout is how long a leaving leader waits for the return of its only candidates.
+	// Its own shutdown timeout normally ends that wait first.
+	lateMemberTimeout = 30 * time.Second
 	// A pass delays its identity's later ones by several times its cost. cooldownPerItem is
 	// for each member, and for each listing of an election that the pass visits.
 	cooldownPerItem       = time.Microsecond
@@ -100,11 +103,15 @@ func (p *pass) addHandover(e *election, isDelayed bool) {
 	successor := ""
 	if e.target != nil && e.target.polledAt > e.targetedAt && e.isQueued(e.target) {
 		successor = e.target.label
-	} else if e.target != nil || p.findRecipient(e, forcedMove) != nil {
+	} else if e.target != nil || p.findRecipient(e, forcedMove) != nil || p.hasLateCandidate(e) {
 		return
 	}
 	index, _ := e.findIndex(e.holder)
 	e.holder.nextAssignment.Handovers = append(e.holder.nextAssignment.Handovers, &meridianv1.ElectionHandover{Index: index, Successor: successor})
+}
+
+func (p *pass) hasLateCandidate(e *election) bool {
+	return slices.ContainsFunc(e.listings, func(l listing) bool { return p.now < l.catalog.awaitedUntil })
 }
 
 func (s *set) buildReply(m *member, now clock.Instant, knownVersion uint64) *meridianv1.ElectionSetReply {

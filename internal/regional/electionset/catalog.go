@@ -22,6 +22,8 @@ type catalog struct {
 	members []*member
 	// isInChange says that a member has changed to or from this list since the last pass.
 	isInChange bool
+	// awaitedUntil is lateMemberTimeout after a pass last saw a late member with this list.
+	awaitedUntil clock.Instant
 	// best[kind] caches findBestMember if isBestKnown[kind].
 	best        [moveKindCount]*member
 	isBestKnown [moveKindCount]bool

@@ -90,6 +90,9 @@ func (p *pass) updateAvailability() {
 			m.isAvailable, m.hasChanged = isAvailable, true
 			p.requestFullBalancing()
 		}
+		if !m.isAvailable && !m.isLeaving && !m.hasEnded {
+			m.catalog.awaitedUntil = p.now.Add(lateMemberTimeout)
+		}
 		clear(m.catalog.isBestKnown[:])
 	}
 }

@@ -250,3 +250,20 @@ func TestLargestHandoverFitsInAFrame(t *testing.T) {
 	}
 	require.Equal(t, []int{0, len(elections)}, f.listLoads())
 }
+
+func TestLeavingLeaderWaitsForALateSuccessor(t *testing.T) {
+	for _, delay := range []time.Duration{2 * responseTimeout, 2 * removalTimeout} {
+		f, elections := startFleet(t, 1, 1)
+		f.warmUp = 12 * time.Second
+		successor := f.addInstances(1, elections)
+		f.runFor(time.Second)
+		f.instances[0].poll.Leaving = true
+		f.runFor(2 * time.Second)
+		successor.isFrozen = true
+		f.runFor(delay)
+		successor.isFrozen = false
+		require.Zero(t, f.handoverCount, "handovers after a delay of %s", delay)
+		require.Equal(t, 1, f.countHandovers())
+		require.Equal(t, []int{0, 1}, f.listLoads())
+	}
+}
