@@ -37,7 +37,7 @@ var safetyMutations = []mutation{
 	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
 	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
 	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
-	{"forced-release-wait", "regional/lockstate/commands.go", "t.sessions.edit(t.locks.get(index).holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
+	{"forced-release-wait", "regional/lockstate/commands.go", "t.sessions.edit(holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
 	{"token-floor", "regional/lockstate/ownership.go", "max(table.revision, floor)", "max(table.revision, min(floor, 1))"},
 	{"single-use-acquire", "regional/lockstate/commands.go", "c.request.SingleUse && t.isUsedID(sessionIndex, acquireID)", "false"},
 

@@ -87,6 +87,7 @@ type AdminRequest struct {
 	// Asks for AdminResponse.ticket instead of performing the action. A response with
 	// status OK and no ticket means that a server of an earlier release has performed it.
 	RequestTicket bool `protobuf:"varint,130,opt,name=request_ticket,json=requestTicket,proto3" json:"request_ticket,omitempty"`
+	// Required for an action that changes something, unless request_ticket is set.
 	// Of all copies of the request with this ticket, at most one takes effect, and
 	// none after a response or more than 8 s after the ticket was issued.
 	Ticket uint64 `protobuf:"fixed64,131,opt,name=ticket,proto3" json:"ticket,omitempty"`

@@ -689,6 +689,7 @@ type Request struct {
 	// An ACQUIRE with a used ID acts as with existing_only. Beyond 1,024 ranges of
 	// consecutive IDs, those between the lowest two ranges also count as used. Such a
 	// CANCEL also increments notification_count.
+	// RENEW: the sender awaits no acquisition, so the renewal answers no probe.
 	SingleUse bool `protobuf:"varint,21,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
 	// PROCLAIM: if not 0, the command is superseded unless this exceeds the grant's
 	// earlier ones. A superseded PROCLAIM has no effect. It answers OK if the lock

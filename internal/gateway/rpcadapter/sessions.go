@@ -35,7 +35,7 @@ func (*Service) RenewSessions(ctx context.Context, call *meridianv1.RenewSession
 	if count := len(call.Sessions); count == 0 || count > protocol.MaxSessionsPerRenewal {
 		return nil, newArgumentError("the number of sessions (%d) must be from 1 to %d", count, protocol.MaxSessionsPerRenewal)
 	}
-	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW, SingleUse: true}
 	renewals := make([]*meridianv1.SessionRenewal, len(call.Sessions))
 	for i, handle := range call.Sessions {
 		renewed, err := parseHandle(handle)

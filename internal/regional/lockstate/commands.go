@@ -149,6 +149,9 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		switch {
 		case index == 0:
 			freeCount++
+		case t.skipIneligibleReservation(index):
+			t.acquireLocks(c, sessionIndex)
+			return
 		case t.isGrantedTo(waiterKey{sessionIndex, index, acquireID}):
 			grantedCount, token = grantedCount+1, t.locks.get(index).token
 		case t.findWaiter(waiterKey{sessionIndex, index, acquireID}) != 0:
@@ -207,6 +210,7 @@ func (t *rules) startAcquisition(c *command, sessionIndex sessionSlot, isFree bo
 			t.createWaiter(key, revision, c.request.Value, allNames)
 			t.markUrgent(key.lock)
 			t.restoreMissedTurn(c, key)
+			t.recordReservation(key.lock)
 		}
 	}
 }
@@ -327,6 +331,7 @@ func (t *rules) markDisconnected(index sessionSlot) {
 	record.isDisconnected = true
 	record.notificationCount++
 	t.withdrawTentativeGrants(index)
+	t.skipReservations(index)
 }
 
 // revokeHolder stops the renewals of a lock's holder. The holder may not hear of
@@ -337,6 +342,8 @@ func (t *rules) revokeHolder(c *command) (isHeld bool) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return false
 	}
-	t.sessions.edit(t.locks.get(index).holder).isRevoked = true
+	holder := t.locks.get(index).holder
+	t.sessions.edit(holder).isRevoked = true
+	t.skipReservations(holder)
 	return true
 }

@@ -82,14 +82,14 @@ func (t *Table) describeWaiter(record *waiter, name string) *meridianv1.WaiterSt
 	return &meridianv1.WaiterState{Name: name, SessionId: owner.id, Label: t.getLabel(owner), Revision: int64(record.revision)}
 }
 
-// listCandidate returns the first waiter for the lock name whose session has label, if there is one.
+// listCandidate returns the first waiter for the lock name that a release to label would accept, if there is one.
 func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
 	lockIndex := t.findLock(name)
 	if lockIndex == 0 {
 		return nil
 	}
 	for record := range t.iterateVisibleQueue(lockIndex) {
-		if owner := t.sessions.get(record.session); !owner.hasEnded && equalsBytes(t.cells.pages, owner.label, label) {
+		if t.isNamedSuccessor(record, label) {
 			return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
 		}
 	}

@@ -33,3 +33,23 @@ func TestPageTokenIsRejectedAfterARestore(t *testing.T) {
 		query.PageToken = response.Page.GetNextPageToken()
 	}
 }
+
+func TestCandidateIsListedOnlyIfAReleaseAcceptsIt(t *testing.T) {
+	for name, addCandidate := range map[string]func(*fixture){
+		"multi-lock": func(f *fixture) { f.acquire(2, "a", "b") },
+		"disconnected": func(f *fixture) {
+			f.acquire(2, "a")
+			f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: 2})
+		},
+		"revoked": func(f *fixture) {
+			f.acquire(2, "a")
+			f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "b", Token: f.acquire(2, "b").Token})
+		},
+	} {
+		f := newFixture(t)
+		token := f.acquire(1, "a").Token
+		addCandidate(f)
+		require.Empty(t, f.queryPage(&meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_WAITERS, Prefix: "a", CandidateLabel: getSessionLabel(2)}).Waiters, name)
+		require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.releaseToSuccessor(token, 0), name)
+	}
+}

@@ -19,9 +19,11 @@ const maxNeededRenewalsPerTTL = 20
 // sessionLiveness is what one replica knows about a session's client. It is not
 // replicated, and affects only responses and what the leader proposes.
 type sessionLiveness struct {
-	// recordedAt is when this replica last learned of a renewal (renewals.go). It is the
-	// only time that a follower uses.
+	// recordedAt is when this replica last learned of a renewal (renewals.go). A follower
+	// uses only this time and revokedAt.
 	recordedAt clock.Instant
+	// revokedAt is when this replica applied the forced release of the session, or 0.
+	revokedAt clock.Instant
 	// renewedAt is no earlier than the send time of any request that extended the client's deadline.
 	renewedAt clock.Instant
 	// heardAt is the last request, or when the client could first reach this leader if that is later.
@@ -44,6 +46,8 @@ type sessionLiveness struct {
 	// earlyAcquireID is not 0 while that probe is one that preceded a release (probe_early.go).
 	// earlyNotificationCount is that of its tentative grant, or 0.
 	earlyAcquireID, earlyNotificationCount uint64
+	// probedReservation is the last reservation for which the session was probed (reservations.go).
+	probedReservation waiterKey
 	// withdrawalTime is 0 until a scan finds a tentative grant, and again after the session's next command.
 	withdrawalTime clock.Instant
 	// earliestStaleTime is clock.Never while the client may be too slow for probes.

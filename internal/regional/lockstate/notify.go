@@ -18,7 +18,7 @@ func (t *Table) recordChange(lockIndex lockSlot) {
 // sendNotifications reports the effects of the last command. A handoff within
 // one command is one change, with no vacancy in between.
 func (t *Table) sendNotifications(context *Context) {
-	if len(t.grantEvents)+len(t.changedNames) == 0 {
+	if len(t.grantEvents)+len(t.reservationEvents)+len(t.changedNames) == 0 {
 		return
 	}
 	if context.Output != nil && context.getLeaseMilliseconds(t) > 0 {
@@ -33,6 +33,9 @@ func (t *Table) sendNotifications(context *Context) {
 			}
 			t.sendEvent(event.session, context)
 		}
+		for _, key := range t.reservationEvents {
+			t.probeReservation(key, context)
+		}
 	}
 	if context.Output == nil {
 		t.watchers = nil
@@ -40,7 +43,7 @@ func (t *Table) sendNotifications(context *Context) {
 	if t.changedNames = slices.Compact(t.changedNames); t.watchers != nil {
 		t.publishChanges(context)
 	}
-	t.grantEvents, t.changedNames = t.grantEvents[:0], t.changedNames[:0]
+	t.grantEvents, t.reservationEvents, t.changedNames = t.grantEvents[:0], t.reservationEvents[:0], t.changedNames[:0]
 }
 
 // sendEvent addresses context.event to a session, and sends it if this replica leads and has a route.

@@ -85,9 +85,10 @@ func (t *rules) grantNextWaiters() {
 }
 
 func (t *rules) isEligible(waiterIndex waiterSlot) bool {
-	owner := t.sessions.get(t.waiters.get(waiterIndex).session)
-	return !owner.hasEnded && !owner.isRevoked && !owner.isDisconnected
+	return t.sessions.get(t.waiters.get(waiterIndex).session).isEligible()
 }
+
+func (s *session) isEligible() bool { return !s.hasEnded && !s.isRevoked && !s.isDisconnected }
 
 // grantIfFirst grants an acquisition that is first for each of its locks, if
 // they are all free.
@@ -97,6 +98,7 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 		awaited := t.locks.get(t.waiters.get(sibling).lock)
 		return awaited.holder != 0 || awaited.waiters != sibling
 	}) {
+		t.recordReservation(t.waiters.get(waiterIndex).lock)
 		return
 	}
 	token := t.advanceRevision()
@@ -132,10 +134,14 @@ func (t *rules) promoteSuccessor(lockIndex lockSlot, label string) bool {
 // findNamedSuccessor returns the first eligible single-lock waiter whose session has label, or 0.
 func (t *rules) findNamedSuccessor(lockIndex lockSlot, label string) waiterSlot {
 	for index := range iterateQueue(t.waiters.pages, t.locks.get(lockIndex).waiters) {
-		record := t.waiters.get(index)
-		if record.allNames == 0 && t.isEligible(index) && equalsBytes(t.cells.pages, t.sessions.get(record.session).label, label) {
+		if t.isNamedSuccessor(t.waiters.get(index), label) {
 			return index
 		}
 	}
 	return 0
+}
+
+func (t *rules) isNamedSuccessor(record *waiter, label string) bool {
+	owner := t.sessions.get(record.session)
+	return record.allNames == 0 && owner.isEligible() && equalsBytes(t.cells.pages, owner.label, label)
 }

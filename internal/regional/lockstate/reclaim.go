@@ -75,16 +75,19 @@ func (t *rules) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int
 	return budget
 }
 
+// listSessionWaiters sorts by revision, because a snapshot does not keep the order of a session's list.
+func (t *rules) listSessionWaiters(sessionIndex sessionSlot) []waiterSlot {
+	return slices.SortedFunc(
+		iterateList(t.sessions.get(sessionIndex).waiters, func(index waiterSlot) waiterSlot { return t.waiters.get(index).sessionLinks.next }),
+		func(a, b waiterSlot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
+}
+
 // reclaimWaiters removes all of a session's waiters, and returns their number.
 func (t *rules) reclaimWaiters(sessionIndex sessionSlot) int {
-	first := t.sessions.get(sessionIndex).waiters
-	if first == 0 {
+	if t.sessions.get(sessionIndex).waiters == 0 {
 		return 0
 	}
-	// A snapshot does not keep the order of this list, so it is sorted.
-	indexes := slices.SortedFunc(
-		iterateList(first, func(index waiterSlot) waiterSlot { return t.waiters.get(index).sessionLinks.next }),
-		func(a, b waiterSlot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
+	indexes := t.listSessionWaiters(sessionIndex)
 	for _, index := range indexes {
 		if t.waiters.get(index).session != 0 {
 			t.dropAcquisition(index)

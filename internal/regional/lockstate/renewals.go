@@ -65,9 +65,7 @@ func (s *State) RecordRenewals(batchSegments []byte, now clock.Instant) {
 			}
 		}
 		for _, renewal := range window {
-			if index := renewal.table.findRenewableSession(renewal.id, renewal.incarnation, renewal.identity); index != 0 {
-				renewal.table.liveness[index].recordedAt = now
-			}
+			renewal.table.recordSharedRenewal(renewal, now)
 		}
 	}
 	clear(renewals)
@@ -91,12 +89,24 @@ func (s *State) appendRenewals(renewals []sharedRenewal, batchSegments []byte) [
 	return renewals
 }
 
-// recordRevocation precedes a FORCE_RELEASE. This replica then records no renewal of the holder, but a
-// leader that has not applied the entry may still acknowledge one. It has shared that one before the commit.
+func (t *Table) recordSharedRenewal(renewal sharedRenewal, now clock.Instant) {
+	index := t.findLiveSession(renewal.id, renewal.incarnation)
+	if index == 0 || t.sessions.get(index).identity != renewal.identity {
+		return
+	}
+	known := &t.liveness[index]
+	if t.sessions.get(index).isRevoked {
+		// A leader that has not applied the forced release may acknowledge the renewal. It has then shared it before the commit.
+		now = max(known.recordedAt, known.revokedAt)
+	}
+	known.recordedAt = now
+}
+
+// recordRevocation precedes a FORCE_RELEASE.
 func (t *Table) recordRevocation(c *call) {
 	if index := t.findHeldLock(c.request.Name, c.getToken()); index != 0 {
 		if holder := t.locks.get(index).holder; !t.sessions.get(holder).isRevoked {
-			t.liveness[holder].recordedAt = c.Now
+			t.liveness[holder].revokedAt = c.Now
 		}
 	}
 }
@@ -145,9 +155,13 @@ func (t *Table) renewSessions(c *call) {
 			return
 		}
 		wasRecent := c.Now.Sub(known.heardAt) < t.getTTL(index)/maxNeededRenewalsPerTTL && !known.isInherited
+		probeDeadline := known.probeDeadline
 		if t.renewLiveness(index, c) {
 			c.response.Redundant = c.response.Redundant && wasRecent
 			c.response.Renewals[i] = t.sessions.get(index).notificationCount + 1
+		}
+		if request.SingleUse { // The sender awaits none of the session's acquisitions.
+			known.probeDeadline = probeDeadline
 		}
 	}
 }

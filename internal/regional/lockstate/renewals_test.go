@@ -153,6 +153,18 @@ func TestRevocationCoversARenewalThatItOvertakes(t *testing.T) {
 	successor.requireSessionAge(0)
 }
 
+func TestForcedReleaseDoesNotProlongADeadHolder(t *testing.T) {
+	leader := newFixture(t)
+	grant := leader.acquire(1, "a")
+	successor, follower := leader.newFollower(), leader.newFollower()
+	leader.advanceClock(9 * time.Second)
+	leader.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "a", Token: grant.Token})
+	follower.catchUpWith(leader)
+	successor.catchUpWith(leader)
+	successor.startTerm(3, follower)
+	successor.requireSessionAge(9 * time.Second)
+}
+
 func TestLateRenewalsAreLoggedOnlyForThePreviousRelease(t *testing.T) {
 	for version, expectedEntryCount := range map[uint32]int{sharedRenewalVersion - 1: 1, sharedRenewalVersion: 0} {
 		f := newFixture(t)

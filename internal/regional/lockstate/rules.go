@@ -25,8 +25,9 @@ type rules struct {
 	tombstones                        tombstoneSet
 
 	// These are empty between commands.
-	pendingLocks []lockSlot
-	grantEvents  []grantEvent
+	pendingLocks      []lockSlot
+	grantEvents       []grantEvent
+	reservationEvents []waiterKey
 
 	onSessionEnd func(sessionSlot)
 }

@@ -141,3 +141,16 @@ func TestWatchShowsTheVacancyAfterTheFirstWithdrawal(t *testing.T) {
 	require.NotEmpty(t, f.changes)
 	require.False(t, f.changes[0].Held)
 }
+
+func TestRenewalsWithoutAnOpenCallAnswerNoProbe(t *testing.T) {
+	const lastSessionID = 20
+	f := newTentativeGrant(t, lastSessionID)
+	require.Empty(t, f.advanceClock(probeTimeout/2))
+	for sessionID := uint64(2); sessionID <= lastSessionID; sessionID++ {
+		renewal := buildRenewal(sessionID, f.getTable().sessions.get(f.getTable().findSession(sessionID)).incarnation)
+		renewal.SingleUse = sessionID != lastSessionID
+		require.NotZero(t, f.read(renewal).Renewals[0])
+	}
+	f.apply(f.advanceClock(probeTimeout / 2)...)
+	require.Equal(t, statusOK, f.repeatAcquire(lastSessionID).Status)
+}

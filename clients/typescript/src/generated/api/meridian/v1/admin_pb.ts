@@ -51,6 +51,7 @@ export type AdminRequest = Message<"meridian.v1.AdminRequest"> & {
   requestTicket: boolean;
 
   /**
+   * Required for an action that changes something, unless request_ticket is set.
    * Of all copies of the request with this ticket, at most one takes effect, and
    * none after a response or more than 8 s after the ticket was issued.
    *

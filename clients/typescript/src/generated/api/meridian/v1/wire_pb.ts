@@ -267,6 +267,7 @@ export type Request = Message<"meridian.v1.Request"> & {
    * An ACQUIRE with a used ID acts as with existing_only. Beyond 1,024 ranges of
    * consecutive IDs, those between the lowest two ranges also count as used. Such a
    * CANCEL also increments notification_count.
+   * RENEW: the sender awaits no acquisition, so the renewal answers no probe.
    *
    * @generated from field: bool single_use = 21;
    */

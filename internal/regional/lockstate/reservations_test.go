@@ -1,0 +1,45 @@
+package lockstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func TestUnresponsiveMultiLockWaiterBlocksAFreeLockForOneProbe(t *testing.T) {
+	for _, isResponsive := range []bool{false, true} {
+		f := newFixture(t)
+		f.acquire(1, "a")
+		f.acquire(1, "b")
+		f.acquire(2, "a", "b")
+		f.advanceClock(staleTimeout + scanInterval)
+		f.acquire(3, "a")
+		f.releaseHolder("a")
+		require.Equal(t, 1, f.resyncCount)
+		require.Empty(t, f.advanceClock(probeTimeout-1))
+		if f.answerProbe(3); isResponsive {
+			f.answerProbe(2)
+		}
+		f.apply(f.advanceClock(1)...)
+		require.Equal(t, !isResponsive, f.getLock("a").SessionId == 3)
+	}
+}
+
+func TestIneligibleWaiterKeepsOnlyAReservationThatBlocksNobody(t *testing.T) {
+	for _, operation := range []meridianv1.Operation{meridianv1.Operation_OPERATION_DISCONNECT, meridianv1.Operation_OPERATION_FORCE_RELEASE} {
+		for _, version := range []uint32{reservationCheckVersion - 1, reservationCheckVersion} {
+			f := newFixture(t)
+			f.state.version = version
+			f.acquire(2, "held")
+			f.acquire(2, "awaited", "held")
+			f.acquire(2, "unused", "held")
+			f.acquire(3, "awaited")
+			f.write(&meridianv1.Request{Operation: operation, SessionId: 2, Name: "held"})
+			require.Equal(t, version == reservationCheckVersion, f.getLock("awaited").Held)
+			require.EqualValues(t, 1, f.getLock("unused").WaiterCount)
+			require.Equal(t, version == reservationCheckVersion, f.write(buildAcquire(3, false, "unused")).Status == statusOK)
+		}
+	}
+}
