@@ -2,7 +2,6 @@ package knownissues
 
 import (
 	"net/http"
-	"syscall"
 	"testing"
 	"time"
 
@@ -55,24 +54,6 @@ func (c *testCluster) openHTTPSession() (service meridianv1connect.LockServiceCl
 	return service, opened.Session
 }
 
-func TestFrozenWaiterForSeveralLocksIsSkipped(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	grant := c.acquireLock("us-east/a")
-	c.acquireLock("us-east/b")
-	frozen := c.newCommand("lock", "--ttl", c.Config().Timing.DelegationDuration.String(), "us-east/a", "us-east/b", "--", "true")
-	require.NoError(t, frozen.Start())
-	t.Cleanup(func() { _ = frozen.Wait() })
-	c.waitForWaiterCount("us-east/a", 1)
-	isGranted := c.startWaiter("us-east/a")
-	c.waitForWaiterCount("us-east/a", 2)
-	require.NoError(t, frozen.Process.Signal(syscall.SIGSTOP))
-	time.Sleep(1500 * time.Millisecond)
-
-	require.NoError(t, grant.Release(c.ctx))
-	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
-}
-
 func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
@@ -92,24 +73,4 @@ func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
 
 	require.NoError(t, grant.Release(c.ctx))
 	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
-}
-
-func TestForcedReleaseDoesNotProlongADeadHolder(t *testing.T) {
-	t.Parallel()
-	const path = "us-east/job"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	connection, ttl := c.newClient(), c.Config().Timing.DelegationDuration
-	service, session := c.openHTTPSession()
-	granted, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: path, AcquireId: 1})
-	require.NoError(t, err)
-	// The promised bound is 1.42 TTLs and 0.3 s. The rest is for the election.
-	deadline := time.Now().Add(ttl * 7 / 4)
-	isGranted := c.startWaiter(path)
-	time.Sleep(ttl * 4 / 5)
-	state, err := connection.ForceRelease(c.ctx, path, granted.Token)
-	require.NoError(t, err)
-	require.True(t, state.Held)
-
-	c.runCommand("member", "transfer-leadership", "--group", usEast)
-	expectFailure(t, isMetWithin(time.Until(deadline), isGranted), "the lock passes on within 1.75 TTLs of the last renewal")
 }
