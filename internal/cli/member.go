@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
 )
 
 func newMemberCommand() *cobra.Command {
@@ -18,7 +21,7 @@ func newMemberCommand() *cobra.Command {
 and start it with an empty data directory.`,
 		Args: cobra.ExactArgs(1),
 	}
-	remove := &cobra.Command{Use: "remove NODE", Short: "Remove a replica, voter or witness", Args: cobra.ExactArgs(1)}
+	remove := &cobra.Command{Use: "remove NODE", Short: "Remove a replica, voter or witness, and wait until no lease needs it", Args: cobra.ExactArgs(1)}
 	transfer := &cobra.Command{
 		Use:   "transfer-leadership [NODE]",
 		Short: "Transfer leadership to NODE, or to the member with the longest log",
@@ -63,7 +66,17 @@ func addMember(ctx context.Context, call *invocation, group string) error {
 
 func removeMember(ctx context.Context, call *invocation, group string) error {
 	action := &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: call.args[0]}}
-	return call.applyChange(ctx, &meridianv1.AdminRequest{Group: group, Action: action}, "node "+call.args[0]+" is removed", nil)
+	return call.applyChange(ctx, &meridianv1.AdminRequest{Group: group, Action: action}, "node "+call.args[0]+" is removed", func() (string, error) {
+		current, err := readDirectory(ctx, call)
+		if errors.Is(err, client.ErrUnavailable) && group != "" {
+			printDiagnostic(call.stderr, "the leases count node %s as a failed acceptor until the global group is available: %v", call.args[0], err)
+			return "", nil
+		}
+		if slices.Contains(quorum.ListRenewingAcceptors(current), quorum.AcceptorID{Node: call.args[0], Group: group}) {
+			return "the terms of the leases to omit node " + call.args[0], nil
+		}
+		return "", err
+	})
 }
 
 func transferLeadership(ctx context.Context, call *invocation, group string) error {

@@ -54,6 +54,7 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 		{"namespace delete ns", newDirectoryResponse("east", &meridianv1.Move{Id: 5}), newDirectoryResponse("", nil), 0, "is deleted"},
 		{"region drain east", inEast, inWest, 0, "is drained"},
 		{"member add b --group east", newStatus("a", "a"), newStatus("a", "a", "b"), 0, "b is a voting member"},
+		{"member remove w --global", newTermsResponse("w"), newTermsResponse("x"), 0, "the terms of the leases to omit node w"},
 		{"member transfer-leadership --global", newStatus("a"), newStatus("b"), 0, "b is the leader"},
 	} {
 		t.Run(test.commandLine, func(t *testing.T) {
@@ -63,6 +64,14 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 			require.Contains(t, output, test.expectedOutput)
 		})
 	}
+}
+
+// newTermsResponse returns a directory whose only namespace is renewed at voter.
+func newTermsResponse(voter string) *meridianv1.AdminResponse {
+	lease := &meridianv1.Lease{Terms: &meridianv1.LeaseTerms{Voters: []string{voter}}}
+	return &meridianv1.AdminResponse{Directory: &meridianv1.Directory{
+		Groups: []*meridianv1.Group{{Name: "east", Leases: []*meridianv1.Lease{lease}}}, Namespaces: []*meridianv1.Namespace{{Group: "east"}},
+	}}
 }
 
 func TestOperatorCommandsSendTheirRequest(t *testing.T) {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"hash/fnv"
 	"slices"
 	"strings"
@@ -25,8 +26,21 @@ func (c *Config) HashReplicaSet() uint64 {
 			replicas = append(replicas, group+"/"+c.Nodes[index].Name)
 		}
 	}
-	slices.Sort(replicas)
+	return hashStringSet(replicas)
+}
+
+// HashTopology identifies the nodes' names, regions and consensus roles, in any order of the file. It never returns 0.
+func (c *Config) HashTopology() uint64 {
+	var nodes []string
+	for _, node := range c.Nodes {
+		nodes = append(nodes, fmt.Sprintln(node.Name, node.Region, node.Voter, node.Witness, slices.Sorted(slices.Values(node.ListGroups()))))
+	}
+	return hashStringSet(nodes)
+}
+
+func hashStringSet(items []string) uint64 {
+	slices.Sort(items)
 	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(strings.Join(replicas, " ")))
+	_, _ = hash.Write([]byte(strings.Join(items, " ")))
 	return hash.Sum64() | 1
 }

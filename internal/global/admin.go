@@ -1,6 +1,7 @@
 package global
 
 import (
+	"cmp"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -14,7 +15,8 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 		return
 	}
 	if removal := call.Request.GetRemoveMember(); removal != nil && v.leader != nil {
-		if rejection := v.promises.State().CheckVoterRemoval(removal.Node); rejection != nil {
+		state := v.promises.State()
+		if rejection := cmp.Or(state.CheckRemovalsRecorded(v.member.Membership()), state.CheckVoterRemoval(removal.Node)); rejection != nil {
 			v.replyToAdminCall(call, rejection)
 			return
 		}
@@ -59,6 +61,7 @@ func (v *Voter) newDirectoryResponse() *meridianv1.Response {
 func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 	now := l.environment.Now()
 	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), newLoggedCall(call), now)
+	rejection = cmp.Or(rejection, l.coordinator.CheckAttestation(l.promises.State(), l.environment.Config(), call.Request.GetAttestDestroyed(), now))
 	switch {
 	case rejection != nil:
 		l.replyToAdminCall(call, rejection)

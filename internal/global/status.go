@@ -34,6 +34,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		Node:           v.environment.Node().Name,
 		Region:         v.environment.Node().Region,
 		Role:           meridianv1.Role_ROLE_VOTER,
+		TopologyHash:   v.environment.Config().HashTopology(),
 		DirectoryIndex: v.Directory().GetIndex(),
 		Consensus:      v.member.GetStatus(),
 		Leases:         v.promises.ListPromises(v.environment.Now()),

@@ -42,6 +42,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 		Region:         node.Region,
 		Role:           meridianv1.Role_ROLE_REPLICA,
 		Group:          r.group,
+		TopologyHash:   r.environment.Config().HashTopology(),
 		DirectoryIndex: r.state.View().Index,
 		LogId:          r.state.LogID(),
 		StateSize:      r.state.GetStateSize(r.getIdentityName),

@@ -1390,6 +1390,8 @@ type NodeStatus struct {
 	TokensAheadOfClock bool `protobuf:"varint,170,opt,name=tokens_ahead_of_clock,json=tokensAheadOfClock,proto3" json:"tokens_ahead_of_clock,omitempty"`
 	// Set by the global leader: the replicas that must answer their group, or be attested, for a recovery to continue.
 	UnfencedNodes []string `protobuf:"bytes,150,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
+	// Identifies the names, regions and roles of the nodes in this node's configuration file. It is 0 before release 0.6.0.
+	TopologyHash uint64 `protobuf:"fixed64,151,opt,name=topology_hash,json=topologyHash,proto3" json:"topology_hash,omitempty"`
 	// Answers GetNodeStatus.identity_id, if that identity has connected to the gateway.
 	IdentityName string `protobuf:"bytes,142,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
 	// Set by a regional leader: the share of the recent time in which its one thread processed requests.
@@ -1549,6 +1551,13 @@ func (x *NodeStatus) GetUnfencedNodes() []string {
 		return x.UnfencedNodes
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetTopologyHash() uint64 {
+	if x != nil {
+		return x.TopologyHash
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetIdentityName() string {
@@ -2273,7 +2282,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\acluster\x18\xaa\x01 \x01(\tR\acluster\x120\n" +
 	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
-	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xfd\a\n" +
+	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xa3\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2297,6 +2306,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x15recovery_remaining_ms\x18\x8d\x01 \x01(\rR\x13recoveryRemainingMs\x122\n" +
 	"\x15tokens_ahead_of_clock\x18\xaa\x01 \x01(\bR\x12tokensAheadOfClock\x12&\n" +
 	"\x0eunfenced_nodes\x18\x96\x01 \x03(\tR\runfencedNodes\x12$\n" +
+	"\rtopology_hash\x18\x97\x01 \x01(\x06R\ftopologyHash\x12$\n" +
 	"\ridentity_name\x18\x8e\x01 \x01(\tR\fidentityName\x12!\n" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
 	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +

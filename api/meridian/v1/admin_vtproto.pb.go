@@ -528,6 +528,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.StateSize = m.StateSize.CloneVT()
 	r.RecoveryRemainingMs = m.RecoveryRemainingMs
 	r.TokensAheadOfClock = m.TokensAheadOfClock
+	r.TopologyHash = m.TopologyHash
 	r.IdentityName = m.IdentityName
 	r.BusyPercent = m.BusyPercent
 	r.DominantNamespace = m.DominantNamespace
@@ -1765,6 +1766,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TopologyHash != that.TopologyHash {
+		return false
 	}
 	if this.TokensAheadOfClock != that.TokensAheadOfClock {
 		return false
@@ -3417,6 +3421,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.TopologyHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TopologyHash))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb9
+	}
 	if len(m.UnfencedNodes) > 0 {
 		for iNdEx := len(m.UnfencedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnfencedNodes[iNdEx])
@@ -4802,6 +4814,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TopologyHash != 0 {
+		n += 10
 	}
 	if m.TokensAheadOfClock {
 		n += 3
@@ -8423,6 +8438,16 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnfencedNodes = append(m.UnfencedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 151:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyHash", wireType)
+			}
+			m.TopologyHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TopologyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokensAheadOfClock", wireType)
@@ -13424,6 +13449,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnfencedNodes = append(m.UnfencedNodes, stringValue)
 			iNdEx = postIndex
+		case 151:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyHash", wireType)
+			}
+			m.TopologyHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TopologyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokensAheadOfClock", wireType)

@@ -40,6 +40,7 @@ func (r *Router) answerStatusQuery(query *meridianv1.GetNodeStatus) *meridianv1.
 		Node:           r.environment.Node().Name,
 		Region:         r.region,
 		Role:           meridianv1.Role_ROLE_GATEWAY,
+		TopologyHash:   r.environment.Config().HashTopology(),
 		DirectoryIndex: r.follower.Current().GetIndex(),
 		Steering:       r.balancer.GetStatus(),
 		Counters: map[string]uint64{

@@ -68,11 +68,23 @@ func (s *State) checkFullVoterRemains(excludedNode string) *Rejection {
 	return nil
 }
 
+// CheckRemovalsRecorded must precede CheckVoterRemoval, which reads only the directory.
+func (s *State) CheckRemovalsRecorded(membership *peerpb.Membership) *Rejection {
+	for _, voter := range s.Directory.Voters {
+		if !slices.Contains(membership.GetNodes(), voter.Node) {
+			rejection := rejectPrecondition("the directory has not recorded the removal of voter %q yet", voter.Node)
+			rejection.RetryAfter = ReportInterval
+			return rejection
+		}
+	}
+	return nil
+}
+
 // CheckVoterRemoval rejects the removal of node if the remaining acceptors could
 // not prove the expiry of a lease, or if no full voter would remain.
 func (s *State) CheckVoterRemoval(node string) *Rejection {
 	isRemoved := func(id quorum.AcceptorID) bool {
-		return id == quorum.AcceptorID{Node: node} && !s.findVoter(node).GetDestroyed()
+		return id.Group == "" && (id.Node == node || directory.FindVoter(s.Directory, id.Node) == nil) && !s.findVoter(id.Node).GetDestroyed()
 	}
 	return cmp.Or(s.checkAcceptorRemoval(fmt.Sprintf("voter %q", node), isRemoved), s.checkFullVoterRemains(node))
 }

@@ -27,3 +27,17 @@ func NamesPredecessor(group *meridianv1.Group, terms ...*meridianv1.LeaseTerms) 
 func CanReplicaConfirm(lease *meridianv1.Lease, group *meridianv1.Group, node string) bool {
 	return group.GetDestroyed() || slices.Contains(group.GetMembers().GetNodes(), node) && !NamesPredecessor(group, lease.Terms, lease.PreviousTerms)
 }
+
+// ListRenewingAcceptors returns, with repetitions, the acceptors in the current terms of the unrevoked leases that have namespaces.
+func ListRenewingAcceptors(current *meridianv1.Directory) (acceptors []AcceptorID) {
+	for _, group := range current.GetGroups() {
+		for _, lease := range group.Leases {
+			if !lease.Revoked && slices.ContainsFunc(current.Namespaces, func(namespace *meridianv1.Namespace) bool {
+				return namespace.Group == group.Name && namespace.Policy == lease.Policy
+			}) {
+				acceptors = append(acceptors, ListAcceptors(lease.Terms)...)
+			}
+		}
+	}
+	return acceptors
+}

@@ -137,6 +137,8 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 			c.directory.Groups[1].LogId, c.getReplica("b1").LogId, c.getReplica("b1").Leases = 1, 3, nil
 		}, StateUnregistered, []string{"group_reinitialized b"}},
 		"removed node": {func(c *fakeCluster) {
+			set := c.directory.Groups[1].Leases[0].Terms.Regions[1]
+			set.Acceptors = set.Acceptors[:2]
 			c.disconnectNodes("b3")
 			c.getReplica("b1").Consensus.Voters = []string{"b1", "b2"}
 		}, StateServing, nil},
@@ -171,6 +173,16 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 				c.statuses[nodeRole{node, roleGateway, ""}].Routes[1].Reachable = false
 			}
 		}, StateServing, []string{"link_down c->b"}},
+		"missed reload": {func(c *fakeCluster) {
+			c.statuses[nodeRole{"a1", roleGateway, ""}].TopologyHash, c.getReplica("b2").TopologyHash = 1, 3
+		}, StateServing, []string{"configuration_differs a1"}},
+		"changed region": {func(c *fakeCluster) {
+			c.directory.Voters = []*meridianv1.Voter{{Node: "b1", Region: "c"}}
+		}, StateServing, []string{"region_differs b1"}},
+		"removed acceptor": {func(c *fakeCluster) { c.getReplica("b1").Consensus.Voters = []string{"b1", "b2"} }, StateServing, []string{"removal_incomplete b3"}},
+		"rebuilt voter": {func(c *fakeCluster) {
+			c.statuses[nodeRole{"b1", roleVoter, ""}].Consensus.UnverifiedNodes = []string{"b1"}
+		}, StateServing, []string{"predecessor_may_run b1"}},
 		"blocked recovery": {func(c *fakeCluster) {
 			c.disconnectNodes("b1")
 			c.getReplica("b2").Consensus = &meridianv1.ConsensusStatus{State: "recovering", AwaitedNodes: []string{"b1"}}

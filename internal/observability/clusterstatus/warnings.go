@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -43,6 +42,9 @@ func (b *builder) addWarnings() {
 	b.checkGateways()
 	b.checkUnaddedGroups()
 	b.checkRecovery()
+	b.checkConfigurations()
+	b.checkRecordedRegions()
+	b.checkRemovedAcceptors()
 	b.checkLinks()
 	for _, namespace := range b.report.Namespaces {
 		b.checkNamespace(namespace)
@@ -85,7 +87,7 @@ func (b *builder) checkRecovery() {
 	if len(awaitedGroups) > 0 {
 		progress = "it waits for a report from these groups: " + strings.Join(awaitedGroups, ", ")
 		action = "start or reconnect those groups; if one is destroyed, " + attestationAdvice
-		if replicas := b.statuses[nodeRole{node: b.report.Global.Leader, role: meridianv1.Role_ROLE_VOTER}].GetUnfencedNodes(); len(replicas) > 0 {
+		if replicas := b.getGlobalLeaderStatus().GetUnfencedNodes(); len(replicas) > 0 {
 			action = "start or reconnect " + strings.Join(replicas, ", ")
 			if b.needsAttestation(replicas) {
 				action += "; or " + b.adviseAttestation()
