@@ -152,6 +152,12 @@ func (n *testNode) startVoter(fs *vfs.Memory) {
 	n.DiscardBackgroundWork()
 }
 
+func (n *testNode) rebootVoter() {
+	disk := n.fs.Clone()
+	disk.SetMarkers(vfs.MemoryMarkers{})
+	n.startVoter(disk)
+}
+
 // startCluster starts regions a to e, each the owner of a namespace with its
 // name, and two witnesses.
 func startCluster(t *testing.T) *testCluster {

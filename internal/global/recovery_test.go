@@ -19,7 +19,7 @@ func TestRestartedVoterAcknowledgesNothingUntilEveryGroupHasReported(t *testing.
 	start := &delegation.StartTermCommand{Term: leader.member.Term(), BranchId: 1, Unproven: true}
 	leader.proposeCommand(&delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}})
 	c.runFor(time.Second)
-	c.nodes["witness-1"].startVoter(c.nodes["witness-1"].fs.Clone())
+	c.nodes["witness-1"].rebootVoter()
 	c.runFor(10 * time.Second)
 	require.False(t, c.nodes["witness-1"].voter.acceptor.IsCaughtUp())
 

@@ -154,6 +154,9 @@ func (v *Voter) Tick() {
 // Flush implements actor.Actor.
 func (v *Voter) Flush() {
 	v.member.Flush()
+	if v.member.SyncCatchUp(v.acceptor.IsCaughtUp()) {
+		v.acceptor.MarkCaughtUp()
+	}
 	v.publishDirectory()
 	if leader, now := v.member.Leader(), v.environment.Now(); v.acceptor.IsReportDue(leader, now) {
 		v.acceptor.SendReport(leader, &peerpb.AcceptorReport{RecoveryFence: v.describeRecoveryFence(now)}, now)

@@ -41,14 +41,21 @@ func TestTakeoverAndFailback(t *testing.T) {
 	}
 }
 
-func TestWitnessNeedsNoQuorumExceptAfterRestart(t *testing.T) {
+func TestWitnessNeedsNoQuorumExceptAfterReboot(t *testing.T) {
 	c := startCluster(t)
 	c.isolateNodes("a", "b", "witness-1")
 	c.runFor(time.Minute)
 	require.Len(t, c.requestLeases("a", "witness-1", "a").Leases, 1)
 	require.Equal(t, "a", c.findNamespace("e", "a").Group)
 
-	c.nodes["witness-1"].startVoter(c.nodes["witness-1"].fs.Clone())
+	witness := c.nodes["witness-1"]
+	expectedPosition := witness.voter.Member().Applied()
+	witness.startVoter(witness.fs.Clone())
+	c.runFor(time.Second)
+	require.Equal(t, expectedPosition, witness.voter.Member().Applied())
+	require.Len(t, c.requestLeases("a", "witness-1", "a").Leases, 1)
+
+	witness.rebootVoter()
 	c.runFor(5 * time.Second)
 	require.Empty(t, c.requestLeases("a", "witness-1", "a").Leases)
 

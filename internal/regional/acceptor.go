@@ -32,8 +32,9 @@ func (r *Replica) startAcceptor() {
 func (r *Replica) refreshAcceptor(now clock.Instant) {
 	r.acceptor.SetDirectory(r.state.View(), now)
 	// Guard ACK_CURRENT_LOG: a new or rolled-back log may lack a revocation that
-	// this acceptor has confirmed. The directory that registers it does not.
-	if r.isRegistered() && r.member.IsHistoryProven() {
+	// this acceptor has confirmed. The directory that registers it does not. Nor does
+	// that of a history with an age, which the global group has confirmed since its start.
+	if r.isRegistered() && r.member.IsHistoryProven() || r.state.View().Recovery == nil && r.getHistoryAge(now) > 0 {
 		r.acceptor.RequestCatchUp()
 	} else {
 		r.acceptor.RequireCatchUp()

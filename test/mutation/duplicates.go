@@ -10,6 +10,11 @@ func init() {
 		{"FENCE_RECORDED", "config/fencing.go", "(c.ListReplicas(group), recorded)", "(c.ListReplicas(group))"},
 		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "" ||`, "case true ||"},
 		{"VOTER_PREDECESSOR", "lease/acceptor/acceptor.go", "(a.log.IsStoreForeign(), now)", "(false, now)"},
+		{"acknowledgement-by-new-history", "regional/acceptor.go", "r.getHistoryAge(now) > 0", "r.member.IsHistoryProven()"},
+	}...)
+	livenessMutations = append(livenessMutations, []mutation{
+		{"catch-up-before-registration", "regional/acceptor.go", "r.getHistoryAge(now) > 0", "false"},
+		{"catch-up-from-marker", "consensus/replication/open.go", "m.resumeCatchUp()", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"VERIFIED_STORES", "consensus/recovery/attestation.go", "len(m.ListUnverifiedNodes(local, now)) == 0", "true"},

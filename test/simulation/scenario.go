@@ -90,6 +90,9 @@ var Directed = []Scenario{
 	{"minority-of-acceptors", runMinorityOfAcceptors},
 	{"forgotten-confirmation", runForgottenConfirmation},
 	{"confirmation-of-lost-log", runConfirmationOfLostLog},
+	{"confirmation-of-restored-peer", runConfirmationOfRestoredPeer},
+	{"rebooted-peers", runRebootedPeers},
+	{"witness-restarts-without-quorum", runWitnessRestartsWithoutQuorum},
 	{"rebuilt-peer", runRebuiltPeer},
 	{"unstored-revocation", runUnstoredRevocation},
 

@@ -1,6 +1,9 @@
 package simulation
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // stopOneMachinePerRegion kills one replica of each group until the script ends.
 func (s *simulation) stopOneMachinePerRegion() {
@@ -162,4 +165,52 @@ func runRebuiltPeer(s *simulation) {
 	s.isolateNodes(s.selectRegion("a"))
 	s.waitForOwner("b", "c")
 	s.finishScript()
+}
+
+// runWitnessRestartsWithoutQuorum restarts the witnesses in turn, for longer than a marker lasts, while no other voter runs.
+//
+// Expected: the holder keeps the lock.
+func runWitnessRestartsWithoutQuorum(s *simulation) {
+	s.configureScript(1, 1)
+	s.policies, s.witnessCount = []string{"majority"}, 2
+	s.startScript()
+	held := s.holdLock("a", scriptDuration)
+	for _, n := range s.global.nodes[:2] {
+		n.kill(s.faultsEndAt)
+	}
+	for _, n := range slices.Repeat(s.listRegionNodes(witnessRegion), 6) {
+		n.kill(s.now + exchangeTime)
+		s.runFor(scriptDuration)
+	}
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runRebootedPeers reboots the replicas of every region except the owner's.
+//
+// Expected: the holder keeps the lock.
+func runRebootedPeers(s *simulation) {
+	s.configureScript(1, 3, 3)
+	s.timing.DelegationDuration = 3 * scriptDuration // It outlasts the elections.
+	s.startScript()
+	held := s.holdLock("a", s.timing.DelegationDuration)
+	s.rebootNodes(slices.Concat(s.groups[1].nodes, s.groups[2].nodes)...)
+	s.runFor(2 * s.timing.DelegationDuration)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runConfirmationOfRestoredPeer restores region c to before it confirmed a takeover. It reaches only a lagging voter.
+//
+// Expected: the old owner gets no lease, and grants nothing.
+func runConfirmationOfRestoredPeer(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	restored, laggingVoter, image := s.groups[2].nodes, newNodeSet(s.nodesByName["c-voter"]), s.saveClusterImage()
+	s.separateNodes(laggingVoter, allNodes, raftKinds)
+	renewals, _ := s.takeOverUnnoticed()
+	s.dropMessages(allNodes.without(laggingVoter), newNodeSet(restored...), allKinds&^kindLeaseRequest)
+	s.rollBackDisks(restored, image, true)
+	s.runFor(2 * time.Second)
+	s.expectWaiting(s.resumeOldOwner(renewals))
 }

@@ -23,6 +23,8 @@ type markerFile struct {
 	memory vfs.Marker
 	value  *peerpb.Marker
 	buffer []byte
+	// isResumingCatchUp is set until this process has applied value.CaughtUp.
+	isResumingCatchUp bool
 }
 
 // openMarker returns what recovery remembers, which is zero unless the loaded log
@@ -48,7 +50,7 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 		m.marker.storeValue()
 		return recovery.Marker{}
 	}
-	m.marker.value.ExpiresAt = stored.ExpiresAt
+	m.marker.value.ExpiresAt, m.marker.value.CaughtUp = stored.ExpiresAt, stored.CaughtUp
 	return recovery.Marker{
 		Incarnation: recovery.Incarnation(stored.Incarnation), Incarnations: decodeIncarnations(stored.Incarnations),
 		AdoptedTerm: raftlog.Term(stored.AdoptedTerm), VoteFloor: raftlog.NewPosition(stored.FloorTerm, stored.FloorIndex),
@@ -59,9 +61,13 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 // eraseExpiredMarker returns marker, unless the node was stopped for so long that another history may have served.
 func (m *Member) eraseExpiredMarker(marker recovery.Marker, startedAt clock.Instant) recovery.Marker {
 	if expiresAt := clock.Instant(m.marker.value.ExpiresAt); expiresAt == 0 || startedAt < expiresAt { // Guard MARKER_EXPIRY
+		if marker.Incarnation != 0 {
+			m.marker.recordRecovery(marker) // It stays valid while the member waits for a majority.
+		}
 		return marker
 	}
 	m.environment.Logger().Info("the marker has expired, so this start counts as a reboot")
+	m.marker.value.CaughtUp = nil
 	m.marker.storeValue()
 	return recovery.Marker{}
 }

@@ -73,6 +73,7 @@ func Open(options Options) (*Member, error) {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.startRecovery(m.eraseExpiredMarker(marker, startedAt))
+	m.resumeCatchUp()
 	m.node.Restart()
 	return m, nil
 }

@@ -942,7 +942,9 @@ type Marker struct {
 	// The term of the last write that was started.
 	WrittenTerm uint64 `protobuf:"varint,120,opt,name=written_term,json=writtenTerm,proto3" json:"written_term,omitempty"`
 	// The CLOCK_BOOTTIME after which a starting process erases the marker. Release 0.5.0 wrote none.
-	ExpiresAt     int64 `protobuf:"fixed64,121,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt int64 `protobuf:"fixed64,121,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The last applied entry, if the member's acceptor has caught up. It has reported on no later one.
+	CaughtUp      *CommittedEntry `protobuf:"bytes,122,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1068,13 @@ func (x *Marker) GetExpiresAt() int64 {
 		return x.ExpiresAt
 	}
 	return 0
+}
+
+func (x *Marker) GetCaughtUp() *CommittedEntry {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return nil
 }
 
 type CommittedEntry struct {
@@ -1573,7 +1582,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x12#\n" +
 	"\ris_leaderless\x18x \x01(\bR\fisLeaderless\x12.\n" +
 	"\x13is_store_unverified\x18y \x01(\bR\x11isStoreUnverified\x12\x17\n" +
-	"\ajoin_id\x18z \x01(\x04R\x06joinIdJ\x04\b\v\x10\f\"\xbd\x03\n" +
+	"\ajoin_id\x18z \x01(\x04R\x06joinIdJ\x04\b\v\x10\f\"\xf9\x03\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1592,7 +1601,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\alineage\x18\v \x01(\x06R\alineage\x12!\n" +
 	"\fwritten_term\x18x \x01(\x04R\vwrittenTerm\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18y \x01(\x10R\texpiresAt\"[\n" +
+	"expires_at\x18y \x01(\x10R\texpiresAt\x12:\n" +
+	"\tcaught_up\x18z \x01(\v2\x1d.meridian.peer.CommittedEntryR\bcaughtUp\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
@@ -1688,13 +1698,14 @@ var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	3,  // 15: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
 	0,  // 16: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
 	3,  // 17: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
-	13, // 18: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	14, // 19: meridian.peer.FenceReply.query:type_name -> meridian.peer.FenceQuery
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 18: meridian.peer.Marker.caught_up:type_name -> meridian.peer.CommittedEntry
+	13, // 19: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	14, // 20: meridian.peer.FenceReply.query:type_name -> meridian.peer.FenceQuery
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_replication_proto_init() }

@@ -340,6 +340,7 @@ func (m *Marker) CloneVT() *Marker {
 	r.Lineage = m.Lineage
 	r.WrittenTerm = m.WrittenTerm
 	r.ExpiresAt = m.ExpiresAt
+	r.CaughtUp = m.CaughtUp.CloneVT()
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1094,6 +1095,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		return false
 	}
 	if this.ExpiresAt != that.ExpiresAt {
+		return false
+	}
+	if !this.CaughtUp.EqualVT(that.CaughtUp) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2141,6 +2145,18 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CaughtUp != nil {
+		size, err := m.CaughtUp.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.ExpiresAt != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiresAt))
@@ -2992,6 +3008,10 @@ func (m *Marker) SizeVT() (n int) {
 	}
 	if m.ExpiresAt != 0 {
 		n += 10
+	}
+	if m.CaughtUp != nil {
+		l = m.CaughtUp.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5256,6 +5276,42 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiresAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 122:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CaughtUp == nil {
+				m.CaughtUp = &CommittedEntry{}
+			}
+			if err := m.CaughtUp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8169,6 +8225,42 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpiresAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 122:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CaughtUp == nil {
+				m.CaughtUp = &CommittedEntry{}
+			}
+			if err := m.CaughtUp.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
