@@ -6,6 +6,9 @@ one silent replica, and granted after 26 s. A second test restored a sole voter 
 Both took silence as proof that no other history served. An unproven history, and a report to a global recovery, now need an answer or an `attest stopped` for every known node.
 `attest disk-current` stands only for its own node. No attestation replaces the answers of a majority of the configured nodes.
 
+Without the override, the simulator found a wait that it had hidden: a member stayed inactive because it counted one with an empty log among those that could elect a leader.
+`TestMemberDoesNotWaitForAnElectionThatNeedsAnEmptyLog` covers that.
+
 Cost: a power failure is recovered without an operator only if every machine returns. Otherwise `status` prints one command, after which the regions serve within 30 s.
 
 Tests: the scenarios `images-before-replacement` and `power-failure-with-machines-down`, `TestMissingNodeBlocksAnUnprovenHistoryUntilItIsAttested`,

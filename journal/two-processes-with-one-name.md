@@ -12,6 +12,9 @@ An independent model-run test of membership changes rebuilt unreachable nodes, w
 Rejected: making voters read before they acknowledge. That stops a healthy owner that has the witnesses, but no global majority. Also rejected: requiring an attestation
 before any empty disk joins, because the loss of one disk would then need an operator to regain redundancy.
 
+A first version answered dry runs without the read. A removed replica then completed their quorum, and the owner kept renewing promises that gave it no lease and blocked the takeover.
+The simulator found that. Dry runs now read too.
+
 Costs: one round trip inside a region for each acknowledgement. A region without a leader acknowledges nothing. A rebuilt or moved witness needs one attestation before takeovers can use its confirmation.
 The acceptor rules hold once every process, old ones included, runs this release.
 

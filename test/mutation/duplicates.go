@@ -8,7 +8,7 @@ func init() {
 		{"UNKNOWN_MACHINE", "consensus/replication/hardware.go", "!sharesID &&", "!sharesID && len(h.ownIDs) > 0 &&"},
 		{"MARKER_EXPIRY", "consensus/replication/marker.go", "expiresAt == 0 ||", "true ||"},
 		{"FENCE_RECORDED", "config/fencing.go", "(c.ListReplicas(group), recorded)", "(c.ListReplicas(group))"},
-		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "" ||`, "case true ||"},
+		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "":`, "case true:"},
 		{"VOTER_PREDECESSOR", "lease/acceptor/acceptor.go", "(a.log.IsStoreForeign(), now)", "(false, now)"},
 		{"acknowledgement-by-new-history", "regional/acceptor.go", "r.getHistoryAge(now) > 0", "r.member.IsHistoryProven()"},
 	}...)

@@ -103,3 +103,14 @@ func TestOnlyTheRejoinOfAnotherProcessDisownsAStore(t *testing.T) {
 	m.receiveReply("b", func(reply *Reply) { reply.Membership, reply.Committed.Position = membership, laterPosition })
 	require.Len(t, listActions[DisownStore](m), 1)
 }
+
+func TestMemberDoesNotWaitForAnElectionThatNeedsAnEmptyLog(t *testing.T) {
+	m := newTestMember("a", "b", "c", "d", "e")
+	m.AttestStopped([]string{"e"}, m.now)
+	m.runWithEditedReplies(2*MissingMemberTimeout, []string{"b", "c", "d"}, func(node string, reply *Reply) {
+		if reply.Proof = ProofIncarnations; node == "d" {
+			reply.Last.Index, reply.IsLeaderless = 0, false
+		}
+	})
+	require.True(t, m.IsActive())
+}

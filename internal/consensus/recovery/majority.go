@@ -68,9 +68,9 @@ func (m *Machine) hasRecentReply(node string, now clock.Instant) bool {
 	return hasReply && now.Sub(reply.receivedAt) <= m.getMaxReplyAge()
 }
 
-// canOthersElect reports whether a majority can take part in Raft without this member.
+// canOthersElect reports whether a majority can vote without this member. One with an empty log cannot.
 func (m *Machine) canOthersElect(local Local, now clock.Instant) bool {
-	return m.hasRecentMajority(local, now, false, func(reply Reply) bool { return reply.Proof != ProofNone })
+	return m.hasRecentMajority(local, now, false, func(reply Reply) bool { return reply.Proof != ProofNone && reply.Last.Index > 0 })
 }
 
 // isStalled reports whether a leaderless majority needs this member, which cannot help it.

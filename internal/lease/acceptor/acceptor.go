@@ -91,11 +91,12 @@ func IdentifySender(cfg *config.Config, envelope *peerpb.Envelope) (id quorum.Ac
 // group can renew that group's leases.
 func (a *Acceptor) AnswerLeaseRequest(envelope *peerpb.Envelope) {
 	switch {
-	case a.id.Group == "" || envelope.GetLeaseRequest().Probe:
+	case a.id.Group == "":
 		a.sendLeaseReply(envelope, true)
 	case !a.isCaughtUp || a.log.Leader() == "":
 		a.sendLeaseReply(envelope, false)
 	default:
+		// A dry run reads too. Otherwise its owner would keep collecting promises that form no quorum.
 		a.log.ReadIndex(func(confirmed bool) { a.sendLeaseReply(envelope, confirmed) }) // Guard ACK_AFTER_READ.
 	}
 }

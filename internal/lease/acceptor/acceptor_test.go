@@ -185,6 +185,7 @@ func TestReportIsDueAtAnExpiryAndForANewLeader(t *testing.T) {
 func TestSupersededReplicaAcknowledgesNothing(t *testing.T) {
 	f := newFixture()
 	f.isSuperseded = true
+	require.False(t, f.renewLease(func(envelope *peerpb.Envelope) { envelope.GetLeaseRequest().Probe = true }))
 	require.False(t, f.renewLease())
 }
 
