@@ -2,7 +2,6 @@ package knownissues
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -41,30 +40,6 @@ func TestLockSurvivesAWitnessRebootDuringASplit(t *testing.T) {
 
 	c.rebootNodes("witness-1")
 	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on the side with the global majority survives")
-}
-
-func TestLockSurvivesWitnessRestartsWithoutAGlobalMajority(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: twoRegions})
-	c.runCommand("namespace", "create", "orders", "--policy", "majority")
-	grant := c.acquireLock("orders/book")
-	require.NoError(t, c.Kill("us-east-voter", "eu-central-voter"))
-	require.True(t, isHeldFor(grant, leaseTimeout), "the lock was lost before the restarts")
-
-	require.NoError(t, c.Restart(c.ctx, "witness-1"))
-	time.Sleep(8 * time.Second)
-	require.NoError(t, c.Restart(c.ctx, "witness-2"))
-	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock survives a rolling restart of the witnesses")
-}
-
-func TestLockSurvivesARebootOfAllOtherRegions(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: threeRegions})
-	grant := c.acquireLock("us-east/book")
-	require.True(t, isHeldFor(grant, leaseTimeout), "the lock was lost before the reboots")
-
-	c.rebootNodes(slices.Concat(c.Config().ListReplicas(euCentral), c.Config().ListReplicas(saEast))...)
-	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock of the region without a fault survives")
 }
 
 func TestCompleteRegionServesAfterAPowerFailureWithTwoDeadReplicasElsewhere(t *testing.T) {

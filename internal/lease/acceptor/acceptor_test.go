@@ -207,7 +207,10 @@ func TestActivationCoversTheOtherProcessesOfAReplica(t *testing.T) {
 func TestVoterWithAForeignStoreAcknowledgesButConfirmsNothing(t *testing.T) {
 	f := newFixture()
 	f.acceptor.id.Group, f.isStoreForeign = "", true
-	f.changeDirectory(func() { f.getLease().Terms.Regions, f.getLease().Terms.Voters = nil, []string{"peer"} })
+	f.changeDirectory(func() {
+		f.directory.Voters = []*meridianv1.Voter{{Node: "peer"}}
+		f.getLease().Terms.Regions, f.getLease().Terms.Voters = nil, []string{"peer"}
+	})
 	require.True(t, f.renewLease())
 	for _, f.isStoreForeign = range []bool{true, false} {
 		f.advanceClock(promiseDuration)
