@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"fmt"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -13,12 +11,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-const (
-	// maxPendingAudits bounds one connection's operator actions that wait for the audit log.
-	maxPendingAudits = 256
-	// priorityRetryDelay is short, because each response may refund a request with priority.
-	priorityRetryDelay = 20 * time.Millisecond
-)
+// priorityRetryDelay is short, because each response may refund a request with priority.
+const priorityRetryDelay = 20 * time.Millisecond
 
 // client is the part of a connection that does not depend on its transport:
 // access control, the path to the router, and the output queue.
@@ -47,8 +41,8 @@ type outputOwner interface {
 // requester has the limits of one client connection, or of one stream of a host agent's connection.
 type requester struct {
 	*client
-	pendingAuditCount atomic.Int32
-	deficit           access.PriorityDeficit
+	pendingActions pendingActions
+	deficit        access.PriorityDeficit
 }
 
 // addStream makes the stream of options use limits of its own.
@@ -56,7 +50,7 @@ func (c *client) addStream(options *routing.ConnectionOptions) error {
 	r, deliver := &requester{client: c}, options.Deliver
 	options.Admit = r.admitRequest
 	options.Deliver = func(items []byte) {
-		r.deficit.ApplyRefunds(c.identity, items)
+		r.inspectResponses(items)
 		deliver(items)
 	}
 	return c.identity.AddConnection()
@@ -71,8 +65,8 @@ func (c *client) open(identity string, owner outputOwner) error {
 	c.gateway.counters.openedCount.Add(1)
 	c.ownRequester.client = c
 	deliver := func(items []byte) {
-		c.ownRequester.deficit.ApplyRefunds(c.identity, items)
 		c.watchWindow.pendingSize += len(items)
+		c.ownRequester.inspectResponses(items)
 		if c.output.add(items) {
 			owner.requestWriter()
 		}
@@ -124,21 +118,24 @@ func (r *requester) admitRequest(route *routing.Connection, request *meridianv1.
 		return denial
 	}
 	if retryAfter, err := r.chargeRequest(request); err != nil {
-		r.gateway.counters.rateLimitedCount.Add(1)
-		rejection := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err)
-		rejection.RetryAfterMs = clock.ToMilliseconds(retryAfter)
-		return rejection
+		return r.rejectForRate(retryAfter, err)
 	}
 	if !access.IsOperatorAction(request) {
 		return nil
 	}
-	if r.pendingAuditCount.Load() >= maxPendingAudits {
-		return newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
-			fmt.Errorf("%d operator actions of this connection are waiting for the audit log", maxPendingAudits))
+	delay, err := r.identity.ChargeAction(request.SizeVT(), time.Now())
+	if err != nil {
+		return r.rejectForRate(delay, err)
 	}
-	r.pendingAuditCount.Add(1)
-	go r.submitAfterAudit(route, protocol.Marshal(request))
+	go r.submitAfterAudit(route, protocol.Marshal(request), delay)
 	return routing.Deferred
+}
+
+func (c *client) rejectForRate(retryAfter time.Duration, cause error) *meridianv1.Response {
+	c.gateway.counters.rateLimitedCount.Add(1)
+	rejection := newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, cause)
+	rejection.RetryAfterMs = clock.ToMilliseconds(retryAfter)
+	return rejection
 }
 
 func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
@@ -147,6 +144,8 @@ func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.
 		return r.requestBuffer.quota.Consume()
 	case request.Operation == meridianv1.Operation_OPERATION_UNWATCH:
 		return 0, nil // It has no response that could reject it. Like a PING, it is limited by getReadPause.
+	case r.requestBuffer.reserve != nil:
+		return priorityRetryDelay, r.deficit.AdmitWithReserve(&r.requestBuffer.priorityQuota, request, r.requestBuffer.reserve)
 	default:
 		return priorityRetryDelay, r.deficit.Admit(&r.requestBuffer.priorityQuota, request)
 	}
@@ -159,54 +158,10 @@ func (c *client) getReadPause(now time.Time) <-chan struct{} {
 	}
 	if cost := c.route.TakeLocalCost(); cost > 0 {
 		if delay := c.identity.ChargeLocalCost(cost, now); delay > 0 {
-			elapsed := make(chan struct{})
-			time.AfterFunc(delay, func() { close(elapsed) })
-			return elapsed
+			return newPause(delay)
 		}
 	}
 	return nil
-}
-
-// submitAfterAudit lets no action take effect without a durable record. It runs
-// on its own goroutine, so the sync delays no other request.
-func (r *requester) submitAfterAudit(route *routing.Connection, encoded []byte) {
-	defer r.pendingAuditCount.Add(-1)
-	request := &meridianv1.Request{}
-	err := request.UnmarshalVT(encoded)
-	if err == nil {
-		err = r.gateway.auditLog.SyncRecord(r.newAuditRecord(access.AuditRequested, request, nil))
-	}
-	if err != nil {
-		failure := protocol.AppendItem(nil, &meridianv1.Response{
-			Id: request.Id, Status: meridianv1.Status_STATUS_UNAVAILABLE,
-			Message: "this gateway cannot write its audit log; use another gateway: " + err.Error(),
-		})
-		r.gateway.options.Loop.Post(func() { route.Deliver(failure) })
-		return
-	}
-	var submission routing.Submission
-	submission.AddAdmittedRequest(route, request, protocol.AppendItem(nil, request))
-	r.gateway.inbox.add(&submission)
-}
-
-func (c *client) finishAdmin(admin *meridianv1.AdminRequest, response *meridianv1.Response) {
-	c.identity.Rights().FilterAdminResponse(response.Admin)
-	request := &meridianv1.Request{Id: response.Id, Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: admin}
-	isTicket := admin.RequestTicket && response.Admin.GetTicket() != 0
-	if access.IsOperatorAction(request) && !isTicket {
-		c.gateway.auditLog.AddRecord(c.newAuditRecord(access.AuditCompleted, request, response))
-	}
-}
-
-func (c *client) newAuditRecord(event access.AuditEvent, request *meridianv1.Request, outcome *meridianv1.Response) access.AuditRecord {
-	record := access.AuditRecord{Event: event, Identity: c.identity.Name, Address: c.address, Request: request}
-	if event == access.AuditRequested && request.Admin.GetRequestTicket() {
-		record.Event = access.AuditPrepared
-	}
-	if outcome != nil {
-		record.Status, record.Message = outcome.Status.String(), outcome.Message
-	}
-	return record
 }
 
 func newFailure(status meridianv1.Status, cause error) *meridianv1.Response {

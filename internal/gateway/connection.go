@@ -34,6 +34,8 @@ type connection struct {
 	frames *protocol.FrameReader
 	// unreadItems is the rest of the last frame.
 	unreadItems []byte
+	// These flags are for frames above access.InputAllowance.
+	needsReservation, hasReservation, isLargeFrameComplete bool
 	// lastFrameAt is the time since Gateway.startedAt, in nanoseconds.
 	lastFrameAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
@@ -61,7 +63,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 		c.closeSocket(newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err))
 		return
 	}
-	c.frames = protocol.NewFrameReader(c.stream, protocol.MaxFrameSize)
+	c.frames = protocol.NewFrameReader(c.stream, access.InputAllowance)
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
 		if c.stopWatchingPeer, err = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort); err != nil {
 			c.finish(nil)
@@ -121,8 +123,12 @@ func (c *connection) performHandshake() (identity string, err error) {
 func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed <-chan struct{}, isOpen bool, violation error) {
 	for ; resumed == nil; resumed = c.getReadPause(now) {
 		if len(c.unreadItems) == 0 {
-			frame, err := c.frames.ReadFrame()
+			c.unreadItems = nil // An empty slice would retain the buffer of a large frame.
+			frame, err := c.readFrame()
 			if err != nil {
+				if c.needsReservation {
+					return newPause(0), true, nil
+				}
 				if errors.Is(err, protocol.ErrFrameTooLarge) {
 					violation = err
 				}
@@ -158,7 +164,7 @@ func (c *connection) readRemainingFrames(resumed <-chan struct{}, next *reader) 
 			case <-c.gateway.lifetime.Done():
 			}
 		}
-		if !c.output.isOpen() { // The connection was aborted.
+		if isAborted := !c.output.isOpen(); isAborted || c.needsReservation && c.waitForReservation() != nil {
 			c.finish(nil)
 			return
 		}
@@ -180,6 +186,8 @@ func (c *connection) finish(violation error) {
 	if c.stopWatchingPeer != nil {
 		c.stopWatchingPeer()
 	}
+	c.releaseReservation()
+	c.frames, c.unreadItems = nil, nil // closeSocket may linger.
 	c.close()
 	if violation == nil {
 		c.closeSocket(nil)

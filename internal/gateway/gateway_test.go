@@ -182,10 +182,9 @@ func TestOperatorActionsAreAudited(t *testing.T) {
 	operator.call(forceRelease)
 
 	path := filepath.Join(f.directory, access.AuditFileName)
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
+	require.Eventually(t, func() bool { return strings.Count(f.readAuditLog(), "\n") >= 5 }, testTimeout, time.Millisecond)
 	var summaries []string
-	for line := range strings.Lines(string(content)) {
+	for line := range strings.Lines(f.readAuditLog()) {
 		var record struct {
 			Identity, Event, Status string
 			Request                 struct{ Operation string }
@@ -198,6 +197,7 @@ func TestOperatorActionsAreAudited(t *testing.T) {
 		"{operator requested  {OPERATION_ADMIN}}",
 		"{operator completed STATUS_OK {OPERATION_ADMIN}}",
 		"{operator requested  {OPERATION_FORCE_RELEASE}}",
+		"{operator completed STATUS_OK {OPERATION_FORCE_RELEASE}}",
 	}, summaries)
 
 	require.NoError(t, os.Remove(path))

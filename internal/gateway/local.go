@@ -10,6 +10,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -41,6 +42,14 @@ func (g *Gateway) OpenLocalConnection(identity, address string) (*LocalConnectio
 	return c, nil
 }
 
+type reserveKey struct{ connection *LocalConnection }
+
+// BindReserve returns a context in which Send uses reserve, so that the callers
+// that share c cannot exhaust each other's renewals and releases.
+func (c *LocalConnection) BindReserve(ctx context.Context, reserve *access.PriorityReserve) context.Context {
+	return context.WithValue(ctx, reserveKey{c}, reserve)
+}
+
 // Send submits request and does not retain it. A rejection arrives as a response.
 // Send blocks while too many responses have not been received, and after many rejections.
 func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request) error {
@@ -58,6 +67,7 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	var requests requestBuffer
+	requests.reserve, _ = ctx.Value(reserveKey{c}).(*access.PriorityReserve)
 	needsWriter, err := c.client.addFrame(&requests, protocol.AppendItem(nil, request), time.Now())
 	c.client.gateway.submitRequestBuffer(&requests)
 	if needsWriter {

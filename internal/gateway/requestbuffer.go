@@ -15,6 +15,8 @@ type requestBuffer struct {
 	// The quotas are open for identity, unless that is nil.
 	identity             *access.Identity
 	quota, priorityQuota access.Quota
+	// reserve, unless it is nil, replaces that of the connection.
+	reserve *access.PriorityReserve
 }
 
 func (b *requestBuffer) selectIdentity(identity *access.Identity, now time.Time) {

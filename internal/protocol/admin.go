@@ -1,6 +1,13 @@
 package protocol
 
-import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+import (
+	"fmt"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// maxAdminRequestSize exceeds the size of an action whose fields are all at their limits.
+const maxAdminRequestSize = 32 << 10
 
 // AddCreationID returns a request that is safe to send again: a copy with creationID if
 // request creates a namespace and has no such ID, and otherwise request itself.
@@ -19,4 +26,15 @@ func IsAdminQuery(request *meridianv1.AdminRequest) bool {
 		return true
 	}
 	return false
+}
+
+// validateAdminFields has the checks that logged requests are not subject to. request may be nil.
+func validateAdminFields(request *meridianv1.AdminRequest) error {
+	if request.GetRequestTicket() && request.Ticket != 0 {
+		return fmt.Errorf("request_ticket must not be set together with ticket (%d)", request.Ticket)
+	}
+	if size := request.SizeVT(); size > maxAdminRequestSize {
+		return newLengthError("admin", size, maxAdminRequestSize)
+	}
+	return validateIdentifier("group", request.GetAttestDestroyed().GetGroup())
 }

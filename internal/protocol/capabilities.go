@@ -4,6 +4,7 @@ package protocol
 // that it does not know, and one that it knows but some server of the cluster may not.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -67,7 +68,8 @@ func CheckCapabilities(request *meridianv1.Request, version ClusterVersion) erro
 // frequent requests. It is not part of ValidateRequest, which also sees logged requests.
 func ValidateRequestFields(request *meridianv1.Request) error {
 	if HasNestedMessage(request) {
-		return ValidateKnownFields(request.ProtoReflect())
+		return cmp.Or(ValidateKnownFields(request.ProtoReflect()), validateAdminFields(request.Admin),
+			validateIdentifier("host.dialed_address", request.Host.GetDialedAddress()))
 	}
 	if request.Attach != nil {
 		if err := rejectUnknownField(request.Attach.ProtoReflect()); err != nil {

@@ -33,9 +33,10 @@ type directorySource interface {
 }
 
 func (s *Server) startHTTP() (err error) {
+	s.takeSharedSample = metrics.ShareSamples(s.takeSample)
 	if s.node.HTTPAddress != "" {
 		s.http, err = httpapi.Start(httpapi.Options{
-			GetConfig: s.drift.getEffectiveConfig, Node: s.node, Credentials: s.credentials, Logger: s.logger, Gateway: s.gateway, TakeSample: s.takeSample,
+			GetConfig: s.drift.getEffectiveConfig, Node: s.node, Credentials: s.credentials, Logger: s.logger, Gateway: s.gateway, TakeSample: s.takeSharedSample,
 		})
 	}
 	return err
@@ -43,7 +44,7 @@ func (s *Server) startHTTP() (err error) {
 
 // StartProbes serves the node's health checks at address without TLS. The caller closes the result.
 func (s *Server) StartProbes(address string) (io.Closer, error) {
-	return httpapi.StartProbes(address, s.takeSample, s.logger)
+	return httpapi.StartProbes(address, s.takeSharedSample, s.logger)
 }
 
 func (s *Server) stopHTTP() {

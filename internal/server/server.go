@@ -16,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/observability/metrics"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/server/httpapi"
@@ -33,6 +34,8 @@ type Server struct {
 	gateway     *gateway.Gateway
 	ticker      *actor.Ticker
 	http        *httpapi.Server
+	// takeSharedSample serves the HTTP and probe addresses.
+	takeSharedSample metrics.Sampler
 	// roles is replaced, never modified. rolesMutex serializes the changes after Start.
 	roles      atomic.Pointer[[]*role]
 	rolesMutex sync.Mutex

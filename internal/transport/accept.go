@@ -12,14 +12,9 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
-const (
-	// maxPendingHandshakes bounds the connections that are not yet authenticated.
-	maxPendingHandshakes = 4096
-	acceptRetryDelay     = 50 * time.Millisecond
-)
+const acceptRetryDelay = 50 * time.Millisecond
 
 func (t *Transport) acceptConnections() {
-	handshakeSemaphore := make(chan struct{}, maxPendingHandshakes)
 	var quota netio.HandshakeQuota
 	for {
 		socket, err := t.listener.Accept()
@@ -31,12 +26,8 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		handshakeSemaphore <- struct{}{}
 		quota.AddConnection(socket)
-		endHandshake := func() {
-			quota.RemoveConnection(socket)
-			<-handshakeSemaphore
-		}
+		endHandshake := func() { quota.RemoveConnection(socket) }
 		if !t.startGoroutine(func() { t.serveConnection(socket, endHandshake) }) {
 			socket.Close()
 			return

@@ -176,3 +176,19 @@ func TestRepeatedTransferUndoesNoLaterTransfer(t *testing.T) {
 	leader.repeatCall(transfer)
 	require.True(t, leader.member.IsLeader())
 }
+
+func TestTicketFloodNeitherFillsTheTableNorScansItForEachRequest(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	request := newTransfer(followers[0])
+	for range maxTicketsPerNode {
+		leader.prepareCall(request)
+	}
+	leader.runFor(ticketLifetime - ticketScanInterval/4)
+	require.NotZero(t, leader.prepareCall(request).Ticket)
+	leader.runFor(ticketScanInterval / 2)
+	leader.prepareCall(request)
+	require.Equal(t, maxTicketsPerNode+2, len(leader.member.tickets))
+	leader.runFor(ticketScanInterval)
+	leader.prepareCall(request)
+	require.Equal(t, 3, len(leader.member.tickets))
+}

@@ -27,6 +27,7 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
@@ -140,6 +141,8 @@ type Member struct {
 	hardware  hardwareState
 	tickets   map[uint64]*ticket
 	counters  counters
+
+	nextTicketScanAt clock.Instant
 }
 
 type counters struct {

@@ -8,6 +8,7 @@ package replication
 
 import (
 	"maps"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -17,7 +18,10 @@ import (
 
 const (
 	ticketLifetime = protocol.AdminCallTimeout
-	maxTicketCount = 16384
+	// maxTicketsPerNode is several times what one identity can request through one gateway in ticketLifetime.
+	maxTicketsPerNode = 16384
+	// ticketScanInterval keeps the cost of a request independent of the number of tickets.
+	ticketScanInterval = time.Second
 	// nodesVersionMask selects the bits of a ticket that are from Membership.NodesVersion at its issue.
 	nodesVersionMask = 1<<16 - 1
 )
@@ -56,8 +60,11 @@ func (m *Member) AdmitAdminCall(call *peerpb.AdminCall, findResult func(*peerpb.
 }
 
 func (m *Member) issueTicket(call *peerpb.AdminCall) {
-	maps.DeleteFunc(m.tickets, func(_ uint64, issued *ticket) bool { return m.hasExpired(issued) })
-	if len(m.tickets) >= maxTicketCount {
+	if now := m.environment.Now(); now >= m.nextTicketScanAt {
+		m.nextTicketScanAt = now.Add(ticketScanInterval)
+		maps.DeleteFunc(m.tickets, func(_ uint64, issued *ticket) bool { return m.hasExpired(issued) })
+	}
+	if len(m.tickets) >= maxTicketsPerNode*len(m.environment.Config().Nodes) {
 		return
 	}
 	if m.tickets == nil {

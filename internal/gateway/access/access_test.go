@@ -32,18 +32,20 @@ var testConfig = &config.Config{
 func TestAuthorize(t *testing.T) {
 	controller := NewController(testConfig, true)
 	for text, expected := range map[string]string{
-		`GET namespace:"orders"`:                         "reader worker owner operator",
-		`WATCH namespace:"orders-eu"`:                    "worker owner operator",
-		`LIST namespace:"payments"`:                      "operator",
-		`ACQUIRE namespace:"orders"`:                     "worker owner operator",
-		`RENEW namespace:"orders"`:                       "worker owner operator",
-		`FORCE_RELEASE namespace:"orders"`:               "owner operator",
-		`ADMIN admin{get_directory{}}`:                   "reader worker owner operator",
-		`ADMIN admin{get_directory{complete:true}}`:      "operator",
-		`ADMIN admin{move_namespace{name:"orders"}}`:     "owner operator",
-		`ADMIN admin{delete_namespace{name:"other"}}`:    "owner operator",
-		`ADMIN admin{create_namespace{name:"payments"}}`: "operator",
-		`ADMIN admin{attest_disk_current{}}`:             "operator",
+		`GET namespace:"orders"`:                                    "reader worker owner operator",
+		`WATCH namespace:"orders-eu"`:                               "worker owner operator",
+		`LIST namespace:"payments"`:                                 "operator",
+		`ACQUIRE namespace:"orders"`:                                "worker owner operator",
+		`RENEW namespace:"orders"`:                                  "worker owner operator",
+		`FORCE_RELEASE namespace:"orders"`:                          "owner operator",
+		`ADMIN admin{get_directory{}}`:                              "reader worker owner operator",
+		`ADMIN admin{get_directory{complete:true}}`:                 "operator",
+		`ADMIN admin{move_namespace{name:"orders"}}`:                "owner operator",
+		`ADMIN admin{delete_namespace{name:"other"}}`:               "owner operator",
+		`ADMIN admin{create_namespace{name:"payments"}}`:            "operator",
+		`ADMIN admin{group:"east" delete_namespace{name:"other"}}`:  "operator",
+		`ADMIN admin{node:"east-1" delete_namespace{name:"other"}}`: "operator",
+		`ADMIN admin{attest_disk_current{}}`:                        "operator",
 	} {
 		var request meridianv1.Request
 		require.NoError(t, prototext.Unmarshal([]byte("operation:OPERATION_"+text), &request))
@@ -70,7 +72,7 @@ func TestOnlyPlaintextWithoutRulesAllowsEverything(t *testing.T) {
 func TestFilterAdminResponse(t *testing.T) {
 	response := &meridianv1.AdminResponse{
 		Directory:  &meridianv1.Directory{Namespaces: []*meridianv1.Namespace{{Name: "hidden"}, {Name: "orders"}}},
-		NodeStatus: &meridianv1.NodeStatus{Namespaces: []*meridianv1.NamespaceStatus{{Name: "hidden"}}},
+		NodeStatus: &meridianv1.NodeStatus{DominantNamespace: "hidden", Namespaces: []*meridianv1.NamespaceStatus{{Name: "hidden"}}},
 	}
 	NewController(testConfig, true).GetIdentity("reader").Rights().FilterAdminResponse(response)
 	require.NotContains(t, response.String(), "hidden")
@@ -118,7 +120,7 @@ func TestAuditLogAppendsAfterATornLineAndBoundsDenials(t *testing.T) {
 	for range maxDenialsPerMinute + 7 {
 		log.AddRecord(AuditRecord{Event: AuditDenied, Identity: "line\nbreak", Request: request})
 	}
-	require.NoError(t, log.SyncRecord(AuditRecord{Event: AuditRequested, Identity: "operator", Request: request}))
+	require.NoError(t, log.SyncRecord(t.Context(), AuditRecord{Event: AuditRequested, Identity: "operator", Request: request}))
 
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -133,5 +135,5 @@ func TestAuditLogAppendsAfterATornLineAndBoundsDenials(t *testing.T) {
 	require.JSONEq(t, `{"name":"a\"b"}`, string(last.EncodedRequest))
 
 	log.Close()
-	require.Error(t, log.SyncRecord(AuditRecord{Request: request}))
+	require.Error(t, log.SyncRecord(t.Context(), AuditRecord{Request: request}))
 }

@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,9 +21,13 @@ import (
 const AuditFileName = "audit.log"
 
 const (
+	// AuditTimeout is the longest that an action, or Close, waits for the disk.
+	AuditTimeout     = 3 * time.Second
 	maxQueuedRecords = 8192
-	// maxDenialsPerMinute keeps a client without rights from filling the disk.
-	maxDenialsPerMinute = 120
+	// These keep a client without rights from filling the disk. Of a denied request above
+	// maxDeniedRequestSize, only the ID and the operation are recorded.
+	maxDenialsPerMinute  = 120
+	maxDeniedRequestSize = 1024
 )
 
 // AuditEvent is the stage of an operator action that a record describes.
@@ -97,13 +102,18 @@ func OpenAuditLog(directory string, logger *slog.Logger) (*AuditLog, error) {
 // AddRecord queues record without blocking. An omitted record is counted in the next line.
 func (l *AuditLog) AddRecord(record AuditRecord) { _ = l.enqueueRecord(record, nil) }
 
-// SyncRecord returns once record is on disk.
-func (l *AuditLog) SyncRecord(record AuditRecord) error {
+// SyncRecord returns once record is on disk. It fails if ctx has ended, and record may then still be written.
+func (l *AuditLog) SyncRecord(ctx context.Context, record AuditRecord) error {
 	result := make(chan error, 1)
 	if err := l.enqueueRecord(record, result); err != nil {
 		return err
 	}
-	return <-result
+	select {
+	case err := <-result:
+		return errors.Join(err, ctx.Err())
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the disk: %w", ctx.Err())
+	}
 }
 
 // Close writes the queued records. It must be called once.
@@ -112,7 +122,11 @@ func (l *AuditLog) Close() {
 	l.isClosed = true
 	close(l.queue)
 	l.mutex.Unlock()
-	<-l.done
+	select {
+	case <-l.done:
+	case <-time.After(AuditTimeout):
+		l.logger.Error("cannot write the audit log", "record_count", len(l.queue), "error", os.ErrDeadlineExceeded)
+	}
 }
 
 func (l *AuditLog) enqueueRecord(record AuditRecord, result chan error) error {
@@ -122,6 +136,9 @@ func (l *AuditLog) enqueueRecord(record AuditRecord, result chan error) error {
 	if l.isClosed || len(l.queue) == cap(l.queue) || record.Event == AuditDenied && !l.admitDenial(now) {
 		l.droppedCount++
 		return errors.New("the audit log is closed or its queue is full")
+	}
+	if record.Event == AuditDenied && record.Request.SizeVT() > maxDeniedRequestSize {
+		record.Request = &meridianv1.Request{Id: record.Request.Id, Operation: record.Request.Operation}
 	}
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(record.Request)
 	if err != nil {

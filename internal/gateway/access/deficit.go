@@ -26,14 +26,25 @@ type PriorityDeficit struct {
 	hasPendingRefunds atomic.Bool
 
 	mutex sync.Mutex
-	// pendingRefunds maps a request ID to the element of reserveCounts that it uses, or to nil.
+	// pendingRefunds maps a request ID to the counter of a PriorityReserve that it uses, or to nil.
 	pendingRefunds map[uint64]*int
-	reserveCounts  struct{ renewals, commands int }
-	reserveResetAt time.Duration
+	ownReserve     PriorityReserve
+}
+
+// PriorityReserve counts the requests of one network connection beyond maxDeficit.
+// It must be used with only one PriorityDeficit, whose mutex guards it.
+type PriorityReserve struct {
+	renewalCount, commandCount int
+	resetAt                    time.Duration
 }
 
 // Admit charges a request with priority to quota, which is for the PriorityBudget, or returns an error.
 func (d *PriorityDeficit) Admit(quota *Quota, request *meridianv1.Request) error {
+	return d.AdmitWithReserve(quota, request, &d.ownReserve)
+}
+
+// AdmitWithReserve is Admit for a connection that carries the requests of several network connections.
+func (d *PriorityDeficit) AdmitWithReserve(quota *Quota, request *meridianv1.Request, reserve *PriorityReserve) error {
 	if quota.consumeWithDeficit(0) {
 		return nil
 	}
@@ -41,7 +52,7 @@ func (d *PriorityDeficit) Admit(quota *Quota, request *meridianv1.Request) error
 	defer d.mutex.Unlock()
 	var reserveCount *int
 	if !quota.consumeWithDeficit(maxDeficit) {
-		if reserveCount = d.getReserveCount(request.Operation, quota.now); *reserveCount >= reservePerSecond {
+		if reserveCount = reserve.getReserveCount(request.Operation, quota.now); *reserveCount >= reservePerSecond {
 			return quota.describeLimit()
 		}
 		*reserveCount++
@@ -57,14 +68,14 @@ func (d *PriorityDeficit) Admit(quota *Quota, request *meridianv1.Request) error
 	return nil
 }
 
-func (d *PriorityDeficit) getReserveCount(operation meridianv1.Operation, now time.Duration) *int {
-	if now >= d.reserveResetAt {
-		d.reserveCounts.renewals, d.reserveCounts.commands, d.reserveResetAt = 0, 0, now+time.Second
+func (r *PriorityReserve) getReserveCount(operation meridianv1.Operation, now time.Duration) *int {
+	if now >= r.resetAt {
+		*r = PriorityReserve{resetAt: now + time.Second}
 	}
 	if protocol.IsLogged(operation) {
-		return &d.reserveCounts.commands
+		return &r.commandCount
 	}
-	return &d.reserveCounts.renewals
+	return &r.renewalCount
 }
 
 // ApplyRefunds must be called with the response items that the connection is sent.

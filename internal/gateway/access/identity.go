@@ -44,6 +44,7 @@ type Identity struct {
 	Name string
 	// Sessions are bound to ID.
 	ID protocol.IdentityID
+	Resources
 
 	rights          atomic.Pointer[Rights]
 	limits          atomic.Pointer[config.IdentityLimits]
@@ -51,6 +52,7 @@ type Identity struct {
 	createdAt       time.Time
 	buckets         [budgetCount]tokenBucket
 	localBucket     tokenBucket
+	actionBucket    tokenBucket
 }
 
 // NewController returns a Controller with the rules and limits of configuration.
@@ -74,7 +76,7 @@ func (c *Controller) GetIdentity(name string) *Identity {
 	defer c.mutex.Unlock()
 	identity := c.identities[name]
 	if identity == nil {
-		identity = &Identity{Name: name, ID: protocol.HashIdentity(name), createdAt: time.Now()}
+		identity = &Identity{Name: name, ID: protocol.HashIdentity(name), Resources: newResources(), createdAt: time.Now()}
 		c.configureIdentity(identity)
 		c.identities[name] = identity
 	}
@@ -125,9 +127,13 @@ func (i *Identity) MaxWatches() int { return i.limits.Load().MaxWatches }
 // AddConnection counts a connection until RemoveConnection, or returns
 // ErrTooManyConnections.
 func (i *Identity) AddConnection() error {
-	if limit := i.limits.Load().MaxConnections; i.connectionCount.Add(1) > int64(limit) {
+	limit, limitName := i.limits.Load().MaxConnections, "max_connections"
+	if limit > MaxConnectionsWithoutRights && i.Rights().IsEmpty() {
+		limit, limitName = MaxConnectionsWithoutRights, "the limit for an identity without rights"
+	}
+	if i.connectionCount.Add(1) > int64(limit) {
 		i.RemoveConnection()
-		return fmt.Errorf("%w: identity %q has reached max_connections (%d) on this gateway", ErrTooManyConnections, i.Name, limit)
+		return fmt.Errorf("%w: identity %q has reached %s (%d) on this gateway", ErrTooManyConnections, i.Name, limitName, limit)
 	}
 	return nil
 }

@@ -65,6 +65,9 @@ func (r *Rights) hasRight(required protocol.Right, namespace string) bool {
 	})
 }
 
+// IsEmpty reports whether no rule grants the identity a right.
+func (r *Rights) IsEmpty() bool { return r.highest == protocol.RightNone }
+
 // CanRead reports whether the identity may read namespace.
 func (r *Rights) CanRead(namespace string) bool { return r.hasRight(protocol.RightRead, namespace) }
 
@@ -87,7 +90,7 @@ func (r *Rights) authorizeQuery(request *meridianv1.AdminRequest) error {
 	if request.GetGetDirectory().GetComplete() && r.everywhere < protocol.RightRead {
 		return fmt.Errorf("identity %q needs the read right on %q for the complete directory", r.identity, config.Wildcard)
 	}
-	if r.highest < protocol.RightRead {
+	if r.IsEmpty() {
 		return fmt.Errorf("identity %q needs the read right on at least one namespace", r.identity)
 	}
 	return nil
@@ -100,6 +103,9 @@ func (r *Rights) FilterAdminResponse(response *meridianv1.AdminResponse) {
 	}
 	if status := response.GetNodeStatus(); status != nil {
 		status.Namespaces = filterReadable(r, status.Namespaces)
+		if !r.CanRead(status.DominantNamespace) {
+			status.DominantNamespace = ""
+		}
 	}
 }
 
@@ -116,8 +122,11 @@ func IsOperatorAction(request *meridianv1.Request) bool {
 }
 
 // getActionScope returns the namespace that an operator action changes, or the
-// wildcard if it affects the cluster.
+// wildcard if it affects the cluster or selects its own recipient.
 func getActionScope(request *meridianv1.AdminRequest) string {
+	if request.GetGroup() != "" || request.GetNode() != "" {
+		return config.Wildcard
+	}
 	switch action := request.GetAction().(type) {
 	case *meridianv1.AdminRequest_CreateNamespace:
 		return action.CreateNamespace.GetName()

@@ -3,6 +3,7 @@ package routing
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 type counters struct {
@@ -31,6 +32,11 @@ func (r *Router) SetStatusSource(source StatusSource) { r.statusSource = source 
 
 // Directory returns the gateway's copy of the directory, or nil before the first.
 func (r *Router) Directory() *meridianv1.Directory { return r.follower.Current() }
+
+// GetClusterVersion returns 0 before the first directory. Any goroutine may call it.
+func (r *Router) GetClusterVersion() protocol.ClusterVersion {
+	return protocol.ClusterVersion(r.clusterVersion.Load())
+}
 
 // GetStatus describes the gateway role of this node.
 func (r *Router) GetStatus() *meridianv1.NodeStatus { return r.answerStatusQuery(nil) }

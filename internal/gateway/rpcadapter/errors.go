@@ -65,13 +65,20 @@ func newStatusError(status meridianv1.Status, format string, arguments ...any) e
 	return convertRejection(&meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)})
 }
 
+// ConvertFailure returns the error of a call that is rejected with status before it reaches the Service.
+func ConvertFailure(status meridianv1.Status, cause error) error {
+	return newStatusError(status, "%v", cause)
+}
+
 func newArgumentError(format string, arguments ...any) error {
 	return newStatusError(meridianv1.Status_STATUS_INVALID_ARGUMENT, format, arguments...)
 }
 
 func convertGatewayError(err error) error {
 	switch {
-	case errors.Is(err, access.ErrTooManyConnections), errors.Is(err, protocol.ErrFrameTooLarge):
+	case errors.Is(err, protocol.ErrFrameTooLarge):
+		return newArgumentError("%v", err)
+	case errors.Is(err, access.ErrTooManyConnections):
 		return newStatusError(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "%v", err)
 	case errors.Is(err, gateway.ErrClosed):
 		return newStatusError(meridianv1.Status_STATUS_UNAVAILABLE, "%v", err)

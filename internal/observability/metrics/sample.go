@@ -16,14 +16,14 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
-// Sample is the state of one node. Its receiver may modify it.
+// Sample is the state of one node. Its receivers share it, and must not modify it.
 type Sample struct {
 	Roles []*meridianv1.NodeStatus
 	// Counters holds the totals that belong to no role, by metric name.
 	Counters map[string]uint64
 	// Latencies is empty unless the node is a gateway.
 	Latencies []routing.LatencyHistogram
-	// Directory is that of the node's voter, or else of its gateway. It may be nil, and must not be modified.
+	// Directory is that of the node's voter, or else of its gateway. It may be nil.
 	Directory *meridianv1.Directory
 	// IsClusterRecovering is true while a global recovery leaves every namespace without an owner.
 	IsClusterRecovering bool

@@ -1,42 +1,80 @@
 package netio
 
 import (
+	"cmp"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 )
 
-// Unauthenticated peers may use 1/handshakeShareDivisor of the reserve.
-const handshakeShareDivisor = 4
+const (
+	// MaxPendingHandshakes bounds the connections of one HandshakeQuota outside the reserve.
+	MaxPendingHandshakes = 4096
+	// Unauthenticated peers may use 1/handshakeShareDivisor of the reserve.
+	handshakeShareDivisor = 4
+)
 
-// HandshakeQuota lets peers connect while clients have every other descriptor,
-// and bounds the reserved descriptors of those that are not yet authenticated.
-// The zero value is ready for concurrent use.
+// HandshakeQuota bounds the connections that are not yet authenticated, and lets peers connect
+// while clients have every other descriptor. The zero value is ready for concurrent use.
 type HandshakeQuota struct {
 	mutex sync.Mutex
-	// pending is in order of arrival.
-	pending []net.Conn
+	// reserved has the connections whose descriptors are in the reserve.
+	reserved, unreserved handshakeQueue
 }
 
-// AddConnection counts a TCP connection if its descriptor is reserved. Beyond the
-// quota it closes the oldest, so that idle connections cannot exclude a peer.
+// AddConnection counts a TCP connection. Beyond the quota it closes the oldest one from
+// the address that has the most, so that idle connections cannot exclude a peer.
 func (q *HandshakeQuota) AddConnection(conn net.Conn) {
-	if checkConnection(conn) == nil {
-		return
+	queue, limit := &q.unreserved, MaxPendingHandshakes
+	if checkConnection(conn) != nil {
+		_, reserveSize, _ := getReserve() // After an error, the quota is 1.
+		queue, limit = &q.reserved, max(1, int(reserveSize/handshakeShareDivisor))
 	}
-	_, reserveSize, _ := getReserve() // After an error, the quota is 1.
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if uint64(len(q.pending)) >= max(1, reserveSize/handshakeShareDivisor) {
-		_ = q.pending[0].Close()
-		q.pending = slices.Delete(q.pending, 0, 1)
+	if len(*queue) >= limit {
+		evicted := queue.selectEviction()
+		_ = evicted.Close()
+		queue.removeConnection(evicted)
 	}
-	q.pending = append(q.pending, conn)
+	queue.addConnection(conn)
 }
 
 // RemoveConnection must follow the end of the handshake on conn.
 func (q *HandshakeQuota) RemoveConnection(conn net.Conn) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.pending = slices.DeleteFunc(q.pending, func(other net.Conn) bool { return other == conn })
+	q.reserved.removeConnection(conn)
+	q.unreserved.removeConnection(conn)
+}
+
+// handshakeQueue is in order of arrival.
+type handshakeQueue []pendingHandshake
+
+type pendingHandshake struct {
+	conn    net.Conn
+	address netip.Addr
+	// addressCount is the number of elements with address, which share it.
+	addressCount *int
+}
+
+func (q *handshakeQueue) addConnection(conn net.Conn) {
+	added := pendingHandshake{conn: conn, address: conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), addressCount: new(int)}
+	if index := slices.IndexFunc(*q, func(other pendingHandshake) bool { return other.address == added.address }); index >= 0 {
+		added.addressCount = (*q)[index].addressCount
+	}
+	*added.addressCount++
+	*q = append(*q, added)
+}
+
+func (q *handshakeQueue) removeConnection(conn net.Conn) {
+	if index := slices.IndexFunc(*q, func(other pendingHandshake) bool { return other.conn == conn }); index >= 0 {
+		*(*q)[index].addressCount--
+		*q = slices.Delete(*q, index, index+1)
+	}
+}
+
+func (q *handshakeQueue) selectEviction() net.Conn {
+	return slices.MaxFunc(*q, func(a, b pendingHandshake) int { return cmp.Compare(*a.addressCount, *b.addressCount) }).conn
 }

@@ -10,7 +10,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
-	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/observability/metrics"
 )
 
@@ -21,28 +20,20 @@ var statusRequest = &meridianv1.Request{
 }
 
 func (s *Server) serveMetrics(writer http.ResponseWriter, request *http.Request) {
-	identity, err := getPeer(request).getIdentity()
-	if err != nil {
-		s.writeError(writer, request, err)
-		return
-	}
-	// A node without a gateway has no controller to share.
-	rights := access.NewController(s.options.GetConfig(), s.options.Credentials != nil).GetIdentity(identity).Rights()
-	if err := rights.Authorize(statusRequest); err != nil {
-		s.writeError(writer, request, connect.NewError(connect.CodePermissionDenied, err))
-		return
-	}
 	sample, err := s.options.TakeSample(request.Context())
 	if err != nil {
 		s.writeError(writer, request, connect.NewError(connect.CodeUnavailable, err))
 		return
 	}
-	for _, status := range sample.Roles {
+	rights, filtered := getPeer(request).identity.Rights(), *sample
+	filtered.Roles, filtered.Directory = nil, sample.Directory.CloneVT()
+	for _, shared := range sample.Roles {
+		status := shared.CloneVT()
 		rights.FilterAdminResponse(&meridianv1.AdminResponse{NodeStatus: status})
+		filtered.Roles = append(filtered.Roles, status)
 	}
-	sample.Directory = sample.Directory.CloneVT()
-	rights.FilterAdminResponse(&meridianv1.AdminResponse{Directory: sample.Directory})
-	metrics.NewHandler(sample).ServeHTTP(writer, request)
+	rights.FilterAdminResponse(&meridianv1.AdminResponse{Directory: filtered.Directory})
+	metrics.NewHandler(&filtered).ServeHTTP(writer, request)
 }
 
 // healthChecker reports readiness over the gRPC health protocol.

@@ -6,13 +6,17 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/gateway/rpcadapter"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 )
+
+const hangupCheckInterval = 500 * time.Millisecond
 
 // peer is the state of one network connection.
 type peer struct {
@@ -20,6 +24,10 @@ type peer struct {
 	cancelCalls context.CancelFunc
 
 	mutex sync.Mutex
+	// identity counts the connection from its first admitted request, and then never changes.
+	identity *access.Identity
+	// inputSize is the charge for the requests in progress, in bytes.
+	inputSize int
 	// caller is nil until a request needs the gateway.
 	caller   *rpcadapter.Caller
 	isClosed bool
@@ -35,12 +43,36 @@ func (s *Server) addPeer(ctx context.Context, conn net.Conn) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
 	added := &peer{conn: conn, cancelCalls: cancel}
 	s.peers.Store(conn, added)
-	if stream, ok := conn.(*tls.Conn); ok {
-		conn = stream.NetConn()
-	}
 	// After a failure, the listener's slower default probes apply.
-	_ = conn.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: probeCount})
+	_ = added.getSocket().SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: probeCount})
 	return context.WithValue(ctx, peerKey{}, added)
+}
+
+func (p *peer) getSocket() *net.TCPConn {
+	if stream, usesTLS := p.conn.(*tls.Conn); usesTLS {
+		return stream.NetConn().(*net.TCPConn)
+	}
+	return p.conn.(*net.TCPConn)
+}
+
+// watchSocket ends an HTTP/1 call whose caller disconnects. net/http stops watching once a
+// pipelined request has arrived, and a waiting Acquire would go on renewing its session.
+func (p *peer) watchSocket() (stopWatching func()) {
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(hangupCheckInterval, func() {
+		for !netio.HasHungUp(p.getSocket()) {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(hangupCheckInterval):
+			}
+		}
+		p.cancelCalls()
+	})
+	return func() {
+		timer.Stop()
+		close(stopped)
+	}
 }
 
 func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
@@ -84,6 +116,29 @@ func (p *peer) close() {
 	if p.caller != nil {
 		p.caller.Close()
 	}
+	if p.identity != nil {
+		p.identity.RemoveConnection()
+	}
+}
+
+func (p *peer) ensureIdentity(controller *access.Controller) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return net.ErrClosed
+	} else if p.identity != nil {
+		return nil
+	}
+	name, err := p.getIdentity()
+	if err != nil {
+		return err
+	}
+	identity := controller.GetIdentity(name)
+	if err := identity.AddConnection(); err != nil {
+		return newLimitError(err)
+	}
+	p.identity = identity
+	return nil
 }
 
 // getIdentity reads the connection, because Request.TLS is nil for an HTTP/2
@@ -112,11 +167,8 @@ func (p *peer) ensureCaller(service *rpcadapter.Service) (*rpcadapter.Caller, er
 	default:
 		return p.caller, nil
 	}
-	identity, err := p.getIdentity()
-	if err != nil {
-		return nil, err
-	}
-	p.caller, err = service.OpenCaller(identity, p.conn.RemoteAddr().String())
+	var err error
+	p.caller, err = service.OpenCaller(p.identity.Name, p.conn.RemoteAddr().String())
 	return p.caller, err
 }
 

@@ -46,6 +46,15 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 }
 
 func TestRevocationEndsACallThatPrecedesAPipelinedRequest(t *testing.T) {
+	testPipelinedWait(t, func(c *cluster, _ *tls.Conn) {
+		serial, err := pki.ReadSerial(c.config.TLS.Directory, "worker")
+		require.NoError(t, err)
+		require.NoError(t, pki.RevokeCertificate(c.config.TLS.Directory, serial, "worker"))
+	})
+}
+
+// testPipelinedWait checks that a waiting Acquire stops renewing its session after endConnection.
+func testPipelinedWait(t *testing.T, endConnection func(*cluster, *tls.Conn)) {
 	t.Parallel()
 	c := startCluster(t)
 	operator := c.connect("operator", 0)
@@ -60,9 +69,7 @@ func TestRevocationEndsACallThatPrecedesAPipelinedRequest(t *testing.T) {
 	_, err = fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	require.NoError(t, err)
 
-	serial, err := pki.ReadSerial(c.config.TLS.Directory, "worker")
-	require.NoError(t, err)
-	require.NoError(t, pki.RevokeCertificate(c.config.TLS.Directory, serial, "worker"))
+	endConnection(c, conn)
 	polltest.WaitUntil(t, testTimeout, func() bool {
 		_, err := operator.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{holder.Session}})
 		require.NoError(t, err)

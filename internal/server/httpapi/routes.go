@@ -9,7 +9,6 @@ import (
 
 	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
 	"github.com/cinderholt/meridian/internal/observability/webui"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // minCompressedSize limits gzip to listings and directories. On smaller responses
@@ -18,14 +17,15 @@ const minCompressedSize = 32 << 10
 
 func (s *Server) buildRoutes() http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(protocol.MaxFrameSize),
+		limitDecompression(),
+		connect.WithInterceptors(messageCharger{}),
 		connect.WithCompressMinBytes(minCompressedSize),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	routes := http.NewServeMux()
 	addProbeRoutes(routes, s.options.TakeSample)
-	routes.HandleFunc("GET /metrics", s.serveMetrics)
+	routes.Handle("GET /metrics", s.admitReport(http.HandlerFunc(s.serveMetrics)))
 	routes.Handle(grpchealth.NewHandler(healthChecker{s}, options))
 	services := []string{grpchealth.HealthV1ServiceName}
 	if s.service != nil {
@@ -34,7 +34,7 @@ func (s *Server) buildRoutes() http.Handler {
 		routes.Handle(path, s.rejectForms(s.bindCaller(handler)))
 		routes.Handle("GET /v1/watch", s.bindCaller(http.HandlerFunc(s.serveWatch)))
 		routes.Handle("GET /v1/watch-prefix", s.bindCaller(http.HandlerFunc(s.servePrefixWatch)))
-		routes.Handle("GET /{$}", s.bindCaller(webui.NewPage(s.service, s.options.TakeSample)))
+		routes.Handle("GET /{$}", s.admitReport(s.bindCaller(webui.NewPage(s.service, s.options.TakeSample))))
 		routes.Handle("GET /static/{file}", webui.NewAssetHandler())
 	}
 	reflector := grpcreflect.NewStaticReflector(services...)

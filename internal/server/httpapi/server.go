@@ -16,6 +16,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/gateway/rpcadapter"
 	"github.com/cinderholt/meridian/internal/observability/metrics"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -36,6 +37,7 @@ const (
 	shutdownTimeout = 2 * time.Second
 
 	maxHeaderSize           = 16 << 10
+	maxHTTP2FrameSize       = 16 << 10
 	maxStreamsPerConnection = 1024
 )
 
@@ -57,7 +59,8 @@ type Server struct {
 	options Options
 	server  *http.Server
 	// service is nil without a gateway.
-	service *rpcadapter.Service
+	service    *rpcadapter.Service
+	identities identityTable
 	// peers maps each open net.Conn to its *peer.
 	peers          sync.Map
 	cancelRequests context.CancelCauseFunc
@@ -73,11 +76,12 @@ func Start(options Options) (*Server, error) {
 	}
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	s := &Server{options: options, cancelRequests: cancel, errorWriter: connect.NewErrorWriter()}
+	s.identities = identityTable{controller: access.NewController(configuration, usesTLS), getConfig: options.GetConfig}
 	if options.Gateway != nil {
 		s.service = rpcadapter.New(options.Gateway, func() clock.Drift { return options.GetConfig().Timing.MaxClockDrift })
 	}
 	s.server = &http.Server{
-		Handler:           limitTransfers(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext), transferTimeout),
+		Handler:           limitTransfers(s.admitRequest(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext)), transferTimeout),
 		BaseContext:       func(net.Listener) context.Context { return lifetime },
 		ConnContext:       s.addPeer,
 		ConnState:         s.handleConnectionState,
@@ -86,9 +90,11 @@ func Start(options Options) (*Server, error) {
 		MaxHeaderBytes:    maxHeaderSize,
 		Protocols:         &http.Protocols{},
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamsPerConnection,
-			SendPingTimeout:      probeInterval,
-			PingTimeout:          probeCount * probeInterval,
+			MaxConcurrentStreams:          maxStreamsPerConnection,
+			MaxReadFrameSize:              maxHTTP2FrameSize,
+			MaxReceiveBufferPerConnection: access.InputAllowance,
+			SendPingTimeout:               probeInterval,
+			PingTimeout:                   probeCount * probeInterval,
 		},
 		// Anyone who reaches the port can cause these messages.
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),

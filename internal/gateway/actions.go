@@ -1,0 +1,115 @@
+package gateway
+
+// An operator action is paced and synced to the audit log before the router sees it.
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/gateway/access"
+	"github.com/cinderholt/meridian/internal/gateway/routing"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Below ticketClusterVersion, a leader may execute an action for which only a ticket is requested.
+const ticketClusterVersion protocol.ClusterVersion = 3
+
+// submitAfterAudit lets no action take effect without a durable record, or later than access.AuditTimeout
+// after its arrival. It runs on its own goroutine, so neither delay nor the sync affects another request.
+func (r *requester) submitAfterAudit(route *routing.Connection, encoded []byte, delay time.Duration) {
+	ctx, cancel := context.WithTimeout(r.gateway.lifetime, access.AuditTimeout)
+	defer cancel()
+	time.Sleep(delay)
+	request := &meridianv1.Request{}
+	err := request.UnmarshalVT(encoded)
+	if err == nil {
+		err = r.gateway.auditLog.SyncRecord(ctx, r.newAuditRecord(r.selectAuditEvent(request), request, nil))
+	}
+	if err != nil {
+		failure := &meridianv1.Response{
+			Id: request.Id, Status: meridianv1.Status_STATUS_UNAVAILABLE,
+			Message: "this gateway cannot write its audit log; use another gateway: " + err.Error(),
+		}
+		r.recordOutcome(request, failure) // A stalled disk writes the first record when it resumes.
+		r.gateway.options.Loop.Post(func() { route.Deliver(protocol.AppendItem(nil, failure)) })
+		return
+	}
+	if request.Admin == nil {
+		r.awaitOutcome(request)
+	}
+	var submission routing.Submission
+	submission.AddAdmittedRequest(route, request, protocol.AppendItem(nil, request))
+	r.gateway.inbox.add(&submission)
+}
+
+func (c *client) selectAuditEvent(request *meridianv1.Request) access.AuditEvent {
+	if request.Admin.GetRequestTicket() && c.gateway.router.GetClusterVersion() >= ticketClusterVersion {
+		return access.AuditPrepared
+	}
+	return access.AuditRequested
+}
+
+func (c *client) finishAdmin(admin *meridianv1.AdminRequest, response *meridianv1.Response) {
+	c.identity.Rights().FilterAdminResponse(response.Admin)
+	request := &meridianv1.Request{Id: response.Id, Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: admin}
+	isTicket := admin.RequestTicket && response.Admin.GetTicket() != 0
+	if access.IsOperatorAction(request) && !isTicket {
+		c.recordOutcome(request, response)
+	}
+}
+
+// pendingActions holds the unanswered operator actions that the router forwards in batches, without state of its own.
+type pendingActions struct {
+	// count spares other connections the decoding of responses.
+	count atomic.Int32
+	// requests maps a request ID to its *meridianv1.Request.
+	requests sync.Map
+}
+
+// awaitOutcome records the response to request, or an unknown outcome if the connection gets none.
+func (r *requester) awaitOutcome(request *meridianv1.Request) {
+	recordUnknownOutcome := func(request *meridianv1.Request) {
+		r.pendingActions.count.Add(-1)
+		r.recordOutcome(request, &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the connection got no response"})
+	}
+	r.pendingActions.count.Add(1)
+	if earlier, isIDReused := r.pendingActions.requests.Swap(request.Id, request); isIDReused {
+		recordUnknownOutcome(earlier.(*meridianv1.Request))
+	}
+	time.AfterFunc(protocol.ResponseTimeout, func() {
+		if r.pendingActions.requests.CompareAndDelete(request.Id, request) {
+			recordUnknownOutcome(request)
+		}
+	})
+}
+
+// inspectResponses must be called with the response items that the requester is sent.
+func (r *requester) inspectResponses(items []byte) {
+	r.deficit.ApplyRefunds(r.identity, items)
+	if r.pendingActions.count.Load() == 0 {
+		return
+	}
+	for message, rest, err := protocol.CutItem(items); err == nil; message, rest, err = protocol.CutItem(rest) {
+		var response meridianv1.Response
+		_ = response.UnmarshalVT(message) // A node has encoded it.
+		if request, isPending := r.pendingActions.requests.LoadAndDelete(response.Id); isPending {
+			r.pendingActions.count.Add(-1)
+			r.recordOutcome(request.(*meridianv1.Request), &response)
+		}
+	}
+}
+
+func (c *client) recordOutcome(request *meridianv1.Request, response *meridianv1.Response) {
+	c.gateway.auditLog.AddRecord(c.newAuditRecord(access.AuditCompleted, request, response))
+}
+
+func (c *client) newAuditRecord(event access.AuditEvent, request *meridianv1.Request, outcome *meridianv1.Response) access.AuditRecord {
+	record := access.AuditRecord{Event: event, Identity: c.identity.Name, Address: c.address, Request: request}
+	if outcome != nil {
+		record.Status, record.Message = outcome.Status.String(), outcome.Message
+	}
+	return record
+}

@@ -1,0 +1,183 @@
+package httpapi_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/observability/metrics"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// entryPoint is a path of the HTTP address. contentType is empty for a GET.
+type entryPoint struct {
+	path, contentType       string
+	needsRight, takesSample bool
+}
+
+func listEntryPoints() []entryPoint {
+	entries := []entryPoint{
+		{path: "/healthz", takesSample: true},
+		{path: "/readyz", takesSample: true},
+		{path: "/metrics", takesSample: true, needsRight: true},
+		{path: "/", takesSample: true, needsRight: true},
+		{path: "/static/page.css"},
+		{path: "/v1/watch?lock=" + lockPath, needsRight: true},
+		{path: "/v1/watch-prefix?prefix=" + lockPath, needsRight: true},
+		{path: "/grpc.health.v1.Health/Check", contentType: "application/json", takesSample: true},
+		{path: "/grpc.health.v1.Health/Watch", contentType: "application/connect+json"},
+		{path: "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", contentType: "application/connect+json"},
+		{path: "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", contentType: "application/connect+json"},
+	}
+	// The gateway's tests cover the rights and rates of the requests that these methods send.
+	methods := (&meridianv1.GetRequest{}).ProtoReflect().Descriptor().ParentFile().Services().ByName("LockService").Methods()
+	for index := range methods.Len() {
+		entry := entryPoint{path: fmt.Sprintf("/%s/%s", meridianv1connect.LockServiceName, methods.Get(index).Name()), contentType: "application/json"}
+		if methods.Get(index).IsStreamingServer() {
+			entry.contentType = "application/connect+json"
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// sendIncompleteBodies starts calls whose bodies stall after 1 MB, and returns the first response.
+func (c *caller) sendIncompleteBodies(ctx context.Context, entry entryPoint, callCount int) string {
+	responses, start := make(chan string, callCount), "\x00\x00\x0f\xff\x00"+strings.Repeat(" ", 1_000_000)
+	for range callCount {
+		body, writer := io.Pipe()
+		context.AfterFunc(ctx, func() { _ = writer.Close() })
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+entry.path, body)
+		require.NoError(c.t, err)
+		request.Header.Set("Content-Type", entry.contentType)
+		go func() { _, _ = io.WriteString(writer, start) }()
+		go func() {
+			response, err := c.transport.RoundTrip(request)
+			if err != nil {
+				responses <- err.Error()
+				return
+			}
+			defer response.Body.Close()
+			text, _ := io.ReadAll(response.Body)
+			responses <- string(text)
+		}()
+	}
+	return <-responses
+}
+
+func TestEveryPathIsBounded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(c *config.Config) { c.Limits[0].MaxConnections = 1 })
+	status, _ := c.connect("worker", 0).sendRequest("/healthz", "")
+	require.Equal(t, http.StatusOK, status)
+	for _, entry := range listEntryPoints() {
+		t.Run(entry.path, func(t *testing.T) {
+			requestBody := ""
+			if entry.contentType != "" {
+				requestBody = "{}"
+				sender := c.connect("unlisted", 0)
+				sender.sendRequest("/healthz", "") // The calls then share one connection.
+				require.Contains(t, sender.sendIncompleteBodies(t.Context(), entry, 18), "the requests in progress of identity")
+			}
+			_, body := c.connect("worker", 0).sendRequest(entry.path, requestBody)
+			require.Contains(t, body, "max_connections (1)")
+			if entry.needsRight {
+				status, body := c.connect("unlisted", 0).sendRequest(entry.path, requestBody)
+				require.Equal(t, http.StatusForbidden, status, body)
+			}
+			if entry.takesSample {
+				requireSpacedSamples(t, c.connect("operator", 0), entry.path, requestBody)
+			}
+		})
+	}
+
+	var ports devcluster.PortAllocator
+	defer ports.ReleaseBlocks()
+	address, err := ports.AllocateAddress(t.Context())
+	require.NoError(t, err)
+	probes, err := c.servers[0].StartProbes(address)
+	require.NoError(t, err)
+	defer probes.Close()
+	for _, path := range []string{"/healthz", "/readyz"} {
+		requireSpacedSamples(t, &caller{t: t, transport: &http.Transport{}, url: "http://" + address}, path, "")
+	}
+}
+
+func requireSpacedSamples(t *testing.T, sender *caller, path, body string) {
+	t.Helper()
+	const requestCount = 4
+	startedAt := time.Now()
+	for range requestCount {
+		sender.sendRequest(path, body)
+	}
+	require.GreaterOrEqual(t, time.Since(startedAt), (requestCount-1)*metrics.MinSampleInterval, path)
+}
+
+func TestOversizedRequestIsInvalidInEveryEncoding(t *testing.T) {
+	t.Parallel()
+	worker := startCluster(t).connect("worker", 0)
+	for _, options := range [][]connect.ClientOption{
+		{connect.WithProtoJSON(), connect.WithSendGzip()}, {connect.WithGRPC(), connect.WithSendGzip()}, {connect.WithProtoJSON()}, {connect.WithGRPC()},
+	} {
+		api := meridianv1connect.NewLockServiceClient(&http.Client{Transport: worker.transport}, worker.url, options...)
+		_, err := api.Get(t.Context(), &meridianv1.GetRequest{Lock: strings.Repeat("a", protocol.MaxFrameSize)})
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), err)
+		require.ErrorContains(t, err, "must not be larger than 1048576 bytes")
+		_, err = api.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
+		require.NoError(t, err)
+	}
+}
+
+func TestEachConnectionHasItsOwnRenewalReserve(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(c *config.Config) { c.Limits[0].MaxRequestsPerSecond = 3 })
+	faulty, holder := c.connect("worker", 0), c.connect("worker", 0)
+	ended, live := faulty.openSession("ended"), holder.openSession("live")
+	_, err := faulty.CloseSession(t.Context(), &meridianv1.CloseSessionRequest{Session: ended})
+	require.NoError(t, err)
+	var (
+		flood          sync.WaitGroup
+		rejectionCount atomic.Int64
+	)
+	t.Cleanup(flood.Wait)
+	for range 200 {
+		flood.Go(func() {
+			for t.Context().Err() == nil {
+				_, err := faulty.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{ended}})
+				if connect.CodeOf(err) == connect.CodeResourceExhausted {
+					rejectionCount.Add(1)
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	for startedAt, limitedCount := time.Now(), 0; limitedCount < 5; time.Sleep(500 * time.Millisecond) {
+		require.Less(t, time.Since(startedAt), 3*testTimeout)
+		if rejectionCount.Load() > 0 {
+			limitedCount++
+		}
+		_, err := holder.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{live}})
+		require.NoError(t, err)
+	}
+}
+
+func TestDisconnectEndsACallThatPrecedesAPipelinedRequest(t *testing.T) {
+	testPipelinedWait(t, func(_ *cluster, conn *tls.Conn) {
+		time.Sleep(time.Second) // The server reads the pipelined request first.
+		require.NoError(t, conn.Close())
+	})
+}

@@ -1,0 +1,5 @@
+# Node status named an unreadable namespace
+
+An independent model-run test of leads from reading the code got the name of a busy namespace, which it had no right to read, in `dominant_namespace`.
+The filter covered only the list of namespaces. It now clears that field too, at no cost (`TestFilterAdminResponse`).
+`largest_identity_name` remains: no right covers the names of identities.

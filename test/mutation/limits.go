@@ -1,0 +1,19 @@
+package main
+
+func init() {
+	const httpapi = "server/httpapi/"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"limit-action-rate", "gateway/client.go", "return r.rejectForRate(delay, err)", "delay = 0"},
+		{"limit-action-recipient", "gateway/access/rights.go", `request.GetGroup() != "" || request.GetNode() != ""`, "false"},
+		{"limit-dominant-namespace", "gateway/access/rights.go", "!r.CanRead(status.DominantNamespace)", "false"},
+		{"limit-audit-wait", "gateway/access/audit.go", "case <-ctx.Done():", "case <-l.done:"},
+		{"limit-prepared-event", "gateway/actions.go", " && c.gateway.router.GetClusterVersion() >= ticketClusterVersion", ""},
+		{"limit-large-frames", "gateway/connection.go", "c.stream, access.InputAllowance)", "c.stream, protocol.MaxFrameSize)"},
+		{"limit-ticket-scans", "consensus/replication/tickets.go", "now.Add(ticketScanInterval)", "now"},
+		{"limit-samples", "observability/metrics/sharing.go", "endedAt.Add(MinSampleInterval)", "endedAt"},
+		{"limit-peer-handshakes", "transport/accept.go", "quota.AddConnection(socket)", ""},
+		{"limit-http-bodies", httpapi + "admission.go", "request.Body = body", ""},
+		{"limit-decompression", httpapi + "routes.go", "limitDecompression(),", ""},
+		{"limit-pipelined-wait", httpapi + "admission.go", "defer sender.watchSocket()()", ""},
+	}...)
+}
