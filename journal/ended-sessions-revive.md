@@ -8,11 +8,14 @@ session again. The same followed an expiry, and a host agent's close.
 
 **Fix.** From regional format version 5, a deleted session leaves a tombstone that rejects its `attach`. Tombstones cannot last for ever, so the age of a
 request is bounded too: the only unbounded wait was in a paused gateway, which now discards the writes of its old connections after a pause of 20 s.
-No client changes.
+
+A random run then still showed a second grant to one acquisition. Its first session had ended at the client before any command reached the table, so there was no
+tombstone. All four clients now cancel an acquisition on such a session before they restart it, which costs a round trip.
 
 **Options not taken.** A fixed number of tombstones lasts only seconds in a mass expiry. An `attach` that names a recent revision costs each new session a round trip.
 
 **Costs and limits.** A tombstone takes 8 bytes in a snapshot or a move, and about 30 in memory, for one to two minutes. It counts as 16 against the group's
 capacity. Above 35,000 ended sessions per second in one namespace, tombstones last less than a minute. A takeover starts with none.
 
-**Tests.** `TestDelayedAttachDoesNotReviveAnEndedSession`, `TestTombstonesAreDroppedOnlyAfterTheirRetention`, `TestWritesFromBeforeALongPauseAreNotForwarded`.
+**Tests.** `TestDelayedAttachDoesNotReviveAnEndedSession`, `TestTombstonesAreDroppedOnlyAfterTheirRetention`, `TestWritesFromBeforeALongPauseAreNotForwarded`,
+and the vector "A grant whose validity has elapsed on arrival is not delivered".

@@ -16,4 +16,4 @@ An ordinary `CANCEL` would renew the ended session, and so keep its lost locks f
 
 - A revoked election whose work returns has no working leader for up to one TTL. `election-set move` is the command for such work.
 - An elector that shuts down closes its session, which frees a revoked election at once. All of its work has stopped by then.
-- A restarted try takes one more round trip. A waiting acquisition, or one that has already failed, still leaves a grant in an ended session to expire.
+- A restarted try takes one more round trip. An acquisition that has already failed still leaves a grant in an ended session to expire.

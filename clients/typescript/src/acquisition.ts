@@ -22,7 +22,7 @@ export interface AcquisitionOptions extends CallOptions {
 /** One attempt to acquire locks. It restarts on a new namespace session if its namespace session ends. */
 export class Acquisition implements Dependent, Waiter {
   #namespaceSession!: NamespaceSession;
-  /** Set while a restarted try cancels its transmissions on this namespace session, which may hold the lock. */
+  /** Set while a restart cancels the transmissions on this namespace session, which may hold the lock. */
   #endedSession: NamespaceSession | undefined;
   #call!: Call;
   #wasQueued = false;
@@ -57,7 +57,8 @@ export class Acquisition implements Dependent, Waiter {
       this.options.reject(new MeridianError("UNAVAILABLE", detail));
       return;
     }
-    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !this.options.wait)
+    const isQueued = this.#wasQueued && this.#namespaceSession.incarnation !== 0n;
+    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !isQueued)
       this.#endedSession ??= this.#namespaceSession;
     try {
       this.#bindNamespaceSession();

@@ -185,8 +185,8 @@ func (a *Acquisition) handleExpiry() (shouldRetry bool) {
 func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 	switch a.phase {
 	case phaseAcquiring:
-		// The ended namespace session may hold the lock, so the restart of a try would fail with ErrLocked.
-		if !a.Wait && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
+		// The ended namespace session may hold the lock, or get it from a delayed transmission. A queued waiter is skipped.
+		if isQueued := a.wasQueued && a.namespaceSession.isConfirmed(); !isQueued && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
 			a.endedSession = cmp.Or(a.endedSession, a.namespaceSession)
 		}
 		a.namespaceSession.session.bindCall(&a.call, a.Namespace)

@@ -54,7 +54,7 @@ type call struct {
 	done Handler
 	// namespaceSession is nil unless the call is a session command.
 	namespaceSession *namespaceSession
-	// endedSession is set while a restarted try cancels its transmissions on that earlier namespace session.
+	// endedSession is set while a restarted acquisition cancels its transmissions on that earlier namespace session.
 	endedSession *namespaceSession
 
 	// id and sentAt describe the latest transmission. id is the call's key in

@@ -51,6 +51,7 @@ func TestGrantPastItsDeadlineIsNotReported(t *testing.T) {
 	response.ValidityMs = 900
 	h.deliverResponse(response)
 	h.ErrorIs(waiter.err, errPending)
+	h.answerRequest(h.expectRequest(meridianv1.Operation_OPERATION_CANCEL), meridianv1.Status_STATUS_OK)
 	h.NotEqual(waiter.request.SessionId, h.expectRequest(operationAcquire).SessionId)
 }
 
@@ -130,6 +131,7 @@ func TestUnconfirmedNamespaceSessionEndsOneTTLAfterFirstSend(t *testing.T) {
 	retry := h.expectRequest(operationAcquire)
 	h.Equal(waiter.request.SessionId, retry.SessionId)
 	h.advanceTime(3 * expiryMargin)
+	h.answerRequest(h.expectRequest(meridianv1.Operation_OPERATION_CANCEL), meridianv1.Status_STATUS_OK)
 	h.NotEqual(waiter.request.SessionId, h.expectRequest(operationAcquire).SessionId)
 	h.answerRequest(retry, statusOK)
 	h.ErrorIs(waiter.err, errPending)

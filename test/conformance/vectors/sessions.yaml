@@ -168,6 +168,8 @@ vectors:
     steps:
       - {sleep: 200ms}
       - {respond: {token: 5, incarnation: 7, validity_ms: 200}}
+      - *canceled
+      - {respond: {}}
       - *restarted
       - *grant
       - *granted

@@ -35,7 +35,7 @@ class Acquisition(Command):
         self._was_queued = False
         self._first_expiry_at: float | None = None
         self._ended_session: NamespaceSession | None = None
-        """Set while a restarted try cancels its transmissions on that namespace session, which may hold the lock."""
+        """Set while a restart cancels the transmissions on that namespace session, which may hold the lock."""
 
     async def run(self) -> Grant:
         """Returns the grant. If the task is canceled, the locks are freed, even if they had just been granted."""
@@ -111,7 +111,8 @@ class Acquisition(Command):
 
     def handle_namespace_session_end(self, cause: MeridianError) -> None:
         is_past_deadline = self.namespace_session.deadline.get_remaining() == 0
-        if is_past_deadline and self.send_count > 0 and not self.request.wait:
+        is_queued = self._was_queued and self.namespace_session.incarnation != 0
+        if is_past_deadline and self.send_count > 0 and not is_queued:
             self._ended_session = self._ended_session or self.namespace_session
         if is_past_deadline and not self._may_restart_after_expiry():
             error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")

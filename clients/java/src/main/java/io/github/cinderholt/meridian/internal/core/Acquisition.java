@@ -21,7 +21,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   private boolean wasQueued;
   private long restartUntil = Long.MAX_VALUE;
 
-  /** Set while a restarted try cancels its transmissions there, which may hold the lock. */
+  /** Set while a restart cancels the transmissions there, which may hold the lock. */
   private NamespaceSession endedSession;
 
   Acquisition(ClientSession session, LockNames names, boolean waitForAvailability) {
@@ -123,7 +123,8 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   @Override
   public void handleNamespaceSessionEnd(MeridianException cause) {
     boolean isPastDeadline = namespaceSession.getRemainingMs() == 0;
-    if (isPastDeadline && sendCount > 0 && !request.getWait() && endedSession == null) {
+    boolean isQueued = wasQueued && namespaceSession.getIncarnation() != 0;
+    if (isPastDeadline && sendCount > 0 && !isQueued && endedSession == null) {
       endedSession = namespaceSession;
     }
     if (isPastDeadline && !mayRestartAfterExpiry()) {
