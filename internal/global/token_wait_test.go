@@ -29,7 +29,7 @@ func startClusterWithTokenLead(t *testing.T, lead time.Duration) *testCluster {
 	c.setWallClockOffsets(c.getTokenLead() - lead - wallClockQueryInterval - time.Second)
 	for _, name := range c.config.ListVoters() {
 		c.nodes[name].voter.wallClockBaseline = wallClockBaseline{}
-		c.nodes[name].voter.readWallClock()
+		c.nodes[name].voter.sampleWallClock()
 	}
 	return c
 }

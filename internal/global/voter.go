@@ -67,7 +67,7 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 	node := environment.Node()
 	v := &Voter{environment: environment, counters: newCounters()}
 	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
-	v.readWallClock() // Sets the baseline.
+	v.sampleWallClock() // Sets the baseline.
 	var err error
 	v.member, err = replication.Open(replication.Options{
 		Environment:     environment,

@@ -56,14 +56,16 @@ func (l *leader) queryWallClocks(now clock.Instant) {
 }
 
 func (v *Voter) answerWallClockQuery(from string, query *peerpb.WallClockQuery) {
-	reply := v.readWallClock()
+	reply := v.sampleWallClock()
 	reply.Challenge = query.Challenge
 	v.environment.Send(&peerpb.Envelope{To: from, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_WallClockReply{WallClockReply: reply}})
 }
 
 // readWallClock saturates, where UnixNano would wrap around.
-func (v *Voter) readWallClock() *peerpb.WallClockReply {
-	reading, now := int64(v.environment.WallTime().Sub(time.Unix(0, 0))), v.environment.Now()
+func (v *Voter) readWallClock() int64 { return int64(v.environment.WallTime().Sub(time.Unix(0, 0))) }
+
+func (v *Voter) sampleWallClock() *peerpb.WallClockReply {
+	reading, now := v.readWallClock(), v.environment.Now()
 	if !delegation.IsPlausibleWallClock(reading) {
 		return &peerpb.WallClockReply{UnixNanoseconds: reading}
 	}
@@ -108,7 +110,7 @@ func (l *leader) getWallClockForFloor() int64 {
 
 func (l *leader) listWallClocks(getReading func(*peerpb.WallClockReply) int64) []int64 {
 	now, others := l.environment.Now(), l.member.ListOtherNodes()
-	readings := []int64{getReading(l.readWallClock())}
+	readings := []int64{getReading(l.sampleWallClock())}
 	for _, node := range others {
 		if reply := l.wallClocks.replies[node]; reply != nil && now.Sub(clock.Instant(reply.Challenge.SentAt)) <= maxWallClockAge {
 			readings = append(readings, getReading(reply))
