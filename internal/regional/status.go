@@ -68,7 +68,9 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 	for _, table := range r.state.Tables() {
 		described := table.GetStatus(context)
 		described.SurrenderedMs = clock.ToMilliseconds(r.getOwnershipReleaseAge(table, context.Now))
-		described.ElectionSets = electionSets[described.Name]
+		if r.leadership != nil {
+			described.ElectionSets = electionSets[described.Name]
+		}
 		status.Namespaces = append(status.Namespaces, described)
 	}
 	if r.leadership != nil {

@@ -1642,9 +1642,11 @@ type LeaseReply struct {
 	DirectoryIndex uint64                 `protobuf:"varint,5,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	GlobalLogId    uint64                 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	// Distinguishes the answer of a replica's acceptor from a leader's deadlines.
-	FromAcceptor  bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromAcceptor bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
+	// Set by a leader for its followers.
+	FailedElectionSets []*FailedElectionSet `protobuf:"bytes,180,rep,name=failed_election_sets,json=failedElectionSets,proto3" json:"failed_election_sets,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
@@ -1719,6 +1721,83 @@ func (x *LeaseReply) GetFromAcceptor() bool {
 	return false
 }
 
+func (x *LeaseReply) GetFailedElectionSets() []*FailedElectionSet {
+	if x != nil {
+		return x.FailedElectionSets
+	}
+	return nil
+}
+
+// FailedElectionSet is an election set whose members have all crashed.
+type FailedElectionSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ElectionCount uint32                 `protobuf:"varint,3,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
+	// For how much longer it is listed.
+	RemainingMs   uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedElectionSet) Reset() {
+	*x = FailedElectionSet{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedElectionSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedElectionSet) ProtoMessage() {}
+
+func (x *FailedElectionSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedElectionSet.ProtoReflect.Descriptor instead.
+func (*FailedElectionSet) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FailedElectionSet) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *FailedElectionSet) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FailedElectionSet) GetElectionCount() uint32 {
+	if x != nil {
+		return x.ElectionCount
+	}
+	return 0
+}
+
+func (x *FailedElectionSet) GetRemainingMs() uint32 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 type LeaseGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Policy v1.Policy              `protobuf:"varint,1,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
@@ -1731,7 +1810,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1822,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1835,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -1798,7 +1877,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1889,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1902,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -1879,7 +1958,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1970,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1983,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -1943,7 +2022,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2034,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2047,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -2039,7 +2118,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2130,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2143,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LoadReport) GetRequestsPerSecond() uint32 {
@@ -2091,7 +2170,7 @@ type NamespaceLoad struct {
 
 func (x *NamespaceLoad) Reset() {
 	*x = NamespaceLoad{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2182,7 @@ func (x *NamespaceLoad) String() string {
 func (*NamespaceLoad) ProtoMessage() {}
 
 func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2195,7 @@ func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
 func (*NamespaceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceLoad) GetName() string {
@@ -2148,7 +2227,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2239,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2252,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -2235,7 +2314,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2326,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2339,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -2327,7 +2406,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2418,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2431,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2427,7 +2506,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2518,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2531,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2514,7 +2593,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2605,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2618,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2590,7 +2669,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2681,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2694,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2757,7 +2836,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\bR\x05probe\x121\n" +
 	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12!\n" +
-	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xe9\x01\n" +
+	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xbe\x02\n" +
 	"\n" +
 	"LeaseReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -2765,7 +2844,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06leases\x18\x04 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12'\n" +
 	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12#\n" +
-	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptorJ\x04\b\x03\x10\x04\"p\n" +
+	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptor\x12S\n" +
+	"\x14failed_election_sets\x18\xb4\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x12failedElectionSetsJ\x04\b\x03\x10\x04\"\x8f\x01\n" +
+	"\x11FailedElectionSet\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
+	"\x0eelection_count\x18\x03 \x01(\rR\relectionCount\x12!\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"p\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -2879,7 +2964,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -2897,97 +2982,99 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*DirectoryQuery)(nil),        // 13: meridian.peer.DirectoryQuery
 	(*LeaseRequest)(nil),          // 14: meridian.peer.LeaseRequest
 	(*LeaseReply)(nil),            // 15: meridian.peer.LeaseReply
-	(*LeaseGrant)(nil),            // 16: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 17: meridian.peer.AcceptorReport
-	(*RoundTrip)(nil),             // 18: meridian.peer.RoundTrip
-	(*PromiseReport)(nil),         // 19: meridian.peer.PromiseReport
-	(*LoadReport)(nil),            // 20: meridian.peer.LoadReport
-	(*NamespaceLoad)(nil),         // 21: meridian.peer.NamespaceLoad
-	(*NamespaceReport)(nil),       // 22: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 23: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 24: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 25: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 26: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 27: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 28: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 29: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 30: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 31: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 32: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 33: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 34: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 35: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 36: meridian.peer.PlacementReport
-	(*SessionAgeQuery)(nil),       // 37: meridian.peer.SessionAgeQuery
-	(*SessionAgeReply)(nil),       // 38: meridian.peer.SessionAgeReply
-	(*v1.LockState)(nil),          // 39: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 40: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 41: meridian.peer.Challenge
-	(v1.Policy)(0),                // 42: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 43: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 44: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 45: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 46: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 47: meridian.v1.Response
+	(*FailedElectionSet)(nil),     // 16: meridian.peer.FailedElectionSet
+	(*LeaseGrant)(nil),            // 17: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 18: meridian.peer.AcceptorReport
+	(*RoundTrip)(nil),             // 19: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 20: meridian.peer.PromiseReport
+	(*LoadReport)(nil),            // 21: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 22: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 23: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 24: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 25: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 26: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 27: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 28: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 29: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 30: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 31: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 32: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 33: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 34: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 35: meridian.peer.WallClockReply
+	(*GatewayReport)(nil),         // 36: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 37: meridian.peer.PlacementReport
+	(*SessionAgeQuery)(nil),       // 38: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 39: meridian.peer.SessionAgeReply
+	(*v1.LockState)(nil),          // 40: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 41: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 42: meridian.peer.Challenge
+	(v1.Policy)(0),                // 43: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 44: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 45: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 46: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 47: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 48: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	28, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	28, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	29, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	29, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	29, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	30, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	7,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	8,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
 	11, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
 	12, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
 	13, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	30, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	31, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	14, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	15, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	17, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	22, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	24, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	25, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	26, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	27, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	23, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	18, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	23, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	25, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	26, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	27, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	28, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	24, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	6,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	31, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	32, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	33, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	34, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	30, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
-	35, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	36, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	20, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	37, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
-	38, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	32, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	33, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	34, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	35, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	31, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
+	36, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	37, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	21, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	38, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	39, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
 	5,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
 	1,  // 31: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
 	2,  // 32: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
 	10, // 33: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
 	9,  // 34: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	39, // 35: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	39, // 36: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	40, // 37: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	41, // 38: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	16, // 39: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	16, // 40: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	42, // 41: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	19, // 42: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	43, // 43: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	18, // 44: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	44, // 45: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	42, // 46: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	21, // 47: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 48: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	45, // 49: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	46, // 50: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	47, // 51: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	40, // 35: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	40, // 36: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	41, // 37: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	42, // 38: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	17, // 39: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 40: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	16, // 41: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
+	43, // 42: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	20, // 43: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	44, // 44: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	19, // 45: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	45, // 46: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	43, // 47: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	22, // 48: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 49: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	46, // 50: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	47, // 51: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	48, // 52: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3035,7 +3122,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -158,6 +158,30 @@ func TestSetStaysVisibleAfterAllMembersHaveCrashed(t *testing.T) {
 	require.Nil(t, f.getStatus())
 }
 
+func TestFailedSetIsInheritedUntilItExpiresOrGetsAMember(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f, elections := startFleet(t, 1, 10)
+		f.removeInstance(f.instances[0])
+		f.runFor(time.Minute)
+		exported := f.registry.ExportFailedSets(f.now)
+		f.registry = Registry{}
+		f.registry.ImportFailedSets(f.now, exported)
+		f.runFor(failedSetRetention - 2*time.Minute)
+		f.registry.DropSets()
+		require.EqualValues(t, 10, f.getStatus().GetLeaderlessCount())
+
+		if isRestarted {
+			f.addInstances(1, elections)
+			f.runFor(settleTime)
+			require.Len(t, f.registry.SummarizeSets()["orders"], 1)
+			require.Zero(t, f.getStatus().LeaderlessCount)
+		} else {
+			f.runFor(2 * time.Minute)
+			require.Nil(t, f.getStatus())
+		}
+	}
+}
+
 func TestProcessesWithOneLabelThatEndTogetherCountOnce(t *testing.T) {
 	f, elections := newFleet(t), listElections(10)
 	for range 5 {

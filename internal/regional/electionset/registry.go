@@ -92,10 +92,14 @@ type Registry struct {
 	// hasNewEnd is set from the end of a member's session until the next tick.
 	hasNewEnd bool
 	handovers handoverHistory
+	// inheritedSets failed under earlier leaders. None of them is in sets.
+	inheritedSets []failedSet
 }
 
 // DropSets is for a replica that no longer leads. Members declare themselves to the next leader.
-func (r *Registry) DropSets() { *r = Registry{handovers: r.handovers} }
+func (r *Registry) DropSets() {
+	*r = Registry{handovers: r.handovers, inheritedSets: r.listFailedSets()}
+}
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
 // fails only if a new member or a new list of elections would exceed a limit.
@@ -156,6 +160,7 @@ func (r *Registry) registerMember(s *set, m *member, now clock.Instant, identity
 	}
 	if r.setsByKey[s.key] == nil {
 		r.sets, r.setsByKey[s.key] = append(r.sets, s), s
+		r.inheritedSets = slices.DeleteFunc(r.inheritedSets, func(f failedSet) bool { return f.key == s.key })
 	}
 	if shared == nil {
 		shared = s.addCatalog(identity, poll)
@@ -228,6 +233,7 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 		return
 	}
 	r.hasUrgentSet, r.hasNewEnd = false, false
+	r.inheritedSets = slices.DeleteFunc(r.inheritedSets, func(f failedSet) bool { return now >= f.retainedUntil || findTable(f.key.namespace) == nil })
 	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
 		if !isSweepDue && !s.isUrgent {
 			return false

@@ -16,18 +16,34 @@ const (
 
 // SummarizeSets returns the sets of each namespace in the order of their names.
 func (r *Registry) SummarizeSets() map[string][]*meridianv1.ElectionSetStatus {
-	sets := slices.SortedStableFunc(slices.Values(r.sets), func(a, b *set) int { return cmp.Compare(b.leaderlessCount, a.leaderlessCount) })
+	type summary struct {
+		namespace string
+		*meridianv1.ElectionSetStatus
+	}
+	var sets []summary
+	for _, s := range r.sets {
+		sets = append(sets, summary{s.key.namespace, s.buildSummary()})
+	}
+	for _, f := range r.inheritedSets {
+		sets = append(sets, summary{f.key.namespace, f.buildSummary()})
+	}
+	slices.SortStableFunc(sets, func(a, b summary) int { return cmp.Compare(b.LeaderlessCount, a.LeaderlessCount) })
 	sets = sets[:min(len(sets), maxListedSets)]
-	slices.SortFunc(sets, func(a, b *set) int { return cmp.Compare(a.key.name, b.key.name) })
+	slices.SortFunc(sets, func(a, b summary) int { return cmp.Compare(a.Name, b.Name) })
 	summaries := map[string][]*meridianv1.ElectionSetStatus{}
 	for _, s := range sets {
-		summaries[s.key.namespace] = append(summaries[s.key.namespace], s.buildSummary())
+		summaries[s.namespace] = append(summaries[s.namespace], s.ElectionSetStatus)
 	}
 	return summaries
 }
 
 // DescribeSet returns nil if the set is unknown.
 func (r *Registry) DescribeSet(now clock.Instant, namespace, name string) *meridianv1.ElectionSetStatus {
+	for _, f := range r.inheritedSets {
+		if f.key == (setKey{namespace, name}) {
+			return f.buildSummary()
+		}
+	}
 	s := r.setsByKey[setKey{namespace, name}]
 	if s == nil {
 		return nil

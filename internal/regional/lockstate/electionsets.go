@@ -8,6 +8,9 @@ import (
 // maxPlannerQueueDepth bounds the planner's scan of one queue. Its own members have at most three waiters there.
 const maxPlannerQueueDepth = 64
 
+// ElectionSets returns the registry, which is not replicated.
+func (s *State) ElectionSets() *electionset.Registry { return &s.electionSets }
+
 // DropElectionSets is for a replica that no longer leads.
 func (s *State) DropElectionSets() { s.electionSets.DropSets() }
 
@@ -25,7 +28,7 @@ func (t *Table) pollElectionSet(c *call) {
 	c.response.ElectionSet = reply
 }
 
-// SummarizeElectionSets returns the sets of each namespace. It is empty unless the replica leads.
+// SummarizeElectionSets returns the sets of each namespace. Only a leader may report them.
 func (s *State) SummarizeElectionSets() map[string][]*meridianv1.ElectionSetStatus {
 	return s.electionSets.SummarizeSets()
 }
