@@ -46,6 +46,11 @@ were initialized grant nothing until every group has reported to them and all ea
 			if err != nil {
 				return err
 			}
+			if restore.backupPath == "" {
+				if err := cfg.ValidateNamespaceReferences(); err != nil {
+					return fmt.Errorf("invalid configuration: %w", err)
+				}
+			}
 			return server.Initialize(cfg, flags.node, previous)
 		},
 	}

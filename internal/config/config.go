@@ -136,6 +136,8 @@ func (n *Node) ListGroups() []string {
 type Namespace struct {
 	Name  string `toml:"name,omitempty"`
 	Group string `toml:"group,omitempty"`
+	// Region is empty once Parse has resolved it to Group.
+	Region string `toml:"region,omitempty"`
 	// Policy is "any-peer", "majority", "pinned", or empty for the default.
 	Policy          string   `toml:"policy,omitempty"`
 	FailoverRegions []string `toml:"failover_regions,omitempty"`

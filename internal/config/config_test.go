@@ -125,9 +125,6 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		{`data_directory = "data/us-1"`, ``, `data_directory must be set`},
 		{`[[node]]`, "[[node]]\nname = \"gateway\"\nregion = \"us-east\"\npeer_address = \"gateway:1\"\nclient_address = \":2\"\n[[node]]", `also for a separate gateway`},
 		{`"trades"`, `"orders"`, `used by an earlier namespace`},
-		{`"trades"`, "\"trades\"\ngroup = \"eu-a\"", `group "eu-a" is not in region "us-east"`},
-		{"\"trades\"\nregion", "\"trades\"\ngroup", `must be the group of a node`},
-		{`["eu-central"]`, `["third-site"]`, `region "third-site" has no group`},
 		{`["eu-central"]`, `["eu-central", "eu-central"]`, `listed twice`},
 		{`"majority"`, `"quorum"`, `policy "quorum"`},
 		{`directory = "certs"`, ``, `requires tls.directory`},
@@ -140,6 +137,21 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 			_, err := config.Parse([]byte(strings.Replace(sample, test.original, test.replacement, 1)))
 			require.ErrorContains(t, err, test.expected)
 			t.Log(err)
+		})
+	}
+}
+
+func TestOnlyTheCreationOfNamespacesNeedsTheirGroups(t *testing.T) {
+	for _, test := range []struct{ original, replacement, expected string }{
+		{`"trades"`, "\"trades\"\ngroup = \"eu-a\"", `group "eu-a" is not in region "us-east"`},
+		{"\"trades\"\nregion", "\"trades\"\ngroup", `must be the group of a node`},
+		{`["eu-central"]`, `["third-site"]`, `region "third-site" has no group`},
+		{"\"trades\"\nregion = \"us-east\"", "\"trades\"\nregion = \"removed\"", `region "removed" has no group`},
+	} {
+		t.Run(test.expected, func(t *testing.T) {
+			cfg, err := config.Parse([]byte(strings.Replace(sample, test.original, test.replacement, 1)))
+			require.NoError(t, err)
+			require.ErrorContains(t, cfg.ValidateNamespaceReferences(), test.expected)
 		})
 	}
 }

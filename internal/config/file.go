@@ -26,7 +26,7 @@ type document struct {
 	Timing             timingTable      `toml:"timing"`
 	TLS                TLS              `toml:"tls,omitempty"`
 	Nodes              []Node           `toml:"node,omitempty"`
-	Namespaces         []namespaceTable `toml:"namespace,omitempty"`
+	Namespaces         []Namespace      `toml:"namespace,omitempty"`
 	Access             []AccessRule     `toml:"access,omitempty"`
 	Limits             []IdentityLimits `toml:"limits,omitempty"`
 }
@@ -39,12 +39,6 @@ type timingTable struct {
 	GlobalElectionTimeout   string      `toml:"global_election_timeout"`
 	UnreachableTimeout      string      `toml:"unreachable_timeout"`
 	FailbackHoldDown        string      `toml:"failback_hold_down"`
-}
-
-// namespaceTable is a Namespace that may name a region instead of a group.
-type namespaceTable struct {
-	Namespace
-	Region string `toml:"region,omitempty"`
 }
 
 // durationField links a duration to its key, its text and its lower bound.
@@ -114,7 +108,7 @@ func Parse(data []byte) (*Config, error) {
 	}
 	config := &Config{
 		Cluster: file.Cluster, Generation: file.Generation, RebalanceThreshold: file.RebalanceThreshold, Timing: timing, TLS: file.TLS,
-		Nodes: file.Nodes, Access: file.Access, Limits: file.Limits,
+		Nodes: file.Nodes, Namespaces: file.Namespaces, Access: file.Access, Limits: file.Limits,
 	}
 	for i := range config.Nodes {
 		node := &config.Nodes[i]
@@ -126,10 +120,7 @@ func Parse(data []byte) (*Config, error) {
 			rule.Rights[i] = strings.ToLower(right)
 		}
 	}
-	if config.Namespaces, err = assignNamespaces(file.Namespaces, config.listGroupsByRegion()); err != nil {
-		// An invalid node is the more probable cause.
-		return nil, cmp.Or(config.Validate(), err)
-	}
+	config.assignNamespaces()
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
@@ -138,24 +129,20 @@ func Parse(data []byte) (*Config, error) {
 
 // assignNamespaces gives the namespaces that name only a region to that region's
 // groups, in round-robin order.
-func assignNamespaces(tables []namespaceTable, groupsByRegion map[string][]string) ([]Namespace, error) {
-	var namespaces []Namespace
-	assignedCounts := map[string]int{}
-	for _, table := range tables {
-		switch groups := groupsByRegion[table.Region]; {
-		case table.Region == "":
-		case len(groups) == 0:
-			return nil, fmt.Errorf("namespace %.80q: region %.80q has no group", table.Name, table.Region)
-		case table.Group == "":
-			table.Group = groups[assignedCounts[table.Region]%len(groups)]
-			assignedCounts[table.Region]++
-		case !slices.Contains(groups, table.Group):
-			return nil, fmt.Errorf("namespace %.80q: group %.80q is not in region %q", table.Name, table.Group, table.Region)
+func (c *Config) assignNamespaces() {
+	groupsByRegion, assignedCounts := c.listGroupsByRegion(), map[string]int{}
+	for i := range c.Namespaces {
+		namespace := &c.Namespaces[i]
+		groups := groupsByRegion[namespace.Region]
+		if namespace.Group == "" && len(groups) > 0 {
+			namespace.Group = groups[assignedCounts[namespace.Region]%len(groups)]
+			assignedCounts[namespace.Region]++
 		}
-		table.Policy = strings.ToLower(table.Policy)
-		namespaces = append(namespaces, table.Namespace)
+		if slices.Contains(groups, namespace.Group) {
+			namespace.Region = ""
+		}
+		namespace.Policy = strings.ToLower(namespace.Policy)
 	}
-	return namespaces, nil
 }
 
 // listGroupsByRegion returns the groups of each region, in file order.
@@ -175,15 +162,12 @@ func (c *Config) listGroupsByRegion() map[string][]string {
 func (c *Config) Marshal() ([]byte, error) {
 	file := document{
 		Cluster: c.Cluster, Generation: c.Generation, RebalanceThreshold: c.RebalanceThreshold, Timing: formatTiming(c.Timing), TLS: c.TLS,
-		Nodes: slices.Clone(c.Nodes), Access: c.Access, Limits: c.Limits,
+		Nodes: slices.Clone(c.Nodes), Namespaces: c.Namespaces, Access: c.Access, Limits: c.Limits,
 	}
 	for i := range file.Nodes {
 		if node := &file.Nodes[i]; node.PeerListenAddress == node.PeerAddress {
 			node.PeerListenAddress = ""
 		}
-	}
-	for _, namespace := range c.Namespaces {
-		file.Namespaces = append(file.Namespaces, namespaceTable{Namespace: namespace})
 	}
 	return toml.Marshal(file)
 }

@@ -75,10 +75,9 @@ func (c *Config) validateNamespaces() error {
 	if len(c.Namespaces) > protocol.MaxNamespaceCount {
 		return fmt.Errorf("the number of namespaces (%d) must not exceed %d", len(c.Namespaces), protocol.MaxNamespaceCount)
 	}
-	groupsByRegion := c.listGroupsByRegion()
 	isDefined := map[string]bool{}
 	for i, namespace := range c.Namespaces {
-		err := c.validateNamespace(namespace, groupsByRegion)
+		err := validateNamespace(namespace)
 		if isDefined[namespace.Name] {
 			err = errors.New("name is used by an earlier namespace")
 		}
@@ -90,26 +89,49 @@ func (c *Config) validateNamespaces() error {
 	return nil
 }
 
-func (c *Config) validateNamespace(namespace Namespace, groupsByRegion map[string][]string) error {
+func validateNamespace(namespace Namespace) error {
 	if err := protocol.ValidateNamespace(namespace.Name); err != nil {
 		return err
 	}
-	if namespace.Group == "" {
+	if namespace.Group == "" && namespace.Region == "" {
 		return errors.New("region or group must be set")
 	}
-	if len(c.ListReplicas(namespace.Group)) == 0 {
-		return fmt.Errorf("group (%.80q) must be the group of a node", namespace.Group)
-	}
 	for i, region := range namespace.FailoverRegions {
-		if len(groupsByRegion[region]) == 0 {
-			return fmt.Errorf("failover_regions: region %.80q has no group", region)
-		}
 		if slices.Contains(namespace.FailoverRegions[:i], region) {
 			return fmt.Errorf("failover_regions: region %q is listed twice", region)
 		}
 	}
 	_, err := protocol.ParsePolicy(namespace.Policy)
 	return err
+}
+
+// ValidateNamespaceReferences checks that the namespaces' groups and regions exist. Only their
+// creation needs that, so Validate accepts tables that name a group which has since been removed.
+func (c *Config) ValidateNamespaceReferences() error {
+	groupsByRegion := c.listGroupsByRegion()
+	for i, namespace := range c.Namespaces {
+		if err := c.validateReferences(namespace, groupsByRegion); err != nil {
+			return wrapTableError("namespace", i, namespace.Name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Config) validateReferences(namespace Namespace, groupsByRegion map[string][]string) error {
+	switch {
+	case namespace.Region != "" && len(groupsByRegion[namespace.Region]) == 0:
+		return fmt.Errorf("region %.80q has no group", namespace.Region)
+	case namespace.Region != "":
+		return fmt.Errorf("group %.80q is not in region %q", namespace.Group, namespace.Region)
+	case len(c.ListReplicas(namespace.Group)) == 0:
+		return fmt.Errorf("group (%.80q) must be the group of a node", namespace.Group)
+	}
+	for _, region := range namespace.FailoverRegions {
+		if len(groupsByRegion[region]) == 0 {
+			return fmt.Errorf("failover_regions: region %.80q has no group", region)
+		}
+	}
+	return nil
 }
 
 func (c *Config) validateAccess() error {

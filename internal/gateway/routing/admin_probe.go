@@ -67,6 +67,9 @@ func (a *adminRelay) sendProbe(call *adminCall, node string, role meridianv1.Rol
 
 // handleProbeReply returns the rejection of call, or nil if the call continues.
 func (a *adminRelay) handleProbeReply(call *adminCall, node string, status *meridianv1.NodeStatus) *meridianv1.Response {
+	if call.message.Request.GetAttestDestroyed().GetGroup() != "" && isEmptyReplica(status) {
+		return nil // Its node may have to keep running, as a voter or for another group.
+	}
 	deletion := call.message.Request.GetDeleteNamespace()
 	if deletion == nil {
 		return newFailure(meridianv1.Status_STATUS_FAILED_PRECONDITION, "nothing was attested: node %q is running, and answered this gateway", node)
@@ -83,6 +86,12 @@ func (a *adminRelay) handleProbeReply(call *adminCall, node string, status *meri
 		}
 	}
 	return nil
+}
+
+// isEmptyReplica reports whether a replica has no entry of its group's log, and knows no leader that could send one.
+func isEmptyReplica(status *meridianv1.NodeStatus) bool {
+	consensus := status.GetConsensus()
+	return consensus != nil && consensus.LastIndex == 0 && consensus.Leader == ""
 }
 
 func (c *adminCall) describeTimeout() *meridianv1.Response {
