@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
 func newGroupCommand() *cobra.Command {
@@ -29,9 +30,21 @@ reload every server, and start the nodes that are new. Its replicas then create 
 }
 
 func newGroupRemoveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove GROUP", Short: "Remove a group that owns no namespace", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "remove GROUP",
+		Short: "Remove a group that owns no namespace",
+		Long: `Remove a group, and wait until no lease depends on its replicas. That takes about one
+delegation duration. Keep them running until then.`,
+		Args: cobra.ExactArgs(1),
+	}
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
 		action := &meridianv1.AdminRequest_RemoveGroup{RemoveGroup: &meridianv1.RemoveGroup{Name: call.args[0]}}
-		return call.applyChange(ctx, &meridianv1.AdminRequest{Action: action}, "group "+call.args[0]+" is removed", nil)
+		return call.applyChange(ctx, &meridianv1.AdminRequest{Action: action}, "group "+call.args[0]+" is removed", func() (string, error) {
+			current, err := readDirectory(ctx, call)
+			if directory.FindGroup(current, call.args[0]).GetRemoving() {
+				return "the other groups' leases to stop depending on group " + call.args[0], nil
+			}
+			return "", err
+		})
 	})
 }

@@ -609,7 +609,10 @@ type Group struct {
 	StartIndex uint64 `protobuf:"varint,31,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// Set from the group's addition until its log registers: these nodes create that log
 	// if they have none. Sorted. From version 3.
-	Founders      []string `protobuf:"bytes,110,rep,name=founders,proto3" json:"founders,omitempty"`
+	Founders []string `protobuf:"bytes,110,rep,name=founders,proto3" json:"founders,omitempty"`
+	// The group is being removed. It gets no namespace, and stays listed until no other
+	// group's lease names its replicas. They must run until then. From version 4.
+	Removing      bool `protobuf:"varint,180,opt,name=removing,proto3" json:"removing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +722,13 @@ func (x *Group) GetFounders() []string {
 		return x.Founders
 	}
 	return nil
+}
+
+func (x *Group) GetRemoving() bool {
+	if x != nil {
+		return x.Removing
+	}
+	return false
 }
 
 // GroupMembers lists the voting replicas of a group.
@@ -1426,7 +1436,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\bR\awitness\x12\x1c\n" +
-	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xe2\x02\n" +
+	"\tdestroyed\x18\x04 \x01(\bR\tdestroyed\"\xff\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12*\n" +
@@ -1441,7 +1451,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\amembers\x18\x1e \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x12\x1f\n" +
 	"\vstart_index\x18\x1f \x01(\x04R\n" +
 	"startIndex\x12\x1a\n" +
-	"\bfounders\x18n \x03(\tR\bfounders\"Q\n" +
+	"\bfounders\x18n \x03(\tR\bfounders\x12\x1b\n" +
+	"\bremoving\x18\xb4\x01 \x01(\bR\bremoving\"Q\n" +
 	"\fGroupMembers\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +

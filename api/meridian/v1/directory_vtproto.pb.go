@@ -178,6 +178,7 @@ func (m *Group) CloneVT() *Group {
 	r.HistoryId = m.HistoryId
 	r.Members = m.Members.CloneVT()
 	r.StartIndex = m.StartIndex
+	r.Removing = m.Removing
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*Lease, len(rhs))
 		for k, v := range rhs {
@@ -696,6 +697,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Removing != that.Removing {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1439,6 +1443,18 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Removing {
+		i--
+		if m.Removing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Founders) > 0 {
 		for iNdEx := len(m.Founders) - 1; iNdEx >= 0; iNdEx-- {
@@ -2322,6 +2338,9 @@ func (m *Group) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Removing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3822,6 +3841,26 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founders = append(m.Founders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Removing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Removing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6569,6 +6608,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Founders = append(m.Founders, stringValue)
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Removing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Removing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,7 +94,7 @@ func selectAcceptors(current *meridianv1.Directory, region string) (acceptors []
 func selectAcceptorGroups(current *meridianv1.Directory, region string) (groups []*meridianv1.Group) {
 	compareAges := func(a, b *meridianv1.Group) int { return cmp.Compare(a.StartIndex, b.StartIndex) }
 	for _, group := range slices.SortedStableFunc(slices.Values(current.Groups), compareAges) {
-		if group.Region == region && !group.Destroyed && group.Members != nil && (current.Version < sharedNodeVersion || !sharesNode(group, groups)) {
+		if group.Region == region && !group.Destroyed && !group.Removing && group.Members != nil && (current.Version < sharedNodeVersion || !sharesNode(group, groups)) {
 			groups = append(groups, group)
 		}
 	}
@@ -164,7 +164,9 @@ func (s *State) canConfirm(lease *meridianv1.Lease, id quorum.AcceptorID) bool {
 	if id.Group == "" {
 		return directory.FindVoter(s.Directory, id.Node) != nil || s.findVoter(id.Node).GetDestroyed()
 	}
-	return quorum.CanReplicaConfirm(lease, directory.FindGroup(s.Directory, id.Group), id.Node)
+	// A group that is being removed may have been stopped already.
+	group := directory.FindGroup(s.Directory, id.Group)
+	return (!group.GetRemoving() || group.Destroyed) && quorum.CanReplicaConfirm(lease, group, id.Node)
 }
 
 // checkAcceptorRemoval rejects the removal of the acceptors that match isRemoved if too

@@ -74,6 +74,45 @@ func TestGroupRemovalWaitsForThePreviousOne(t *testing.T) {
 	f.requireAdminSuccess(`remove_group {name: "d"}`)
 }
 
+func (f *fixture) completeGroupRemoval(name string) {
+	f.requireAdminSuccess(fmt.Sprintf(`remove_group {name: %q}`, name))
+	for deadline := f.now.Add(2 * time.Minute); f.findGroup(name) != nil; f.runFor(ReportInterval) {
+		require.Less(f.t, f.now, deadline)
+	}
+}
+
+func TestTakeoverDuringAGroupRemoval(t *testing.T) {
+	for name, isDestroyed := range map[string]bool{"running group": false, "attested group": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.requireAdminSuccess(`move_namespace {name: "e" region: "b"}`)
+			f.releaseOwnership("e")
+			if isDestroyed {
+				f.unresponsiveNodes, f.stoppedGroups = []string{"e"}, []string{"e"}
+				f.requireAdminSuccess(`attest_destroyed {region: "e"}`)
+			}
+			f.requireAdminSuccess(`remove_group {name: "e"}`)
+			f.unresponsiveNodes, f.stoppedGroups = append(f.unresponsiveNodes, "a"), append(f.stoppedGroups, "a")
+			f.runFor(2 * promiseDuration)
+			require.NotEqual(t, "a", f.findNamespace("a").Group)
+			require.Nil(t, f.findGroup("e"))
+		})
+	}
+}
+
+func TestRemovedGroupIsListedWhileTermsNameIt(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`move_namespace {name: "e" region: "b"}`)
+	f.releaseOwnership("e")
+	f.requireAdminSuccess(`remove_group {name: "e"}`)
+	require.True(t, f.findGroup("e").GetRemoving())
+	require.NotNil(t, f.callAdmin(`move_namespace {name: "a" group: "e"}`))
+	require.NotNil(t, f.callAdmin(`create_namespace {name: "new" region: "e"}`))
+	require.Positive(t, f.callAdmin(`add_group {name: "e" region: "e"}`).RetryAfter)
+	f.requireTransitionAfter(promiseDuration, func() bool { return f.findGroup("e") == nil })
+	require.False(t, quorum.IsNamed(f.state.Directory, getReplicaID("e")))
+}
+
 func TestRebuiltVoterIsReinstatedAfterItsAttestationHasServed(t *testing.T) {
 	f := newFixture(t)
 	f.unresponsiveNodes = []string{"w2"}
@@ -131,7 +170,7 @@ func TestLongestDurationOutlastsTheGrantsOfARemovedGroup(t *testing.T) {
 	f.runFor(2 * ReportInterval)
 	f.requireAdminSuccess(`move_namespace {name: "e" region: "a"}`)
 	f.releaseOwnership("e")
-	f.requireAdminSuccess(`remove_group {name: "e"}`)
+	f.completeGroupRemoval("e")
 	f.requireTransitionAfter(4*promiseDuration, func() bool { return f.state.Directory.LongestDurationMs == 9000 })
 }
 
@@ -140,6 +179,7 @@ func TestSuccessorOfAGroupConfirmsNothingForItsPredecessor(t *testing.T) {
 	for name, replaceGroup := range map[string]func(*fixture){
 		"initialized again": func(f *fixture) { require.Nil(f.t, f.commitAction(f.newRegistration("e", 2, 0, 0))) },
 		"removed and added": func(f *fixture) {
+			f.state.Version = deferredRemovalVersion - 1 // Later versions reject the addition.
 			f.requireAdminSuccess(`remove_group {name: "e"}`)
 			f.requireAdminSuccess(`add_group {name: "e" region: "e"}`)
 		},

@@ -7,11 +7,15 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
 )
 
 // sharedNodeVersion is the first global format version with groups that share nodes, with
 // Group.founders, and with placement by load.
 const sharedNodeVersion = 3
+
+// deferredRemovalVersion is the first with Group.removing.
+const deferredRemovalVersion = 4
 
 func (s *State) listGroups(region string) []*meridianv1.Group {
 	return slices.DeleteFunc(slices.Clone(s.Directory.Groups), func(group *meridianv1.Group) bool { return group.Region != region })
@@ -52,6 +56,11 @@ func (s *State) selectFounders(cfg *config.Config, added *meridianv1.AddGroup) (
 
 func (t *transition) addGroup(name, region string, founders ...string) *Rejection {
 	if group := directory.FindGroup(t.Directory, name); group != nil {
+		if group.Removing {
+			rejection := rejectPrecondition("group %q is being removed: retry when that has completed (about one delegation duration)", name)
+			rejection.RetryAfter = ReportInterval
+			return rejection
+		}
 		if group.Region == region && !group.Destroyed {
 			return nil
 		}
@@ -84,11 +93,34 @@ func (t *transition) removeGroup(name string) *Rejection {
 	if rejection := t.checkGroupRemoval(name); rejection != nil {
 		return rejection
 	}
-	for _, lease := range group.Leases {
-		t.LeaseEpochFloor = max(t.LeaseEpochFloor, lease.Epoch)
-	}
-	t.Directory.Groups = slices.DeleteFunc(t.Directory.Groups, func(other *meridianv1.Group) bool { return other == group })
+	group.Removing = true
+	t.deleteRemovedGroups()
 	return nil
+}
+
+// deleteRemovedGroups completes each removal that no lease depends on. Until then, a proof
+// of expiry may need the group's confirmations, or its attestation.
+func (t *transition) deleteRemovedGroups() {
+	for _, group := range slices.Clone(t.Directory.Groups) {
+		if !group.Removing || t.Version >= deferredRemovalVersion && t.suppliesAcceptors(group) {
+			continue
+		}
+		for _, lease := range group.Leases {
+			t.LeaseEpochFloor = max(t.LeaseEpochFloor, lease.Epoch)
+		}
+		t.Directory.Groups = slices.DeleteFunc(t.Directory.Groups, func(other *meridianv1.Group) bool { return other == group })
+	}
+}
+
+// suppliesAcceptors reports whether the current or previous terms of a remaining group name a replica of group.
+func (s *State) suppliesAcceptors(group *meridianv1.Group) bool {
+	namesReplica := func(lease *meridianv1.Lease) bool {
+		acceptors := slices.Concat(quorum.ListAcceptors(lease.Terms), quorum.ListAcceptors(lease.PreviousTerms))
+		return slices.ContainsFunc(acceptors, func(id quorum.AcceptorID) bool { return id.Group == group.Name })
+	}
+	return slices.ContainsFunc(s.Directory.Groups, func(other *meridianv1.Group) bool {
+		return !other.Removing && slices.ContainsFunc(other.Leases, namesReplica)
+	})
 }
 
 func (t *transition) drainRegion(request *meridianv1.DrainRegion) *Rejection {
@@ -106,7 +138,7 @@ func (t *transition) drainRegion(request *meridianv1.DrainRegion) *Rejection {
 }
 
 func acceptsNamespaces(group *meridianv1.Group) bool {
-	return group != nil && !group.Draining && !group.Destroyed
+	return group != nil && !group.Draining && !group.Destroyed && !group.Removing
 }
 
 func (t *transition) resetLapseCount(name string) *Rejection {

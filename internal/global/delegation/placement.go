@@ -97,7 +97,7 @@ func (p *placement) selectRequestedGroup(region, name string, policy meridianv1.
 	case region != "" && region != group.Region:
 		return "", newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "group %q is in region %q, not %q", name, group.Region, region)
 	case !acceptsNamespaces(group):
-		return "", rejectPrecondition("group %q is draining or destroyed", name)
+		return "", rejectPrecondition("group %q is draining, destroyed or being removed", name)
 	}
 	return name, nil
 }

@@ -171,10 +171,10 @@ func TestReturningGroupReusesNoLeaseEpoch(t *testing.T) {
 	f := newFixture(t)
 	f.stoppedGroups = []string{"a"}
 	f.requireTakeoverAfterPromise("a")
-	f.requireAdminSuccess(`remove_group {name: "a"}`)
+	f.completeGroupRemoval("a")
 	require.Equal(t, "b", f.findNamespace("a").HomeGroup)
 	f.requireAdminSuccess(`add_group {name: "a" region: "a"}`)
-	require.EqualValues(t, 3, f.findAnyPeerLease("a").Epoch)
+	require.EqualValues(t, 4, f.findAnyPeerLease("a").Epoch, "the expiry opened epoch 2, and the removal's change of terms epoch 3")
 	f.requireAdminSuccess(`create_namespace {name: "n" region: "a"}`)
 	f.requireTakeoverAfterPromise("n")
 }

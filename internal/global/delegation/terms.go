@@ -59,6 +59,7 @@ func (t *transition) updateTerms() {
 			lease.Terms, lease.PreviousTerms = latest[lease.Policy], lease.Terms
 		}
 	}
+	t.deleteRemovedGroups()
 	t.FormerVoters = slices.DeleteFunc(t.FormerVoters, func(voter *meridianv1.Voter) bool { return !quorum.IsNamed(t.Directory, getAcceptorID(voter)) })
 }
 

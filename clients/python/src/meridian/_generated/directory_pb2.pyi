@@ -115,7 +115,7 @@ class Voter(_message.Message):
     def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., witness: bool = ..., destroyed: bool = ...) -> None: ...
 
 class Group(_message.Message):
-    __slots__ = ("name", "region", "leases", "draining", "destroyed", "lapse_count", "log_id", "history_id", "members", "start_index", "founders")
+    __slots__ = ("name", "region", "leases", "draining", "destroyed", "lapse_count", "log_id", "history_id", "members", "start_index", "founders", "removing")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     LEASES_FIELD_NUMBER: _ClassVar[int]
@@ -127,6 +127,7 @@ class Group(_message.Message):
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     START_INDEX_FIELD_NUMBER: _ClassVar[int]
     FOUNDERS_FIELD_NUMBER: _ClassVar[int]
+    REMOVING_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     leases: _containers.RepeatedCompositeFieldContainer[Lease]
@@ -138,7 +139,8 @@ class Group(_message.Message):
     members: GroupMembers
     start_index: int
     founders: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ..., draining: bool = ..., destroyed: bool = ..., lapse_count: _Optional[int] = ..., log_id: _Optional[int] = ..., history_id: _Optional[int] = ..., members: _Optional[_Union[GroupMembers, _Mapping]] = ..., start_index: _Optional[int] = ..., founders: _Optional[_Iterable[str]] = ...) -> None: ...
+    removing: bool
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ..., draining: bool = ..., destroyed: bool = ..., lapse_count: _Optional[int] = ..., log_id: _Optional[int] = ..., history_id: _Optional[int] = ..., members: _Optional[_Union[GroupMembers, _Mapping]] = ..., start_index: _Optional[int] = ..., founders: _Optional[_Iterable[str]] = ..., removing: bool = ...) -> None: ...
 
 class GroupMembers(_message.Message):
     __slots__ = ("nodes", "log_id", "index")
