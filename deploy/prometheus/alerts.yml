@@ -47,10 +47,11 @@ groups:
         annotations:
           summary: "The global log has been recovering for over 2 minutes. `meridian status` names the groups that it waits for."
 
+      # The range covers the time from a raise of the duration to the next renewal.
       - alert: MeridianLeaseRunningOut
         expr: |
           max by (group, policy) (meridian_lease_remaining_seconds{role="replica"})
-            < max by (group, policy) (max_over_time(meridian_lease_remaining_seconds{role="replica"}[1h])) / 2
+            < min by (group, policy) (min_over_time(meridian_lease_duration_seconds[1m])) / 2
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} is not renewing its {{ $labels.policy }} lease. Run `meridian status`."

@@ -31,12 +31,12 @@ func (b *builder) predictAvailability(hasFailed func(Member) bool) availability 
 	for _, group := range append([]Group{{Name: globalLog, Consensus: b.report.Global}}, b.report.Groups...) {
 		votingCount := 0
 		for _, member := range group.Members {
-			if member.IsVoting() && !hasFailed(member) {
+			if member.IsVoting() && !group.isCutFromLeader(member) && !hasFailed(member) {
 				a.isVoting[quorum.AcceptorID{Node: member.Node, Group: group.Name}] = true
 				votingCount++
 			}
 		}
-		a.canCommit[group.Name] = group.Leader != "" && votingCount >= group.QuorumSize
+		a.canCommit[group.Name] = group.Leader != "" && votingCount >= group.QuorumSize && !b.hasUnregisteredLog(group.Name)
 	}
 	return a
 }
@@ -69,7 +69,7 @@ func (a availability) findBlocker(namespace *meridianv1.Namespace) Blocker {
 	owner := directory.FindGroup(a.directory, namespace.Group)
 	isCandidate := func(group *meridianv1.Group) bool {
 		isListed := len(namespace.FailoverRegions) == 0 || slices.Contains(namespace.FailoverRegions, group.Region) || group.Name == namespace.HomeGroup
-		return isListed && !group.Draining && !group.Destroyed && a.canServe(group, namespace.Policy)
+		return isListed && !group.Draining && !group.Destroyed && !group.Removing && a.canServe(group, namespace.Policy)
 	}
 	switch lease := directory.FindLease(owner, namespace.Policy); {
 	case namespace.Policy == meridianv1.Policy_POLICY_PINNED && !owner.Destroyed:

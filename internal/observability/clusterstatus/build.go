@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -111,8 +112,28 @@ func (b *builder) describeConsensus(role meridianv1.Role, group *meridianv1.Grou
 		consensus.Members = slices.DeleteFunc(consensus.Members, func(member Member) bool {
 			return !slices.Contains(membership.Voters, member.Node) && !slices.Contains(membership.Learners, member.Node)
 		})
+		consensus.Members = append(consensus.Members, b.listUnconfiguredMembers(consensus.Members, membership, group)...)
 	}
 	return consensus, leader
+}
+
+// listUnconfiguredMembers returns the members that configured lacks. The gateway cannot query them.
+func (b *builder) listUnconfiguredMembers(configured []Member, membership *meridianv1.ConsensusStatus, group *meridianv1.Group) (members []Member) {
+	for _, name := range slices.Concat(membership.Voters, membership.Learners) {
+		if !slices.ContainsFunc(slices.Concat(configured, members), func(member Member) bool { return member.Node == name }) {
+			region := cmp.Or(group.GetRegion(), directory.FindVoter(b.directory, name).GetRegion())
+			member := b.describeMember(&meridianv1.NodeDescription{Node: name, Region: region}, nil, group)
+			member.isUnconfigured = true
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// hasUnregisteredLog reports whether the group called name was initialized again, and is not accepted yet.
+func (b *builder) hasUnregisteredLog(name string) bool {
+	registeredID, leader := directory.FindGroup(b.directory, name).GetLogId(), b.leaders[name]
+	return registeredID != 0 && leader != nil && leader.LogId != registeredID
 }
 
 func (b *builder) describeMember(node *meridianv1.NodeDescription, status *meridianv1.NodeStatus, group *meridianv1.Group) Member {

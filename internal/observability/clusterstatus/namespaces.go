@@ -58,6 +58,8 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 	if leader != nil && namespace.Policy != meridianv1.Policy_POLICY_PINNED {
 		remainingMs := findLeaseRemainder(leader, namespace.Policy)
 		described.LeaseRemainingMs, hasLease = &remainingMs, remainingMs > 0 // A revoked lease serves while it is renewed.
+	} else if slices.ContainsFunc(leader.GetLeases(), isSuspendedPinnedLease) {
+		hasLease = false
 	}
 	switch {
 	case owner == nil && b.directory.Recovery != nil:
@@ -68,7 +70,7 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		described.State = StateUnreachable
 	case leader == nil:
 		described.State = StateNoLeader
-	case owner.LogId != 0 && owner.LogId != leader.LogId:
+	case b.hasUnregisteredLog(owner.Name):
 		described.State = StateUnregistered
 	case !hasLease:
 		described.State = StateNoLease
@@ -87,6 +89,18 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		described.Takeover = b.predictTakeover(namespace)
 	}
 	return described
+}
+
+// isSuspendedPinnedLease is true while a group may have lost entries, and has not registered a new history.
+func isSuspendedPinnedLease(lease *meridianv1.LeaseStatus) bool {
+	return lease.Policy == meridianv1.Policy_POLICY_PINNED && lease.RemainingMs == 0
+}
+
+func (n Namespace) describeLeaseLoss() string {
+	if n.Policy == protocol.FormatPolicy(meridianv1.Policy_POLICY_PINNED) {
+		return "is suspended until any earlier grants have expired"
+	}
+	return "has timed out"
 }
 
 func findLeaseRemainder(leader *meridianv1.NodeStatus, policy meridianv1.Policy) (remainingMs uint32) {
@@ -115,7 +129,7 @@ func (n Namespace) DescribeState() string {
 	case StateRecovering:
 		predicate = "has no owner until the cluster, which is starting or recovering, has outlasted any earlier grants"
 	case StateNoLease:
-		predicate = fmt.Sprintf("belongs to group %s, whose %s lease has timed out", n.Group, n.Policy)
+		predicate = fmt.Sprintf("belongs to group %s, whose %s lease %s", n.Group, n.Policy, n.describeLeaseLoss())
 	case StateUnregistered:
 		predicate = fmt.Sprintf("belongs to an earlier log of group %s, which was initialized again", n.Group)
 	case StateNoLeader:

@@ -59,6 +59,11 @@ func (c Consensus) CountVoting() (count int) {
 	return count
 }
 
+// isCutFromLeader reports whether member campaigns although the group has a leader.
+func (c Consensus) isCutFromLeader(member Member) bool {
+	return c.Leader != "" && member.State == "candidate"
+}
+
 // Member is one replica or voter.
 type Member struct {
 	Node   string `json:"node"`
@@ -74,6 +79,8 @@ type Member struct {
 	UnverifiedNodes []string `json:"unverified_nodes,omitempty"`
 	// Counters are totals since the node started, by metric name.
 	Counters map[string]uint64 `json:"counters,omitempty"`
+	// isUnconfigured is true if the gateway's configuration does not give the node this role.
+	isUnconfigured bool
 }
 
 // States of a member that did not answer.

@@ -92,6 +92,10 @@ func (b *builder) checkRecovery() {
 			if b.needsAttestation(replicas) {
 				action += "; or " + b.adviseAttestation()
 			}
+			// Only the report of a release before 0.5.0 omits its own sender.
+			if index := slices.IndexFunc(b.report.Groups, func(group Group) bool { return slices.Contains(replicas, group.Leader) }); index >= 0 {
+				severity, action = SeverityCritical, "upgrade the replicas of group "+b.report.Groups[index].Name+", whose release cannot take part in this recovery"
+			}
 		}
 	} else if b.report.RecoveryRemainingMs > 0 {
 		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"

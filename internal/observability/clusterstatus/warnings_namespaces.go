@@ -23,7 +23,8 @@ func (b *builder) checkNamespace(namespace Namespace) {
 			action += "restore its links to the other regions, one of which may take the namespaces over meanwhile"
 		}
 		b.addWarning(SeverityCritical, "lease_lapsed", lease,
-			fmt.Sprintf("the %s lease of group %s has timed out, so that group serves no namespace with that policy", namespace.Policy, namespace.Group), action)
+			fmt.Sprintf("the %s lease of group %s %s, so that group serves no namespace with that policy",
+				namespace.Policy, namespace.Group, namespace.describeLeaseLoss()), action)
 	}
 	if b.leaders[namespace.Group].GetDominantNamespace() == namespace.Name {
 		b.addWarning(SeverityWarning, "namespace_too_busy", namespace.Name,

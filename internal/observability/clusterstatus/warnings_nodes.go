@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
 func (b *builder) checkGroup(group Group) {
@@ -13,6 +14,9 @@ func (b *builder) checkGroup(group Group) {
 	b.checkStateSize(group.Name)
 	ownedCount := b.countNamespaces(func(namespace Namespace) bool { return namespace.Group == group.Name })
 	switch {
+	case directory.FindGroup(b.directory, group.Name).GetRemoving():
+		b.addWarning(SeverityWarning, "removal_incomplete", group.Name, fmt.Sprintf("group %s is being removed, but other groups' leases still depend on it", group.Name),
+			"stop no node; this takes about one delegation duration, unless a region is down; if one is destroyed, "+attestationAdvice)
 	case group.Destroyed:
 		b.addWarning(SeverityWarning, "attested_destroyed", group.Name, fmt.Sprintf("group %s is attested as destroyed", group.Name),
 			fmt.Sprintf("once it owns no namespace, run `meridian group remove %s`", group.Name))
@@ -22,6 +26,10 @@ func (b *builder) checkGroup(group Group) {
 			effect = "; it owns no namespace now"
 		}
 		b.addWarning(SeverityCritical, "no_leader", group.Name, fmt.Sprintf("group %s has no leader%s", group.Name, effect), "start or reconnect its replicas")
+	case b.hasUnregisteredLog(group.Name) && ownedCount == 0:
+		b.addWarning(SeverityWarning, "group_reinitialized", group.Name,
+			fmt.Sprintf("group %s was initialized again and is not registered yet, so it counts as failed for renewals and takeovers", group.Name),
+			"if this lasts for more than a minute, attest a voter that was just removed, or stop and attest the group: "+attestationAdvice)
 	}
 }
 
@@ -51,10 +59,17 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 		case member.IsVoting() && len(member.UnverifiedNodes) > 0:
 			b.addWarning(SeverityWarning, "predecessor_may_run", member.Node,
 				fmt.Sprintf("%s %s has a new disk or machine, so it confirms no lease's expiry while its earlier process may run", role, member.Node), b.adviseAttestation())
+		case consensus.isCutFromLeader(member):
+			b.addWarning(SeverityWarning, "node_not_voting", member.Node, fmt.Sprintf("%s %s receives nothing from its leader %s", role, member.Node, consensus.Leader),
+				"check the network between them before stopping another member")
 		case member.IsVoting(), member.State == MemberDestroyed:
 		case member.State == "stalled":
 			b.addWarning(SeverityWarning, "node_stalled", member.Node,
 				fmt.Sprintf("%s %s cannot write its log, or leads and cannot commit", role, member.Node), "check the disks of its group")
+		case member.isUnconfigured:
+			b.addWarning(SeverityWarning, "node_unreachable", member.Node,
+				fmt.Sprintf("%s %s counts in its group's quorum, but the configuration of gateway %s has no such %[1]s", role, member.Node, b.report.Gateway),
+				"remove it with `meridian member remove`, or add it to the file and reload")
 		case member.State == MemberUnreachable:
 			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
 		case len(member.AwaitedNodes)+len(member.UnverifiedNodes) > 0 && consensus.Leader == "":

@@ -91,7 +91,7 @@ func (o output) addLeases(status *meridianv1.NodeStatus) {
 func (o output) addNamespaces(status *meridianv1.NodeStatus) {
 	for _, namespace := range status.Namespaces {
 		labels := prometheus.Labels{"group": status.Group, "namespace": namespace.Name}
-		o.addServing(labels, namespace.Serving)
+		o.addServing(labels, namespace.Serving && status.Consensus.GetLeader() != "") // A pinned lease runs without a leader.
 		o.addGauge("namespace_sessions", "Sessions attached to the namespace.", labels, float64(namespace.SessionCount))
 		o.addGauge("namespace_locks", "Locks that are held or awaited.", labels, float64(namespace.LockCount))
 		o.addGauge("namespace_waiters", "Entries in the namespace's wait queues.", labels, float64(namespace.WaiterCount))

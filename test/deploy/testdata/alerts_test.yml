@@ -44,6 +44,14 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}
 
+  - name: the delegation duration is lowered, and raised again
+    interval: 10s
+    input_series:
+      - {series: 'meridian_lease_remaining_seconds{role="replica", group="a"}', values: 14x9 4x20 14x9}
+      - {series: 'meridian_lease_duration_seconds{group="a"}', values: 15x9 5x19 15x10}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="MeridianLeaseRunningOut"}[10m])', eval_time: 6m, exp_samples: []}
+
   - name: faults of nodes that answer
     interval: 10s
     input_series:
@@ -53,6 +61,7 @@ tests:
       - {series: 'meridian_global_recovery', values: 1x60}
       - {series: 'meridian_ready{role="gateway"}', values: 0+0x60}
       - {series: 'meridian_lease_remaining_seconds{role="replica", group="a"}', values: 14x58 5 5}
+      - {series: 'meridian_lease_duration_seconds{group="a"}', values: 15x60}
       - {series: 'meridian_takeovers_total', values: 0+0x50 1x10}
       - {series: 'meridian_route_reachable{group="b"}', values: 0+0x60}
       - {series: 'meridian_gateway_degraded', values: 1x60}
