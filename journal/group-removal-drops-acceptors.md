@@ -5,6 +5,7 @@
 - **Cause.** The group left the directory at once, with its attestation, while the previous terms still named its replicas. They then confirmed nothing.
 - **Fix.** From global version 4 the group is marked `removing`, leaves the terms, and is deleted once no other group's lease names it. The command waits for that, and `status` warns meanwhile.
   `status` also warns of an unregistered group that owns nothing, and no longer counts its replicas as acceptors.
+- **Failed attempt.** A `group remove` just after a `member remove --global` overtook the directory's record of it, and made the removed voter the region's acceptor. It now waits for that record.
 - **Cost.** The command takes about 18 s for a group that supplies acceptors.
 - **Not fixed.** A removed voter that is an acceptor, as in a region without a group, has the same window. The reproduction of the rebuild removes the group and then that voter, so it still fails,
   now with a warning. It passes with the voter removed first, as documented, or with the removed voter attested afterwards.

@@ -62,6 +62,9 @@ func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 	now := l.environment.Now()
 	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), newLoggedCall(call), now)
 	rejection = cmp.Or(rejection, l.coordinator.CheckAttestation(l.promises.State(), l.environment.Config(), call.Request.GetAttestDestroyed(), now))
+	if call.Request.GetRemoveGroup() != nil { // The region's voters may become its acceptors.
+		rejection = cmp.Or(rejection, l.promises.State().CheckRemovalsRecorded(l.member.Membership()))
+	}
 	switch {
 	case rejection != nil:
 		l.replyToAdminCall(call, rejection)

@@ -34,6 +34,16 @@ func TestVoterRemovalWaitsUntilThePreviousOneIsRecorded(t *testing.T) {
 	c.requireAdminSuccess(newVoterRemoval("witness-2"))
 }
 
+// A region without its last group would get the removed voter as its acceptor.
+func TestGroupRemovalWaitsUntilAVoterRemovalIsRecorded(t *testing.T) {
+	c := startCluster(t)
+	c.runFor(time.Minute)
+	c.findLeader().voter.leader.nextPlanAt = clock.Never
+	c.requireAdminSuccess(newVoterRemoval("witness-1"))
+	rejection := c.callAdmin(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveGroup{RemoveGroup: &meridianv1.RemoveGroup{Name: "e"}}})
+	require.Contains(t, rejection.Message, "has not recorded")
+}
+
 func TestLeaderRejectsTheAttestationOfANodeThatReports(t *testing.T) {
 	c := startCluster(t)
 	c.runFor(time.Second)
