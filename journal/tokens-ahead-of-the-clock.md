@@ -16,7 +16,7 @@ None of these changes how an entry is applied.
 
 **What cannot be prevented.** A majority's clocks may already be fast when those voters start, or when a recovery ends. They then have the same disks and readings
 as after a long outage with correct clocks, in which a recovery must follow the clock. If no backup records the resulting range, a later restore cannot know it.
-`status` now warns `tokens_ahead_of_clock` once the clocks are corrected (`TestStatusReportsTokensThatARestoreWouldNotExceed`), and `init --token-floor` takes the missing bound.
+`status` now warns `tokens_ahead_of_clock` once the clocks are corrected (`TestStatusReportsTokensThatARestoreWouldNotExceed`), and `init --token-floor` takes the missing bound (`TestInitExceedsTheTokenFloor`).
 
 **Cost.** Moves and creations wait for up to 24 s after a power failure, and for as long as the clocks have stepped back, up to 2 min. In a young cluster, a series of moves of one
 namespace slows to one per 2.1 s. Voters that start with slow clocks give shorter ranges until they restart.
