@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -33,7 +34,7 @@ func checkEveryAddressIsDialed(f *fixture) {
 	for _, ip := range ips {
 		address, err := b.addListener(net.JoinHostPort(ip, port))
 		if err != nil {
-			f.t.Skipf("the scenario needs the loopback address %s: %v", ip, err)
+			skiptest.SkipUnlessCI(f.t, "the scenario needs the loopback address %s: %v", ip, err)
 		}
 		_, port, _ = net.SplitHostPort(address)
 	}
@@ -123,7 +124,7 @@ func checkOtherAuthorityEndsCalls(f *fixture) {
 	b.relaysAll.Store(true)
 	b.otherCluster.Store(nil)
 	// One handshake with the other authority may still be in progress, and fail this call.
-	f.sendQuery(command.Get, f.path).waitForResult()
+	require.Contains(f.t, []string{"", "UNAVAILABLE"}, f.sendQuery(command.Get, f.path).waitForResult().Error)
 	b.fixture.completeRoundTrip()
 }
 

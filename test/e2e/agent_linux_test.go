@@ -23,6 +23,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
@@ -257,7 +258,7 @@ func testAgentPIDNamespace(t *testing.T, c *testCluster) {
 			Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWPID, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		}
 		if err := command.Start(); err != nil {
-			t.Skip("this user cannot create a PID namespace:", err)
+			skiptest.SkipUnlessCI(t, "this user cannot create a PID namespace: %v", err)
 		}
 		t.Cleanup(func() { _ = command.Wait() })
 		waitUntil(t, func(t *assert.CollectT) { require.True(t, a.cli.getLock(path).Held) })

@@ -76,7 +76,7 @@ func (r *rehearsal) runSteps(steps []rehearsalStep) error {
 
 func (r *rehearsal) upgradeNodes() {
 	if !r.hasPreviousRelease() {
-		r.t.Skipf("the checkout lacks the commit %s", previousRelease)
+		r.t.Logf("the checkout lacks the commit %s, so this restart changes no release", previousRelease)
 	}
 	r.waitUntilHealthy()
 	require.NoError(r.t, installBinary(r.currentBinary, r.getInstalledBinary()))

@@ -2,7 +2,6 @@ package install_test
 
 import (
 	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,14 +10,12 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
-// These tests install the commit HEAD, without the changes of the working tree.
-
 func TestPythonClientInstallsFromGit(t *testing.T) {
 	t.Parallel()
 	drivertest.RequireTools(t, "python")
 	s := &shell{t: t, directory: t.TempDir()}
 	s.runProgram("python3", "-m", "venv", ".")
-	s.runProgram("bin/pip", "install", "--quiet", "git+"+getRepositoryURL(t)+"#subdirectory=clients/python")
+	s.runProgram("bin/pip", "install", "--quiet", "git+"+createRepository(t)+"#subdirectory=clients/python")
 	s.requireGrant("bin/python", getRepositoryPath(t, "test/install/testdata/consumer.py"))
 }
 
@@ -26,25 +23,21 @@ func TestJavaClientBuildsFromGit(t *testing.T) {
 	t.Parallel()
 	drivertest.RequireTools(t, "java")
 	s := &shell{t: t, directory: t.TempDir(), environment: []string{"MAVEN_OPTS=-XX:TieredStopAtLevel=1 " + os.Getenv("MAVEN_OPTS")}}
-	s.runProgram("git", "clone", "--quiet", "--depth=1", getRepositoryURL(t), "checkout")
+	s.runProgram("git", "clone", "--quiet", "--depth=1", createRepository(t), "checkout")
 	s.runProgram("mvn", "--quiet", "--batch-mode", "--file=checkout/clients/java", "-Dmaven.test.skip", "package",
 		"dependency:copy-dependencies", "-DincludeScope=runtime", "-DoutputDirectory="+s.directory)
 	s.runProgram("sh", "-c", "cp checkout/clients/java/target/*.jar . && rm -rf checkout")
 	s.requireGrant("java", "-cp", "*", getRepositoryPath(t, "test/install/testdata/Consumer.java"))
 }
 
-// getRepositoryURL skips t in a source archive or a shallow clone. With git 2.39, pip's
-// partial clone of a shallow repository starts nested fetches without end.
-func getRepositoryURL(t *testing.T) string {
-	if _, err := os.Stat(getRepositoryPath(t, ".git")); os.IsNotExist(err) {
-		t.Skip("the sources are not in a git repository")
-	}
-	isShallow, err := exec.CommandContext(t.Context(), "git", "rev-parse", "--is-shallow-repository").Output()
-	require.NoError(t, err)
-	if string(isShallow) == "true\n" {
-		t.Skip("the git repository is shallow")
-	}
-	return "file://" + getRepositoryPath(t, ".")
+// createRepository commits the working tree to a new repository, so that the tests also run in a source archive
+// or a shallow clone. With git 2.39, pip's partial clone of a shallow repository starts nested fetches without end.
+func createRepository(t *testing.T) (url string) {
+	s := &shell{t: t, directory: t.TempDir(), environment: []string{"GIT_CONFIG_GLOBAL=" + os.DevNull}}
+	s.runProgram("git", "init", "--quiet", "--initial-branch=main")
+	s.runProgram("git", "--git-dir=.git", "--work-tree="+getRepositoryPath(t, "."), "add", "--all")
+	s.runProgram("git", "-c", "user.name=test", "-c", "user.email=test@example.com", "commit", "--quiet", "--message=Sources")
+	return "file://" + s.directory
 }
 
 // requireGrant runs a program that prints the token of the lock in its last argument.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 )
 
 // requireOutputEndsWithinTTL returns once every process that has inherited stdout has ended.
@@ -76,7 +78,7 @@ func TestGroupsBeyondDescriptorLimitAreKilled(t *testing.T) {
 func TestClosedStderrDoesNotEndWaitForDescendant(t *testing.T) {
 	t.Parallel()
 	if os.Getuid() != 0 {
-		t.Skip("starting a process of another user needs root")
+		skiptest.SkipUnlessCI(t, "starting a process of another user needs root")
 	}
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)

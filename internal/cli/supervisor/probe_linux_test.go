@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 )
 
 // namespaceScript is process 1 of a PID namespace. It starts a supervisor without
@@ -52,10 +54,10 @@ func TestDescendantThatProcOmitsEnds(t *testing.T) {
 				output, err := namespace.StdoutPipe()
 				require.NoError(t, err)
 				if _, err := openIDCursor(); err != nil {
-					t.Skipf("the kernel does not support probing: %v", err)
+					skiptest.SkipUnlessCI(t, "the kernel does not support probing: %v", err)
 				}
 				if err := namespace.Start(); err != nil {
-					t.Skipf("creating a PID namespace needs CAP_SYS_ADMIN: %v", err)
+					skiptest.SkipUnlessCI(t, "creating a PID namespace needs CAP_SYS_ADMIN: %v", err)
 				}
 				defer func() { _, _ = namespace.Process.Kill(), namespace.Wait() }()
 				line := make([]byte, len("started\n"))
@@ -77,7 +79,7 @@ func TestCommandIsRejectedIfDescendantsCannotBeFound(t *testing.T) {
 	namespace.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	output, err := namespace.CombinedOutput()
 	if namespace.Process == nil {
-		t.Skipf("creating a mount namespace needs CAP_SYS_ADMIN: %v", err)
+		skiptest.SkipUnlessCI(t, "creating a mount namespace needs CAP_SYS_ADMIN: %v", err)
 	}
 	require.Contains(t, string(output), "/proc has the hidepid option")
 	require.NotContains(t, string(output), "executed")
