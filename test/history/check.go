@@ -50,7 +50,7 @@ func Check(records []*Record, options Options) *Report {
 		c.checkHolders(lock)
 		c.checkReads(lock)
 		c.checkStaleness(lock)
-		c.checkLinearizability(lock)
+		c.checkLinearizability(lock, c.checkRejections(lock))
 	}
 	c.checkEpochOrder()
 	c.checkListings()

@@ -104,21 +104,26 @@ func TestPagedListingIsExactOnlyForUnchangedGrants(t *testing.T) {
 func TestCheckAcceptsLegalHistories(t *testing.T) {
 	multiLockWaiter := setLocks(newReleasedGrant(1, 30, 40), lockA, lockB)
 	multiLockWaiter[0].Call, multiLockWaiter[0].Wait = 10, true
+	abandonedWaiter := setLocks(newAttempt(Unknown, 1, 10), lockA, lockB)
+	abandonedWaiter[0].Wait = true
 	restarted := newReleasedGrant(2, 200, 210)
 	restarted[0].Call, restarted[0].MayHaveRestarted = 10, true
 	for name, parts := range map[string][]records{
-		"holders in turn":                {newReleasedGrant(1, 10, 20), newGet(1, 0, 15), newGet(0, 0, 25), newReleasedGrant(2, 30, 40)},
-		"regrant after the deadline":     {newGrant(1, 10, 20, 110), newReleasedGrant(nextEpoch, 110, 120)},
-		"grant outlasts its deadline":    {newGrant(1, 10, 20, 110), newGet(1, 0, 500)},
-		"unknown release applied late":   {newGrant(1, 10, 20, 110), newRecord(Release, Unknown, 1, 20, 21), newGet(1, 0, 30), newGet(0, 0, 40)},
-		"abandoned acquisition":          {newAttempt(Unknown, 2, 5), newReleasedGrant(1, 10, 20), newGet(2, 0, 30), newGet(0, 0, 40)},
-		"restarted acquisition":          {restarted, newRead(Get, 20, 21, State{Lock: lockA, Token: 1, Value: formatTestValue(2, 0)})},
-		"rejection while held":           {newReleasedGrant(1, 10, 20), newAttempt(Locked, 2, 15)},
-		"rejection by an unseen grant":   {newAttempt(Unknown, 1, 10), newAttempt(Locked, 2, 20)},
-		"rejection by a multi-lock wait": {multiLockWaiter, newAttempt(Locked, 2, 20)},
-		"unknown proclamations":          {newReleasedGrant(1, 10, 90), newProclamation(Unknown, 1, 20), newProclamation(Unknown, 2, 30), newGet(1, 0, 40), newGet(1, 2, 50)},
-		"watch skips states":             {newReleasedGrant(1, 10, 20), newReleasedGrant(2, 30, 40), newRead(Watch, 0, 90, newState(1, 0), newState(2, 0), newState(0, 0))},
-		"fenced late write":              {newLedgerWrite(OK, 2, 1), newLedgerWrite(Rejected, 1, 1), newLedgerWrite(OK, 2, 2)},
+		"holders in turn":                 {newReleasedGrant(1, 10, 20), newGet(1, 0, 15), newGet(0, 0, 25), newReleasedGrant(2, 30, 40)},
+		"regrant after the deadline":      {newGrant(1, 10, 20, 110), newReleasedGrant(nextEpoch, 110, 120)},
+		"grant outlasts its deadline":     {newGrant(1, 10, 20, 110), newGet(1, 0, 500)},
+		"unknown release applied late":    {newGrant(1, 10, 20, 110), newRecord(Release, Unknown, 1, 20, 21), newGet(1, 0, 30), newGet(0, 0, 40)},
+		"abandoned acquisition":           {newAttempt(Unknown, 2, 5), newReleasedGrant(1, 10, 20), newGet(2, 0, 30), newGet(0, 0, 40)},
+		"restarted acquisition":           {restarted, newRead(Get, 20, 21, State{Lock: lockA, Token: 1, Value: formatTestValue(2, 0)})},
+		"rejection while held":            {newReleasedGrant(1, 10, 20), newAttempt(Locked, 2, 15)},
+		"rejection by an unseen grant":    {newAttempt(Unknown, 1, 10), newAttempt(Locked, 2, 20)},
+		"rejections by one unseen grant":  {newAttempt(Unknown, 1, 10), newGet(0, 0, 15), newAttempt(Locked, 2, 20), newAttempt(Locked, 3, 30)},
+		"rejections by two unseen grants": {newAttempt(Unknown, 1, 5), newAttempt(Unknown, 2, 10), newAttempt(Locked, 3, 20), newGet(0, 0, 25), newAttempt(Locked, 4, 30)},
+		"rejections by one reservation":   {abandonedWaiter, newAttempt(Locked, 2, 20), newGet(0, 0, 25), newAttempt(Locked, 3, 30)},
+		"rejection by a multi-lock wait":  {multiLockWaiter, newAttempt(Locked, 2, 20)},
+		"unknown proclamations":           {newReleasedGrant(1, 10, 90), newProclamation(Unknown, 1, 20), newProclamation(Unknown, 2, 30), newGet(1, 0, 40), newGet(1, 2, 50)},
+		"watch skips states":              {newReleasedGrant(1, 10, 20), newReleasedGrant(2, 30, 40), newRead(Watch, 0, 90, newState(1, 0), newState(2, 0), newState(0, 0))},
+		"fenced late write":               {newLedgerWrite(OK, 2, 1), newLedgerWrite(Rejected, 1, 1), newLedgerWrite(OK, 2, 2)},
 	} {
 		t.Run(name, func(t *testing.T) { require.Empty(t, listViolatedRules(Options{}, parts...)) })
 	}
@@ -132,6 +137,7 @@ func TestCheckRejectsIllegalHistories(t *testing.T) {
 			"stale read after a release":         {first, newGet(1, 0, 55)},
 			"rejection of a free lock":           {first, newAttempt(Locked, 2, 55)},
 			"rejection before an abandoned call": {newAttempt(Locked, 1, 10), newAttempt(Unknown, 2, 20)},
+			"rejection after an abandoned grant": {newAttempt(Unknown, 1, 5), newGet(1, 0, 10), newGet(0, 0, 15), newAttempt(Locked, 2, 20)},
 			"released token validates":           {first, validation},
 			"valid token does not validate":      {first, newRecord(Validate, NotHeld, 1, 20, 21)},
 			"lost proclamation":                  {first, newProclamation(OK, 1, 20), newGet(1, 0, 30)},
@@ -146,6 +152,10 @@ func TestCheckRejectsIllegalHistories(t *testing.T) {
 			"rejected acquisition":      {newAttempt(Locked, 1, 5), newGet(1, 0, 10)},
 			"read before the call":      {newGet(1, 0, 10), newAttempt(Unknown, 1, 20)},
 			"acquisition applied twice": {first, newRead(Get, 55, 56, State{Lock: lockA, Token: 2, Value: formatTestValue(1, 0)})},
+		},
+		RuleRejection: {
+			"unseen grant spans a vacancy":     {newAttempt(Unknown, 1, 10), newAttempt(Locked, 2, 20), newGet(0, 0, 25), newAttempt(Locked, 3, 30)},
+			"unseen grant spans another grant": {newAttempt(Unknown, 1, 10), newAttempt(Locked, 3, 20), second, newAttempt(Locked, 4, 80)},
 		},
 		RuleMutualExclusion: {"overlapping holders": {first, newReleasedGrant(2, 30, 70)}},
 		RuleTokenOrder: {

@@ -34,8 +34,8 @@ var lockModel = porcupine.Model{
 	},
 }
 
-func (c *checker) checkLinearizability(lock *lockHistory) {
-	steps := slices.Concat(buildGrantSteps(lock), buildProclamationSteps(lock), buildReadSteps(lock), c.buildRejectionSteps(lock))
+func (c *checker) checkLinearizability(lock *lockHistory, rejections []*Record) {
+	steps := slices.Concat(buildGrantSteps(lock), buildProclamationSteps(lock), buildReadSteps(lock), buildRejectionSteps(rejections))
 	operations := make([]porcupine.Operation, len(steps))
 	for index, s := range steps {
 		operations[index] = porcupine.Operation{Input: s, Call: int64(s.start), Return: int64(s.end.Add(c.ClockTolerance))}
@@ -117,27 +117,9 @@ func buildReadSteps(lock *lockHistory) (steps []step) {
 	return steps
 }
 
-// buildRejectionSteps requires a holder for each rejected try of this lock alone.
-// It omits a rejection that has another explanation: an uncertain acquisition
-// whose grant nobody saw, or a multi-lock waiter that is first in the queue.
-func (c *checker) buildRejectionSteps(lock *lockHistory) (steps []step) {
-	var rejections, blockers []*Record
-	for _, record := range lock.acquisitions {
-		if record.Outcome == Locked && len(record.Locks) == 1 {
-			rejections = append(rejections, record)
-		}
-		if record.isUncertain() || record.Wait && len(record.Locks) > 1 {
-			blockers = append(blockers, record)
-		}
+func buildRejectionSteps(rejections []*Record) (steps []step) {
+	for _, record := range rejections {
+		steps = append(steps, step{record.Call, record.Return, record, func(state lockState) (lockState, bool) { return state, state.token != 0 }})
 	}
-	for _, rejection := range rejections {
-		isExplained := slices.ContainsFunc(blockers, func(blocker *Record) bool {
-			return !c.isBefore(rejection.Return, blocker.Call) && (blocker.isUncertain() || !c.isBefore(blocker.Return, rejection.Call))
-		})
-		if !isExplained {
-			steps = append(steps, step{rejection.Call, rejection.Return, rejection, func(state lockState) (lockState, bool) { return state, state.token != 0 }})
-		}
-	}
-	c.report.Counts[CountCheckedRejections] += len(steps)
 	return steps
 }

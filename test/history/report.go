@@ -17,6 +17,7 @@ type Rule string
 const (
 	RuleLinearizability  Rule = "linearizability"
 	RuleUnexplainedGrant Rule = "unexplained-grant"
+	RuleRejection        Rule = "rejection"
 	RuleMutualExclusion  Rule = "mutual-exclusion"
 	RuleTokenOrder       Rule = "token-order"
 	RuleHandover         Rule = "handover"
@@ -35,6 +36,7 @@ const (
 // Entries of Report.Counts that the checks derive.
 const (
 	CountUnseenGrants      = "grants seen only by readers"
+	CountInferredGrants    = "grants inferred from rejections"
 	CountCheckedRejections = "rejections checked"
 	CountEpochChanges      = "epoch changes"
 	CountStaleStates       = "obsolete states marked stale"

@@ -101,8 +101,8 @@ func (w *callerWorker) runAction(ctx context.Context) error {
 	tryPath := w.drawTryPath(w.random, w.region)
 	readPath := DrawElement(w.random, []string{tryPath, waitPath})
 	if w.caller.mayRestart() {
-		// An acquisition that may have restarted excuses every later rejection of its
-		// lock, so it must not disable that check for the locks without waiters.
+		// An acquisition that may have restarted can explain later rejections of its
+		// lock, so it must not weaken that check for the locks without waiters.
 		tryPath = waitPath
 	}
 	switch w.random.IntN(3) {

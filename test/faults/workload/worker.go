@@ -16,7 +16,7 @@ import (
 
 const (
 	// generationDuration is how long one set of contended lock names is used.
-	// An uncertain acquisition excuses every later rejection of its lock, so new
+	// Each uncertain acquisition can explain some later rejections of its lock, so new
 	// names keep that check effective. They also bound each linearizability search.
 	generationDuration = 15 * time.Second
 	multiLockCount     = 5
