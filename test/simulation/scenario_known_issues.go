@@ -39,14 +39,14 @@ func (s *simulation) finishKnownIssue(isCorrect bool, format string, values ...a
 	}
 }
 
-// runLeaderChangeOnSlowDisks kills a group's leader while each write takes about 3 s.
+// runLeaderChangeOnSlowDisks kills a group's leader while each write takes about 4 s.
 //
 // Expected: a holder with the default TTL keeps its lock.
 func runLeaderChangeOnSlowDisks(s *simulation) {
 	s.startDefaultTimingScript(3)
 	held, normalDelay := s.holdLock("a", probeTTL), s.diskDelay
 	leader, _ := s.splitMembers(s.groups[0])
-	s.diskDelay = 5 * time.Second // A job takes 9/16 of this on average.
+	s.diskDelay = 7 * time.Second // A job takes 9/16 of this on average.
 	s.runFor(2 * probeTTL)
 	s.requireHeld(held)
 	leader.kill(never)
