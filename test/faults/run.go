@@ -33,6 +33,8 @@ type localRun struct {
 	voterCount         int
 	groupCount         int
 	hasReboots         bool
+	startsWithReboots  bool
+	isToleratedRun     bool
 	hasClusterRollback bool
 	isPlannedRestart   bool
 	isRedirectRun      bool
@@ -54,6 +56,8 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&run.voterCount, "voters", 1, "voters in each region: 1 separate process, or 3 inside its replicas")
 	flags.IntVar(&run.groupCount, "groups", 1, "groups in each region, which share its servers")
 	flags.BoolVar(&run.hasReboots, "reboots", true, "also reboot machines, and roll back all disks of a regional group")
+	flags.BoolVar(&run.startsWithReboots, "reboots-first", false, "start with each kind of reboot and of rollback of a regional group")
+	flags.BoolVar(&run.isToleratedRun, "tolerated-faults", false, "replace the faults with those that must lose no lock outside one region; uses the default timing")
 	flags.BoolVar(&run.hasClusterRollback, "cluster-rollback", false, "end with a rollback of every disk, which adds about 90 s")
 	flags.BoolVar(&run.isPlannedRestart, "planned-restart", false, "replace the faults with one rolling restart, which must lose no lock; uses the default timing")
 	flags.BoolVar(&run.isRedirectRun, "redirects", false, "replace the faults with an outage of each gateway, which must lose no lock or queue position; uses the default timing")
@@ -64,16 +68,16 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
 	command.MarkFlagsMutuallyExclusive("cluster-rollback", "power-failures", "wall-clock-jumps") // Tokens then come from the wall clocks.
-	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "duration")
-	for _, name := range []string{"delegation-duration", "reboots", "cluster-rollback", "offline-upgrade"} {
-		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", name)
+	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "tolerated-faults", "duration")
+	for _, name := range []string{"delegation-duration", "reboots", "reboots-first", "cluster-rollback", "offline-upgrade"} {
+		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", "tolerated-faults", name)
 	}
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if run.directory, err = os.MkdirTemp("", "meridian-faults-"); err != nil {
 			return err
 		}
-		if run.isPlannedRestart || run.isRedirectRun || run.isPowerFailureRun {
+		if run.isPlannedRestart || run.isRedirectRun || run.isPowerFailureRun || run.isToleratedRun {
 			run.delegationDuration = config.DefaultTiming().DelegationDuration
 		}
 		run.output = command.OutOrStdout()
@@ -104,7 +108,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 		return runSchedule(ctx, schedule.Config{
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
-			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, HasClusterRollback: r.hasClusterRollback,
+			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, StartsWithReboots: r.startsWithReboots, HasClusterRollback: r.hasClusterRollback,
 			HasCoverage: func() bool { return hasCoverage(writer) },
 		})
 	})
@@ -133,6 +137,8 @@ func (r *localRun) selectSchedule() (runSchedule func(context.Context, schedule.
 	switch {
 	case r.isPlannedRestart:
 		return schedule.RunPlannedRestart, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
+	case r.isToleratedRun:
+		return schedule.RunToleratedFaults, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
 	case r.isRedirectRun:
 		return schedule.RunRedirects, map[string]int{history.FormatCountName(workload.LongWaiterScenario, history.OK): 1}
 	case r.isPowerFailureRun:

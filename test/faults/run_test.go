@@ -26,15 +26,26 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	runFaults(t, "--duration=35s", "--workers=2", "--groups=2", "--reboots=false")
+}
+
+func TestPromisesHoldUnderRebootsAndRestores(t *testing.T) {
+	runFaults(t, "--duration=60s", "--workers=2", "--groups=2", "--reboots-first")
+}
+
+func TestToleratedFaultsLoseNoLock(t *testing.T) {
+	runFaults(t, "--tolerated-faults", "--workers=1")
+}
+
+func runFaults(t *testing.T, flags ...string) {
 	if testing.Short() {
-		t.Skip("runs a five-region cluster for about a minute")
+		t.Skip("runs a five-region cluster for one to two minutes")
 	}
-	t.Parallel()
-	// Reboots in both tiers can stop a namespace for 80 s.
-	arguments := []string{"run", "--seed=1", "--duration=35s", "--workers=2", "--groups=2", "--reboots=false"}
+	arguments := append([]string{"run", "--seed=1"}, flags...)
 	for _, language := range drivertest.ListLanguages(t) {
 		arguments = append(arguments, "--driver="+language+"="+drivertest.BuildDriver(t, language))
 	}
+	t.Parallel() // The builds above must not overlap those of another test.
 	command := newRootCommand()
 	command.SetArgs(arguments)
 	require.NoError(t, command.ExecuteContext(t.Context()))

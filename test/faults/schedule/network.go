@@ -21,6 +21,8 @@ var networkFaults = []fault{
 	(*injection).slowLinks,
 }
 
+var slowConditions = wanproxy.Conditions{Jitter: 100 * time.Millisecond, SpikeDuration: 2 * time.Second, SpikeInterval: 4 * time.Second, LossRate: 0.03}
+
 // healAfterOutage ends the network fault whose injection returned err.
 func (i *injection) healAfterOutage(ctx context.Context, err error, format string, values ...any) error {
 	defer i.Cluster.Heal()
@@ -68,8 +70,7 @@ func (i *injection) cutRegionOneWay(ctx context.Context) (err error) {
 
 func (i *injection) slowLinks(ctx context.Context) error {
 	region := i.drawRegion()
-	conditions := wanproxy.Conditions{Jitter: 100 * time.Millisecond, SpikeDuration: 2 * time.Second, SpikeInterval: 4 * time.Second, LossRate: 0.03}
-	return i.healAfterOutage(ctx, i.Cluster.Slow(region, "", conditions), "slow the links of %s", region)
+	return i.healAfterOutage(ctx, i.Cluster.Slow(region, "", slowConditions), "slow the links of %s", region)
 }
 
 // cutLocalLinks is one of processFaults, because pauseLeader uses the same links.

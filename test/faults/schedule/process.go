@@ -43,8 +43,11 @@ var rebootFaults = []fault{
 	combineFault((*injection).restoreAllDisks, (*injection).drawWholeRegion),
 }
 
+// nodeAction is a fault of the given nodes or sites.
+type nodeAction func(i *injection, ctx context.Context, targets []string) error
+
 // combineFault returns the fault that applies action to the result of selectTargets.
-func combineFault(action func(*injection, context.Context, []string) error, selectTargets func(*injection, context.Context) ([]string, error)) fault {
+func combineFault(action nodeAction, selectTargets func(*injection, context.Context) ([]string, error)) fault {
 	return func(i *injection, ctx context.Context) error {
 		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -59,10 +60,15 @@ type Config struct {
 	HasFullRestart bool
 	// HasReboots adds rebootFaults to the process faults.
 	HasReboots bool
+	// StartsWithReboots makes each of rebootFaults precede the process faults. They
+	// overlap the other sequences, and complete even after Duration.
+	StartsWithReboots bool
 	// HasClusterRollback ends the schedule with a rollback of every disk.
 	HasClusterRollback bool
 	// Log receives a line for each fault, from several goroutines.
 	Log io.Writer
+	// fixedOutage replaces the random duration of each outage, unless it is 0.
+	fixedOutage time.Duration
 }
 
 // fault injects a fault, waits, and reverts it.
@@ -121,6 +127,11 @@ func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline ti
 				}
 				c.Workload.SetHasOldServers(false)
 			}
+			if index == 0 && c.StartsWithReboots {
+				if err := c.runRound(sequenceCtx, rebootFaults, random, func() time.Duration { return math.MaxInt64 }); err != nil {
+					return err
+				}
+			}
 			return c.runSequence(sequenceCtx, faults, rand.New(rand.NewPCG(c.Seed, uint64(index+1))), deadline)
 		})
 	}
@@ -139,17 +150,26 @@ func (c Config) getRemainingTime(deadline time.Time) time.Duration {
 
 // runSequence injects every one of faults once before it repeats any.
 func (c Config) runSequence(ctx context.Context, faults []fault, random *rand.Rand, deadline time.Time) error {
-	for {
-		for _, index := range random.Perm(len(faults)) {
-			retry.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), c.getRemainingTime(deadline)))
-			if ctx.Err() != nil || c.getRemainingTime(deadline) <= 0 {
-				return ctx.Err()
-			}
-			if err := c.injectFault(ctx, faults[index], random); err != nil && !errors.Is(err, errSkipped) {
-				return err
-			}
+	for c.getRemainingTime(deadline) > 0 {
+		if err := c.runRound(ctx, faults, random, func() time.Duration { return c.getRemainingTime(deadline) }); err != nil {
+			return err
 		}
 	}
+	return ctx.Err()
+}
+
+// runRound injects faults in random order, for as long as getRemainingTime is positive.
+func (c Config) runRound(ctx context.Context, faults []fault, random *rand.Rand, getRemainingTime func() time.Duration) error {
+	for _, index := range random.Perm(len(faults)) {
+		retry.Sleep(ctx, min(workload.DrawDuration(random, 0, c.getDelegationDuration()), getRemainingTime()))
+		if ctx.Err() != nil || getRemainingTime() <= 0 {
+			return ctx.Err()
+		}
+		if err := c.injectFault(ctx, faults[index], random); err != nil && !errors.Is(err, errSkipped) {
+			return err
+		}
+	}
+	return nil
 }
 
 // injectFault gives the fault a generator of its own, so that a skipped fault
@@ -179,6 +199,9 @@ func (c Config) getDelegationDuration() time.Duration {
 // drawOutage returns a duration that leases survive, one that ends near their
 // expiry, or one that allows a takeover.
 func (i *injection) drawOutage() time.Duration {
+	if i.fixedOutage != 0 {
+		return i.fixedOutage
+	}
 	lease := i.getDelegationDuration()
 	bounds := workload.DrawElement(i.random, [][2]time.Duration{{0, lease / 4}, {3 * lease / 4, 3 * lease / 2}, {2 * lease, 5 * lease / 2}})
 	return workload.DrawDuration(i.random, bounds[0], bounds[1]).Round(time.Millisecond)

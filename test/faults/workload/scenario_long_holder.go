@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,8 @@ const LongHolderScenario = "long-holder"
 // HoldLocksDuring calls operation while each region holds two locks in each namespace with
 // the default TTL: one through the Go client, and one through Config.Binary. A lost
 // lock is a violation. Each lock is then granted again, so that its tokens are compared.
-func (w *Workload) HoldLocksDuring(ctx context.Context, operation func() error) error {
+// The regions and namespaces in excludedNames have no holders.
+func (w *Workload) HoldLocksDuring(ctx context.Context, operation func() error, excludedNames ...string) error {
 	var acquisitions sync.WaitGroup
 	var holders errgroup.Group
 	operationEnded := make(chan struct{})
@@ -37,6 +39,9 @@ func (w *Workload) HoldLocksDuring(ctx context.Context, operation func() error) 
 	ttl := min(client.DefaultTTL, w.config.MaxTTL)
 	for _, region := range w.regions {
 		for _, namespace := range w.config.Namespaces {
+			if slices.Contains(excludedNames, region) || slices.Contains(excludedNames, namespace) {
+				continue
+			}
 			session := w.newReader(w.clients[region], LongHolderScenario+"-"+region, namespace).newSession(ttl)
 			startHolder(session.reader, func(path string) (*holding, error) { return session.tryLocks(ctx, path) })
 
