@@ -32,10 +32,6 @@ func TestPartialPowerFailureEndsOnTime(t *testing.T) {
 	expectSimulatedFailure(t, simulation.PartialPowerFailure)
 }
 
-func TestCutLinkFailsNoRequestWithMachinesDown(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RequestsAcrossCutLink)
-}
-
 func TestDelaySpikeKeepsTheOrderOfWaiters(t *testing.T) {
 	expectSimulatedFailure(t, simulation.WaiterBehindDelaySpike)
 }

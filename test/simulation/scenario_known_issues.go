@@ -1,11 +1,8 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"time"
-
-	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // CheckKnownIssue is the Violation.Check of the one condition that a scenario of KnownIssues is expected to violate.
@@ -15,10 +12,9 @@ const CheckKnownIssue = "known issue"
 var (
 	LeaderChangeOnSlowDisks = Scenario{"leader-change-on-slow-disks", runLeaderChangeOnSlowDisks}
 	PartialPowerFailure     = Scenario{"partial-power-failure", runPartialPowerFailure}
-	RequestsAcrossCutLink   = Scenario{"requests-across-cut-link", runRequestsAcrossCutLink}
 	WaiterBehindDelaySpike  = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
 
-	KnownIssues = []Scenario{LeaderChangeOnSlowDisks, PartialPowerFailure, RequestsAcrossCutLink, WaiterBehindDelaySpike}
+	KnownIssues = []Scenario{LeaderChangeOnSlowDisks, PartialPowerFailure, WaiterBehindDelaySpike}
 )
 
 // startDefaultTimingScript starts regionCount regions, each with three machines that have every role.
@@ -74,31 +70,6 @@ func runPartialPowerFailure(s *simulation) {
 	s.holdLock("d", probeTTL)
 	elapsed, limit := s.now-restartedAt, s.timing.MaxClockDrift.Stretch(maxRecoveryTime)
 	s.finishKnownIssue(elapsed <= limit, "the first grant took %s, expected at most %s", elapsed, limit)
-}
-
-// runRequestsAcrossCutLink cuts the link between a client's region and the owner, while the
-// first machine of each region is down.
-//
-// Expected: no request fails.
-func runRequestsAcrossCutLink(s *simulation) {
-	s.startDefaultTimingScript(5)
-	for _, g := range s.groups[:len(s.groupSizes)] {
-		g.nodes[0].kill(never)
-	}
-	s.runFor(2 * serviceTimeout)
-	c := s.addClient(s.listGateways("b")[1:], probeTTL)
-	sendRequests := func() {
-		for end := s.now + probeTTL; s.now < end; s.runFor(probeInterval) {
-			c.runStep(func() {
-				c.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: fmt.Sprint(int64(s.now))}, func(g *grant) { g.release("") })
-			})
-		}
-	}
-	sendRequests()
-	s.requireNoError(c.lastError)
-	s.separateNodes(s.selectRegion("a"), s.selectRegion("b"), allKinds)
-	sendRequests()
-	s.finishKnownIssue(c.lastError == nil, "a request across the cut link failed: %v", c.lastError)
 }
 
 // runWaiterBehindDelaySpike releases a lock during a spike of 2 s on the link to its first waiter's region.

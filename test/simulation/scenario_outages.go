@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 )
@@ -50,6 +52,7 @@ var directedOutages = []Scenario{
 	newOutageScenario("cut-link-with-machines-down", (*outage).cutOwnerLink, (*outage).stopOneMachinePerSite, obligationRelay),
 	newOutageScenario("restarts-without-global-quorum", (*outage).endGlobalQuorum, (*outage).restartAllMachines, obligationNoGlobalQuorum),
 	newOutageScenario("restarted-majority", func(*outage) {}, func(o *outage) { o.restartMajority(o.groups[0]) }, obligationRestartedMajority),
+	{"requests-across-cut-link", runRequestsAcrossCutLink},
 	{"region-restart-without-voters", runRegionRestartWithoutVoters},
 	{"takeover-without-gateways", runTakeoverWithoutGateways},
 }
@@ -252,6 +255,32 @@ func runTakeoverWithoutGateways(s *simulation) {
 	o.stopNodes(o.drawOwner()|newNodeSet(s.selectNodes((*node).IsGateway)...), (*node).kill)
 	s.runFor(o.getFullDuration())
 	o.finishWithObligation(obligationTakeover)
+}
+
+// runRequestsAcrossCutLink cuts the link between a client's region and the owner, while the
+// first machine of each region is down.
+//
+// Expected: no request fails.
+func runRequestsAcrossCutLink(s *simulation) {
+	s.startDefaultTimingScript(5)
+	for _, g := range s.groups[:len(s.groupSizes)] {
+		g.nodes[0].kill(never)
+	}
+	s.runFor(2 * serviceTimeout)
+	c := s.addClient(s.listGateways("b")[1:], probeTTL)
+	sendRequests := func() {
+		for end := s.now + probeTTL; s.now < end; s.runFor(probeInterval) {
+			c.runStep(func() {
+				c.acquire(&clientcore.Acquisition{Namespace: scriptNamespace, Name: fmt.Sprint(int64(s.now))}, func(g *grant) { g.release("") })
+			})
+		}
+	}
+	sendRequests()
+	s.requireNoError(c.lastError)
+	s.separateNodes(s.selectRegion("a"), s.selectRegion("b"), allKinds)
+	sendRequests()
+	s.expectCondition(c.lastError == nil, "no request across the cut link fails (%v)", c.lastError)
+	s.finishScript()
 }
 
 // finishWithObligation fails a scenario in which the oracle never checked the obligation called name.

@@ -11,8 +11,8 @@ import (
 // unresponsive link. It has no sockets and reads no clock, so package transport and the
 // simulator both run it. The type parameter N is the caller's handle for a node.
 //
-// An unresponsive link searches in rounds. Each round probes the peer through one
-// candidate in each third region. The reply returns through the same candidate,
+// An unresponsive link searches in rounds. Each round probes the peer through
+// candidates in each third region. The reply returns through the same candidate,
 // so the first reply identifies the fastest path that works in both directions.
 
 // InactivityTimeout is how long a ping or dial is unanswered before its link is unresponsive.
@@ -23,10 +23,11 @@ const (
 	// After fastRoundCount rounds the peer is probably down, and the search slows.
 	fastRoundCount     = 10
 	slowSearchInterval = 2 * time.Second
-	// The first preferredRoundCount rounds use only each region's best candidate,
-	// and avoid witnesses, which are small machines.
-	preferredRoundCount    = 3
-	maxCandidatesPerRegion = 3
+	// The first preferredRoundCount rounds use only each region's best candidates, of which
+	// one may be down, and avoid witnesses, which are small machines. Later rounds use one candidate in turn.
+	preferredRoundCount     = 3
+	preferredCandidateCount = 2
+	maxCandidatesPerRegion  = 3
 	// replyTimeout is how long a relay is used after its last probe reply.
 	replyTimeout = 1500 * time.Millisecond
 )
@@ -81,12 +82,20 @@ func (c Candidates[N]) ListByRegion(destinationRegion string) [][]N {
 func (c Candidates[N]) selectRound(destinationRegion string, round int) []N {
 	var selected, witnesses []N
 	for _, region := range c.regions {
-		switch next := c.byRegion[region][max(round-preferredRoundCount, 0)%len(c.byRegion[region])]; {
-		case region == destinationRegion:
-		case next.isWitness:
-			witnesses = append(witnesses, next.node)
-		default:
-			selected = append(selected, next.node)
+		candidates := c.byRegion[region]
+		if round <= preferredRoundCount {
+			candidates = candidates[:min(len(candidates), preferredCandidateCount)]
+		} else {
+			candidates = candidates[(round-preferredRoundCount+preferredCandidateCount-1)%len(candidates):][:1]
+		}
+		for _, next := range candidates {
+			switch {
+			case region == destinationRegion:
+			case next.isWitness:
+				witnesses = append(witnesses, next.node)
+			default:
+				selected = append(selected, next.node)
+			}
 		}
 	}
 	if len(selected) == 0 || round > preferredRoundCount {

@@ -39,7 +39,7 @@ func TestSearchTriesEveryCandidateAndThenSlowsDown(t *testing.T) {
 		rounds = append(rounds, search.SelectProbes(candidates, "b", now))
 		require.Empty(t, search.SelectProbes(candidates, "b", now.Add(probeInterval-1)))
 	}
-	require.Equal(t, [][]string{{"cv"}, {"cv"}, {"cv"}, {"cr", "wv"}, {"cg", "wv"}, {"cv", "wv"}}, rounds[:6])
+	require.Equal(t, [][]string{{"cv", "cr"}, {"cv", "cr"}, {"cv", "cr"}, {"cg", "wv"}, {"cv", "wv"}, {"cr", "wv"}}, rounds[:6])
 	require.Empty(t, search.SelectProbes(candidates, "b", now.Add(slowSearchInterval-1)))
 	require.NotEmpty(t, search.SelectProbes(candidates, "b", now.Add(slowSearchInterval)))
 }
