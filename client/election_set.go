@@ -38,9 +38,12 @@ func (c *Client) GetElectionSet(ctx context.Context, path string, options ...Cal
 // under token has ended. It needs the admin right. The move continues if ctx ends first.
 func (c *Client) MoveElection(ctx context.Context, path string, token int64, move *ElectionMove, options ...CallOption) error {
 	namespace, name, err := splitPath(path)
+	isAccepted := false
 	for interval := minMoveInterval; err == nil; interval = min(2*interval, maxMoveInterval) {
 		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: namespace, Name: name, Token: token, ElectionMove: move}
-		if _, err = c.runQuery(ctx, request, options); err == nil {
+		// A rate limit on a repetition does not end the move.
+		if _, err = c.runQuery(ctx, request, options); err == nil || isAccepted && errors.Is(err, ErrResourceExhausted) {
+			isAccepted, err = true, nil
 			select {
 			case <-time.After(interval):
 			case <-ctx.Done():

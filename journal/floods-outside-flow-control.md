@@ -15,5 +15,6 @@ Independent model-run tests of the HTTP API and of leads from reading the code f
 
 - A health check can take 100 ms longer. A cached sample would avoid that, but could report a state from before the request.
 - One identity completes at most 100 admin actions per second at a gateway, because each also needs a ticket.
+  `MoveElection` polls by repeating its request, so it now outlasts a rejected repetition (`TestMoveElectionOutlastsARateLimit`).
 - An administrator at that limit still adds about 100 KB/s to the audit log, which the operator rotates.
 - Unauthenticated connections to the client, HTTP and probe addresses are bounded only by their 10 s timeout and the descriptor reserve.
