@@ -9,9 +9,12 @@ import (
 )
 
 func (s *Server) announceRevocations() {
+	if s.credentials.CountRevocations() == 0 {
+		return // Otherwise even an empty list is sent, to replace the one that peers have stored.
+	}
 	list := &peerpb.RevocationList{Serials: s.credentials.ListFileRevocations()}
 	for _, node := range s.config.Load().Nodes {
-		if len(list.Serials) > 0 && node.Name != s.node.Name {
+		if node.Name != s.node.Name {
 			envelope := &peerpb.Envelope{
 				From: s.node.Name, To: node.Name, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_RevocationList{RevocationList: list},
 			}
@@ -22,6 +25,7 @@ func (s *Server) announceRevocations() {
 }
 
 func (s *Server) receiveRevocations(sender string, list *peerpb.RevocationList) {
+	s.revocations.setSerials(sender, list.Serials)
 	if addedCount := s.credentials.AddRevocations(list.Serials); addedCount > 0 {
 		s.logger.Warn("a peer has a newer revoked.txt, which now applies; copy it to this node", "peer", sender, "missing_count", addedCount)
 	}

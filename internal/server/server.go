@@ -30,6 +30,7 @@ type Server struct {
 	drift       *driftTracker
 	logger      *slog.Logger
 	credentials *pki.Credentials
+	revocations *revocationStore
 	transport   *transport.Transport
 	gateway     *gateway.Gateway
 	ticker      *actor.Ticker
@@ -67,7 +68,9 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	}
 	go s.drift.announceSetting(s.lifetime, name, s.transport.Send)
 	if s.credentials != nil {
-		go s.monitorCredentials() // Stop does not wait for it, because it can block on the disk.
+		// Stop does not wait for these, because they can block on the disk.
+		go s.monitorCredentials()
+		go s.revocations.saveChanges(s.lifetime, s.logger)
 	}
 	s.logger.Info("started", "region", node.Region, "peer_address", node.PeerListenAddress, "client_address", node.ClientAddress)
 	return s, nil
@@ -84,6 +87,9 @@ func findNode(cfg *config.Config, name string) (*config.Node, error) {
 func (s *Server) openRoles(cfg *config.Config) (err error) {
 	if cfg.TLS.Directory != "" {
 		if s.credentials, err = pki.LoadNodeCredentials(cfg.TLS.Directory, s.node.Name); err != nil {
+			return err
+		}
+		if s.revocations, err = loadRevocationStore(s.node.DataDirectory, cfg, s.credentials); err != nil {
 			return err
 		}
 	}

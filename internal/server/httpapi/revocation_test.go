@@ -3,8 +3,10 @@ package httpapi_test
 import (
 	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,9 +42,26 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	require.NoError(t, pki.RevokeCertificate(edited.TLS.Directory, serial, "worker"))
 	isOnlyWorkerRejected := func() bool { return isAccepted(operator) && !isAccepted(worker) }
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
-	c.stopNode(0)
-	c.startNode(0)
+	restartOnceStored := func(isListed bool) {
+		polltest.WaitUntil(t, testTimeout, func() bool {
+			stored, err := os.ReadFile(filepath.Join(shared.Nodes[0].DataDirectory, "peer-revocations.json"))
+			return err == nil && strings.Contains(string(stored), serial) == isListed
+		})
+		c.stopNode(0)
+		c.startNode(0)
+	}
+	restartOnceStored(true)
+	probe, err := http.NewRequestWithContext(t.Context(), http.MethodGet, worker.url+"/healthz", nil)
+	require.NoError(t, err)
+	if response, err := c.connect("worker", 0).transport.RoundTrip(probe); err == nil {
+		require.NoError(t, response.Body.Close())
+		require.Fail(t, "the restarted node accepted the revoked certificate")
+	}
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
+
+	require.NoError(t, os.Remove(pki.GetRevocationPath(edited.TLS.Directory)))
+	restartOnceStored(false)
+	polltest.WaitUntil(t, testTimeout, func() bool { return isAccepted(worker) })
 }
 
 func TestRevocationEndsACallThatPrecedesAPipelinedRequest(t *testing.T) {
