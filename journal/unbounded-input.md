@@ -9,6 +9,7 @@ Independent model-run tests of the HTTP API and of the client port found these c
 | 400 client connections took 1.5 GiB | Each buffered a frame of 1 MiB before any check | A frame above 256 KiB stays in the socket until its identity has memory for it. An identity without rights has 256 connections. The peak is now 262 MiB | `TestLargeFrameWaitsForTheInputBudgetOfItsIdentity`, `TestIdentityWithoutRightsHasFewConnections` |
 
 Each connection has 256 KiB that no other can use, which covers the largest `RENEW` on the client port, and about 4,000 sessions over HTTP.
+A first version charged a gzip request only once it was decoded, and 6,000 concurrent ones still took 2 GiB. Bytes are now charged as they are decompressed, and the peak is 560 MiB.
 Closing every connection of an identity without rights was rejected: health checks need none, and a denial must name the missing right.
 
 ## Costs and limits

@@ -12,8 +12,8 @@ func init() {
 		{"limit-ticket-scans", "consensus/replication/tickets.go", "now.Add(ticketScanInterval)", "now"},
 		{"limit-samples", "observability/metrics/sharing.go", "endedAt.Add(MinSampleInterval)", "endedAt"},
 		{"limit-peer-handshakes", "transport/accept.go", "quota.AddConnection(socket)", ""},
-		{"limit-http-bodies", httpapi + "admission.go", "request.Body = body", ""},
-		{"limit-decompression", httpapi + "routes.go", "limitDecompression(),", ""},
+		{"limit-http-bodies", httpapi + "admission.go", "request.Body = chargedBody{request.Body, charge}", ""},
+		{"limit-decompression", httpapi + "admission.go", "decompressRequest(request, charge)", ""},
 		{"limit-pipelined-wait", httpapi + "admission.go", "defer sender.watchSocket()()", ""},
 	}...)
 }

@@ -53,10 +53,11 @@ func (s *Server) admitRequest(next http.Handler) http.Handler {
 		if request.ProtoMajor == 1 {
 			defer sender.watchSocket()()
 		}
-		body := &chargedBody{ReadCloser: request.Body, peer: sender}
-		defer body.releaseCharge()
-		request = request.WithContext(context.WithValue(request.Context(), bodyKey{}, body))
-		request.Body = body
+		charge := &inputCharge{peer: sender}
+		defer charge.releaseInput()
+		request = request.WithContext(context.WithValue(request.Context(), chargeKey{}, charge))
+		request.Body = chargedBody{request.Body, charge}
+		decompressRequest(request, charge)
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -4,17 +4,14 @@ package httpapi
 // connection uses the InputBytes of its identity.
 
 import (
-	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cinderholt/meridian/internal/gateway/access"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -39,43 +36,47 @@ func (p *peer) addInput(size int) error {
 	return nil
 }
 
-type bodyKey struct{}
+type chargeKey struct{}
 
-// chargedBody belongs to the goroutine of its handler.
-type chargedBody struct {
-	io.ReadCloser
-	peer        *peer
-	chargedSize int
+// inputCharge is that of one request. It belongs to the goroutine of its handler.
+type inputCharge struct {
+	peer *peer
+	size int
 }
 
-func (b *chargedBody) Read(buffer []byte) (int, error) {
+func (c *inputCharge) setSize(size int) error {
+	if size == c.size {
+		return nil
+	}
+	err := c.peer.addInput(size - c.size)
+	if err == nil {
+		c.size = size
+	}
+	return err
+}
+
+func (c *inputCharge) releaseInput() { _ = c.setSize(0) }
+
+type chargedBody struct {
+	io.ReadCloser
+	charge *inputCharge
+}
+
+func (b chargedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if limitErr := b.setCharge(b.chargedSize + count); limitErr != nil {
+	if limitErr := b.charge.setSize(b.charge.size + count); limitErr != nil {
 		return 0, limitErr
 	}
 	return count, err
 }
 
-func (b *chargedBody) setCharge(size int) error {
-	if size == b.chargedSize {
-		return nil
-	}
-	err := b.peer.addInput(size - b.chargedSize)
-	if err == nil {
-		b.chargedSize = size
-	}
-	return err
-}
-
-func (b *chargedBody) releaseCharge() { _ = b.setCharge(0) }
-
-// chargeMessage replaces the charge for a body, which may have been compressed, with that for its message.
+// chargeMessage replaces the charge for a body with that for its message.
 func chargeMessage(ctx context.Context, message any) error {
 	size := proto.Size(message.(proto.Message))
 	if size <= maxUnchargedSize {
 		size = 0
 	}
-	return ctx.Value(bodyKey{}).(*chargedBody).setCharge(size)
+	return ctx.Value(chargeKey{}).(*inputCharge).setSize(size)
 }
 
 // messageCharger is the connect.Interceptor that calls chargeMessage.
@@ -110,22 +111,4 @@ func (s chargedStream) Receive(message any) error {
 		return err
 	}
 	return s.chargeMessage(message)
-}
-
-// limitDecompression applies the size limit of a body to its decompressed form. Connect's own
-// limit has a retryable code, and first decompresses the whole body, which can give 1 GiB.
-func limitDecompression() connect.HandlerOption {
-	return connect.WithCompression("gzip",
-		func() connect.Decompressor { return &sizeLimitedDecompressor{} },
-		func() connect.Compressor { return gzip.NewWriter(io.Discard) })
-}
-
-type sizeLimitedDecompressor struct {
-	sizeLimitedBody
-	decompressor gzip.Reader
-}
-
-func (d *sizeLimitedDecompressor) Reset(source io.Reader) error {
-	d.ReadCloser = http.MaxBytesReader(nil, &d.decompressor, protocol.MaxFrameSize)
-	return d.decompressor.Reset(source)
 }

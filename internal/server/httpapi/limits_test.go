@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -55,15 +56,37 @@ func listEntryPoints() []entryPoint {
 	return entries
 }
 
+var encodingHeaders = map[string]string{"application/json": "Content-Encoding", "application/connect+json": "Connect-Content-Encoding"}
+
+// compressText returns the start of a body or an envelope whose message begins with text.
+func compressText(t testing.TB, entry entryPoint, text string) string {
+	var compressed strings.Builder
+	if entry.contentType != "application/json" {
+		compressed.WriteString("\x01\x00\x0f\xff\x00")
+	}
+	writer := gzip.NewWriter(&compressed)
+	_, err := io.WriteString(writer, text)
+	require.NoError(t, err)
+	require.NoError(t, writer.Flush())
+	return compressed.String()
+}
+
 // sendIncompleteBodies starts calls whose bodies stall after 1 MB, and returns the first response.
-func (c *caller) sendIncompleteBodies(ctx context.Context, entry entryPoint, callCount int) string {
+func (c *caller) sendIncompleteBodies(ctx context.Context, entry entryPoint, isCompressed bool) string {
+	const callCount = 18
 	responses, start := make(chan string, callCount), "\x00\x00\x0f\xff\x00"+strings.Repeat(" ", 1_000_000)
+	if isCompressed {
+		start = compressText(c.t, entry, start)
+	}
 	for range callCount {
 		body, writer := io.Pipe()
 		context.AfterFunc(ctx, func() { _ = writer.Close() })
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+entry.path, body)
 		require.NoError(c.t, err)
 		request.Header.Set("Content-Type", entry.contentType)
+		if isCompressed {
+			request.Header.Set(encodingHeaders[entry.contentType], "gzip")
+		}
 		go func() { _, _ = io.WriteString(writer, start) }()
 		go func() {
 			response, err := c.transport.RoundTrip(request)
@@ -89,9 +112,11 @@ func TestEveryPathIsBounded(t *testing.T) {
 			requestBody := ""
 			if entry.contentType != "" {
 				requestBody = "{}"
-				sender := c.connect("unlisted", 0)
-				sender.sendRequest("/healthz", "") // The calls then share one connection.
-				require.Contains(t, sender.sendIncompleteBodies(t.Context(), entry, 18), "the requests in progress of identity")
+				for _, isCompressed := range []bool{false, true} {
+					sender := c.connect("unlisted", 0)
+					sender.sendRequest("/healthz", "") // The calls then share one connection.
+					require.Contains(t, sender.sendIncompleteBodies(t.Context(), entry, isCompressed), "the requests in progress of identity")
+				}
 			}
 			_, body := c.connect("worker", 0).sendRequest(entry.path, requestBody)
 			require.Contains(t, body, "max_connections (1)")

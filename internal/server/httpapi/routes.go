@@ -17,7 +17,6 @@ const minCompressedSize = 32 << 10
 
 func (s *Server) buildRoutes() http.Handler {
 	options := connect.WithHandlerOptions(
-		limitDecompression(),
 		connect.WithInterceptors(messageCharger{}),
 		connect.WithCompressMinBytes(minCompressedSize),
 		connect.WithCodec(jsonCodec("json")),
