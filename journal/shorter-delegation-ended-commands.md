@@ -10,3 +10,9 @@ Cost: up to about five reads of the directory by each `meridian lock` whose rene
 Not covered: a `max_clock_drift` of 0.5, which shortens validities too, was once seen to end a holder whose TTL equaled the duration.
 
 Test: `TestCommandSurvivesReductionOfDelegationDuration`.
+
+## Two cases that the first fix missed
+
+An independent model-run test of the fix found both. A raised duration reached the directory before the grant's validity, so the margin grew too early; it now grows only
+once half of the new TTL remains. A waiter that was granted after a reduction started with the old margin; it now reads the directory first.
+The tests are `TestCommandSurvivesRestorationOfDelegationDuration` and `TestWaiterSurvivesAnEarlierReductionOfDelegationDuration`.

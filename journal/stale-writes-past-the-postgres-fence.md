@@ -18,3 +18,10 @@ Costs: programs that read `path` of several locks must change. In Go, a non-ASCI
 and a failed `Check` one more. A 0.5.0 Go holder still does not exclude Java and Python holders of such a name.
 
 Tests: `TestFencing`, `TestLockNameHasOneMarkInEveryEncoding` and `TestDatabaseHasOneTable`; `Fence` of the conformance suite; `test_grant_paths.py` and `GrantPathsTest`.
+
+## Two cases that the first fix missed
+
+An independent model-run test of the fix found both, and the conformance suite's `Fence` cases show them.
+
+- With `client_encoding` SQL_ASCII, Python stored a second mark for a non-ASCII name in a LATIN1 database. Supporting that encoding had opened this. Such a name is rejected.
+- After the statement `BEGIN` in auto-commit mode, Java's failed check left the transaction usable, and `advanceMark` committed it. The first now aborts it, and the second is rejected.

@@ -120,7 +120,8 @@ func (h *lockHolder) observeSignal(received os.Signal) {
 // runCommand returns once the command and its descendants are gone.
 func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
 	ttl, ttlChanges := min(h.ttl, protocol.MaxValidity), make(chan time.Duration)
-	go watchEffectiveTTL(grant.Context(), call, grant, ttl, ttlChanges)
+	initialTTL := readInitialTTL(call, grant, ttl)
+	go watchEffectiveTTL(grant.Context(), call, grant, ttl, initialTTL, ttlChanges)
 	status, err := supervisor.Run(supervisor.Options{
 		Arguments: h.commandLine,
 		Environment: []string{
@@ -128,7 +129,7 @@ func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
 			"MERIDIAN_LOCK=" + strings.Join(h.paths, "\n"),
 		},
 		Lease:         grant,
-		TTL:           ttl,
+		TTL:           initialTTL,
 		TTLChanges:    ttlChanges,
 		Signals:       h.signals,
 		ObserveSignal: h.observeSignal,

@@ -11,11 +11,32 @@ import (
 // ttlChecksPerTTL leaves several attempts between half of the TTL and the quarter at which the command gets SIGTERM.
 const ttlChecksPerTTL = 12
 
-// watchEffectiveTTL sends ttl, limited to the delegation duration, until ctx ends. An operator
+// readEffectiveTTL returns ttl, limited to the delegation duration, or else previous. An operator
 // can lower that duration below a live session's TTL, and no renewal is valid for longer.
-// It reads the directory only while grant is short of time, or once per ttl while it is limited.
-func watchEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant, ttl time.Duration, changes chan<- time.Duration) {
-	for effective, readAt := ttl, time.Now(); ; {
+func readEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant, ttl, previous time.Duration) time.Duration {
+	current, err := readDirectory(ctx, call)
+	limited := min(ttl, clock.FromMilliseconds(current.GetDurationMs()))
+	// The directory has a raised duration before the grant's validity does.
+	if err != nil || limited == 0 || limited > previous && grant.Remaining() < limited/2 {
+		return previous
+	}
+	return limited
+}
+
+// readInitialTTL reads the directory only if grant is short of time.
+func readInitialTTL(call *invocation, grant *client.Grant, ttl time.Duration) time.Duration {
+	if grant.Remaining() >= ttl/2 {
+		return ttl
+	}
+	ctx, cancel := context.WithTimeout(grant.Context(), ttl/ttlChecksPerTTL)
+	defer cancel()
+	return readEffectiveTTL(ctx, call, grant, ttl, ttl)
+}
+
+// watchEffectiveTTL sends the values that follow effective until ctx ends. It reads the
+// directory only while grant is short of time, or once per ttl while that is limited.
+func watchEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant, ttl, effective time.Duration, changes chan<- time.Duration) {
+	for readAt := time.Now(); ; {
 		select {
 		case <-time.After(effective / ttlChecksPerTTL):
 		case <-ctx.Done():
@@ -24,13 +45,10 @@ func watchEffectiveTTL(ctx context.Context, call *invocation, grant *client.Gran
 		if grant.Remaining() >= effective/2 && (effective == ttl || time.Since(readAt) < ttl) {
 			continue
 		}
-		readAt = time.Now()
-		if current, err := readDirectory(ctx, call); err == nil && current.GetDurationMs() != 0 {
-			effective = min(ttl, clock.FromMilliseconds(current.DurationMs))
-			select {
-			case changes <- effective:
-			case <-ctx.Done():
-			}
+		readAt, effective = time.Now(), readEffectiveTTL(ctx, call, grant, ttl, effective)
+		select {
+		case changes <- effective:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -115,6 +115,26 @@ func TestCommandSurvivesReductionOfDelegationDuration(t *testing.T) {
 	}, "lock --ttl 20s ns/a -- sleep 7", 0)
 }
 
+// The grant has just more than a quarter of the TTL left, so the command starts.
+func TestWaiterSurvivesAnEarlierReductionOfDelegationDuration(t *testing.T) {
+	t.Parallel()
+	runCommandLine(t, func(_ *meridianv1.Request, response *meridianv1.Response) {
+		response.ValidityMs, response.Admin = 5600, &meridianv1.AdminResponse{Directory: &meridianv1.Directory{DurationMs: 7000}}
+	}, "lock --ttl 20s ns/a -- sleep 2", 0)
+}
+
+// The directory has the longer duration before any renewal does.
+func TestCommandSurvivesRestorationOfDelegationDuration(t *testing.T) {
+	t.Parallel()
+	durationMs := uint32(8000)
+	runCommandLine(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		response.ValidityMs, response.Admin = 4900, &meridianv1.AdminResponse{Directory: &meridianv1.Directory{DurationMs: durationMs}}
+		if request.Operation == meridianv1.Operation_OPERATION_ADMIN {
+			durationMs = 20_000
+		}
+	}, "lock --ttl 20s ns/a -- sleep 6", 0)
+}
+
 func TestElectResignsOnSignal(t *testing.T) {
 	for candidate, expectedSuccessor := range map[string]string{"green": "green", "red": ""} {
 		record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)

@@ -63,6 +63,7 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 	d.checkNoStatementIsPrepared()
 	isPython := strings.HasSuffix(arguments[0], "python")
 	if isPython {
+		d.checkUnconvertedNameIsRejected(arguments)
 		d.requireResult("advance l 1e18", "INVALID_ARGUMENT")
 		d.executeLines("pipeline pipelined 2", "COMMIT")
 		d.requireResult("pipeline pipelined 1", "STALE_TOKEN")
@@ -72,7 +73,12 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 	d.checkCanceledReplicationIsReported()
 	d.executeLines("autocommit")
 	d.requireResult("check l 1", "INVALID_ARGUMENT")
+	d.executeLines("BEGIN")
+	d.requireResult("create", "INVALID_ARGUMENT")
+	d.requireResult("check l 0", "INVALID_ARGUMENT")
+	d.requireResult("SELECT 1", transactionAborted)
 	if isPython {
+		d.executeLines("ROLLBACK")
 		d.requireResult("pipeline l 1", "INVALID_ARGUMENT")
 		d.executeLines("BEGIN", "pipeline l 1", "ROLLBACK")
 	}
@@ -95,6 +101,16 @@ func (d *fenceDriver) checkNoStatementIsPrepared() {
 		d.executeLines("advance repeated 1")
 	}
 	d.executeLines("DO $$ BEGIN ASSERT NOT EXISTS (TABLE pg_prepared_statements); END $$", "ROLLBACK")
+}
+
+// With client_encoding SQL_ASCII, a LATIN1 database would store the name's UTF-8 bytes as another name.
+func (d *fenceDriver) checkUnconvertedNameIsRejected(arguments []string) {
+	_, err := d.database.Exec(d.t.Context(), "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1")
+	require.NoError(d.t, err)
+	output, _ := exec.CommandContext(d.t.Context(), arguments[0], "-c",
+		`import psycopg, sys; from meridian import pgfence; pgfence.check_token(psycopg.connect(sys.argv[1], dbname="latin", client_encoding="SQL_ASCII"), "z\xfcrich", 1)`,
+		d.database.Config().ConnString()).CombinedOutput()
+	require.Contains(d.t, string(output), "client_encoding (ascii) must be UTF8")
 }
 
 func (d *fenceDriver) checkMarksAreShared() {

@@ -144,9 +144,11 @@ def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str, token: 
     status = connection.info.transaction_status
     if connection.autocommit and status in (TransactionStatus.IDLE, TransactionStatus.ACTIVE):
         raise InvalidArgumentError("a connection with autocommit must be inside connection.transaction()")
-    is_unconverted = not lock.isascii() and connection.info.parameter_status("server_encoding") == "SQL_ASCII"
-    if is_unconverted and (encoding := connection.info.encoding) not in ("ascii", "utf-8"):
-        raise InvalidArgumentError(f"client_encoding ({encoding}) must be UTF8 for {lock!r} in a SQL_ASCII database")
+    # PostgreSQL converts no text if either side has SQL_ASCII, so both must then take the name as UTF-8.
+    client, server = connection.info.encoding, connection.info.parameter_status("server_encoding")
+    is_unconverted = not lock.isascii() and (client == "ascii" or server == "SQL_ASCII")
+    if is_unconverted and (client not in ("ascii", "utf-8") or server not in ("SQL_ASCII", "UTF8")):
+        raise InvalidArgumentError(f"client_encoding ({client}) must be UTF8 for {lock!r} in a {server} database")
 
 
 def _check_integer(token: object) -> None:

@@ -3,6 +3,8 @@ package io.github.cinderholt.meridian.fence;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.AutoSave;
 
 /** Overrides the settings of pgjdbc under which the fence's statements fail. */
@@ -36,6 +38,13 @@ final class DriverSettings {
       driver.setAutosave(autosave);
       driver.setPrepareThreshold(prepareThreshold);
     }
+  }
+
+  /** The statement BEGIN opens a transaction even in auto-commit mode. */
+  static boolean isInTransaction(Connection connection) throws SQLException {
+    return HAS_PGJDBC
+        && connection.isWrapperFor(BaseConnection.class)
+        && connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE;
   }
 
   private static boolean hasClass(String name) {

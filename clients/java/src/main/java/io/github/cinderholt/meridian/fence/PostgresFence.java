@@ -58,13 +58,13 @@ public final class PostgresFence {
    */
   public static void checkToken(Connection connection, String lock, long token)
       throws SQLException {
-    Arguments.check(!connection.getAutoCommit(), "connection must not be in auto-commit mode");
     DriverSettings.runWithOverrides(connection, () -> raiseMarkOrAbort(connection, lock, token));
   }
 
   private static void raiseMarkOrAbort(Connection connection, String lock, long token)
       throws SQLException {
     try {
+      Arguments.check(!connection.getAutoCommit(), "connection must not be in auto-commit mode");
       raiseMark(connection, lock, token);
     } catch (SQLException | RuntimeException | Error error) {
       try (Statement statement = connection.createStatement()) {
@@ -110,8 +110,8 @@ public final class PostgresFence {
 
   private static void runTransaction(Connection connection, Work work) throws SQLException {
     Arguments.check(
-        connection.getAutoCommit(),
-        "connection must be in auto-commit mode, because the call commits its own transaction");
+        connection.getAutoCommit() && !DriverSettings.isInTransaction(connection),
+        "connection must be idle in auto-commit mode, because the call commits a transaction");
     DriverSettings.runWithOverrides(connection, () -> commitWork(connection, work));
   }
 

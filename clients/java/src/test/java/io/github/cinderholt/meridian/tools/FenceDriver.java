@@ -48,6 +48,7 @@ public final class FenceDriver {
   }
 
   private static void runOwnTransaction(Connection connection, String[] words) throws SQLException {
+    boolean wasAutoCommit = connection.getAutoCommit();
     connection.setAutoCommit(true);
     try {
       if (words.length == 1) {
@@ -56,7 +57,7 @@ public final class FenceDriver {
         PostgresFence.advanceMark(connection, words[1], Long.parseLong(words[2]));
       }
     } finally {
-      connection.setAutoCommit(false);
+      connection.setAutoCommit(wasAutoCommit);
     }
   }
 }
