@@ -19,8 +19,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"VERIFIED_STORES", "consensus/recovery/attestation.go", "len(m.ListUnverifiedNodes(local, now)) == 0", "true"},
 		{"recorded-voter-removal", "global/admin.go", "state.CheckRemovalsRecorded(v.member.Membership()), ", ""},
-		{"attestation-of-reporting-node", "global/delegation/attestation.go", "len(running) > 0", "false"},
-		{"attestation-of-changed-region", "global/delegation/attestation.go", `recorded != "" &&`, "false &&"},
+		{"attestation-of-reporting-node", "global/admin.go", "call.Request.GetAttestDestroyed(), now)", "nil, now)"},
 		{"FOREIGN_REJOIN", "consensus/recovery/rounds.go", "!m.isActive && !m.IsStoreVerified(local, now)", "false"},
 		{"attestation-expiry", "consensus/recovery/attestation.go", "now < m.attestedUntil[node]", "0 < m.attestedUntil[node]"},
 		{"disowned-store", "consensus/recovery/machine.go", "m.disownReplacedStore(&local)", ""},

@@ -57,8 +57,6 @@ var safetyMutations = []mutation{
 	{"CONFIRM_QUORUM", "lease/quorum/quorum.go", "setCount > len(sets)", "setCount >= len(sets)"},
 	{"CONFIRM_EPOCH", "global/delegation/reports.go", "protocol.LeaseEpoch(reported.GetEpoch()) != epoch", "false"},
 	{"RESTART_CATCH_UP", "global/voter.go", "if v.mayCatchUp() {", "if v.Directory() != nil { v.acceptor.MarkCaughtUp()"},
-	{"RESTART_PROMISE", "lease/acceptor/promises.go", "p.PromiseEveryLease(now) // Guard RESTART", "// Guard RESTART"},
-	{"REPLICA_CATCH_UP", "regional/acceptor.go", "r.acceptor.RequestCatchUp()\n\t} else {", "r.acceptor.MarkCaughtUp() } else if r.isRegistered() { r.acceptor.MarkCaughtUp() } else {"},
 	{"ACK_CURRENT_LOG", "regional/acceptor.go", "r.isRegistered() && r.member.IsHistoryProven()", "true"},
 	{"CONFIRM_STORED", "regional/acceptor.go", "r.acceptor.SetDirectory(r.state.View(), now)",
 		"if received := r.directory.Current(); received != nil { r.acceptor.SetDirectory(received, now) } else { r.acceptor.SetDirectory(r.state.View(), now) }"},

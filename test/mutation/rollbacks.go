@@ -4,17 +4,18 @@ package main
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MARKER_TERM", "consensus/replication/marker.go", "state.Term == writtenTerm", "(state.Term == writtenTerm || true)"},
-		{"FENCE_TIMELINE", "consensus/replication/fence.go", "reply.HasMarker && !isInTimeline", "false && !isInTimeline"},
 		{"FENCE_REPORT", "global/recovery.go", "len(unfenced) == 0", "len(unfenced) <= 2"},
 		{"FENCE_AGE_QUORUM", "regional/recovery_fence.go", "!slices.Contains(fenced, node)", "!slices.Contains(fenced, node) && false"},
-		{"FENCE_REPLICA_SET", "global/delegation/recovery_wait.go", "fence.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
 		{"sole-voter", "regional/members.go", "len(remaining) == 1", "false"},
-		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"yield-to-recorded-voters", "regional/replica.go", "r.yieldToRecordedVoters()", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
+		{"RESTART_PROMISE", "lease/acceptor/promises.go", "p.PromiseEveryLease(now) // Guard RESTART", "// Guard RESTART"},
+		{"FENCE_TIMELINE", "consensus/replication/fence.go", "reply.HasMarker && !isInTimeline", "false && !isInTimeline"},
+		{"FENCE_REPLICA_SET", "global/delegation/recovery_wait.go", "fence.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
+		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
 		{"configured-majority", "consensus/recovery/attestation.go", "m.hasConfiguredMajority(now) &&", "true &&"},
 		{"term-adoption", "consensus/raftadapter/node.go", "if term > n.hardState.Term || n.hardState.Vote == 0 {", "if false {"},
 		{"rejoin-term", "consensus/recovery/rejoin.go", "self.ID, commitTerm,", "self.ID, 0*commitTerm,"},

@@ -88,7 +88,7 @@ func (s *simulation) runSupersededReplicas(count int) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
-	g := s.groups[0]
+	g, image := s.groups[0], s.saveClusterImage()
 	oldSide := append(slices.Clone(g.nodes[:count]), g.nodes[2])
 	var cuts []*rule
 	for _, old := range oldSide[:count] {
@@ -101,6 +101,9 @@ func (s *simulation) runSupersededReplicas(count int) {
 	s.isolateNodes(servingSide)
 	for _, n := range g.nodes[:count] {
 		n.predecessorPeers = ^servingSide
+	}
+	if count == 1 && s.seed%2 == 0 {
+		s.rollBackDisks(g.nodes[2:], image, true) // No disk on the old side then records the rebuild.
 	}
 	s.rebootNodes(drawSubset(s.random, oldSide, 0.5)...)
 	s.removeRules(cuts...)

@@ -15,8 +15,8 @@ var RandomRollbacks = Scenario{"random-rollbacks", (*simulation).runRandomRollba
 // dataLossFaultNames are left out, because they presume that the other disks are current.
 var dataLossFaultNames = []string{"node destruction", "region destruction", "old disk", "empty disk", "corrupt disk"}
 
-// maxAbsence bounds the time for which a member misses a rollback.
-const maxAbsence = 20 * time.Second
+// maxAbsence bounds the time for which a member misses a rollback. It exceeds the wait of a global recovery.
+const maxAbsence = 45 * time.Second
 
 // rollbackOperator keeps an image from after each step.
 type rollbackOperator struct {

@@ -134,6 +134,7 @@ func TestMemberWithEmptyLogNeitherVotesNorIsAttested(t *testing.T) {
 	require.False(t, m.MaySupport(m.local, testPosition))
 	m.AttestStopped([]string{"a", "b", "c"}, m.now)
 	m.tick()
+	require.True(t, m.IsJoining(m.local))
 	require.False(t, m.MaySupport(m.local, testPosition))
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // queryFences returns the fenced nodes after one query, which unresponsive nodes do not answer.
@@ -42,4 +44,18 @@ func TestNodesThatWereFencedInTurnDoNotCountTogether(t *testing.T) {
 		leader.queryFences(unresponsive)
 		require.Len(t, leader.queryFences(unresponsive), 2)
 	}
+}
+
+func TestNodeWithAMarkerOfAnotherTimelineIsNotFenced(t *testing.T) {
+	g, absent := startDivergedGroup(t)
+	leader := g.waitForLeader()
+	absent.isIsolated = false
+	g.interceptMessage = func(envelope *peerpb.Envelope) bool {
+		message := envelope.GetReplication()
+		return envelope.From != absent.name && envelope.To != absent.name || message.GetFenceQuery() != nil || message.GetFenceReply() != nil
+	}
+	leader.queryFences()
+	fenced := leader.queryFences()
+	require.Len(t, fenced, 2)
+	require.NotContains(t, fenced, absent.name)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -46,6 +47,18 @@ func TestWaitCountsFromTheLatestFenceOfAnyGroup(t *testing.T) {
 	require.Equal(t, full, f.reportFences(id, time.Hour, "a", "b", "c", "d"))
 	require.Equal(t, full, f.reportFences(id+1, time.Hour, "e"))
 	require.Equal(t, testDrift.Stretch(time.Second), f.reportFences(id, protocol.MaxValidity-time.Second, "e"))
+}
+
+func TestFenceCountsOnlyForTheReplicasThatAVoterHasHadAsLong(t *testing.T) {
+	f := newFixture(t)
+	f.cutClusterPower()
+	f.runFor(time.Second)
+	id, groups := f.state.Directory.Recovery.Id, []string{"a", "b", "c", "d", "e"}
+	require.Zero(t, f.reportFences(id, time.Hour, groups...))
+	require.Greater(t, f.reportFence(quorum.AcceptorID{Node: "voter"}, id, 0), protocol.MaxValidity)
+
+	f.config.Nodes = append(f.config.Nodes, config.Node{Name: "added", Region: "a", Group: "a"})
+	require.Greater(t, f.reportFences(id, time.Hour, groups[1:]...), protocol.MaxValidity)
 }
 
 func TestFencesDoNotShortenTheWaitForAnAttestedGroup(t *testing.T) {

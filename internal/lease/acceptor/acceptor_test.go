@@ -204,13 +204,29 @@ func TestActivationCoversTheOtherProcessesOfAReplica(t *testing.T) {
 	require.True(t, f.sendReport().Expired)
 }
 
-func TestVoterWithAForeignStoreAcknowledgesButConfirmsNothing(t *testing.T) {
-	f := newFixture()
-	f.acceptor.id.Group, f.isStoreForeign = "", true
+// restartAsVoter replaces the acceptor with that of a voter, which has caught up.
+func (f *fixture) restartAsVoter() {
+	f.restartAcceptor()
+	f.acceptor.id.Group = ""
 	f.changeDirectory(func() {
 		f.directory.Voters = []*meridianv1.Voter{{Node: "peer"}}
 		f.getLease().Terms.Regions, f.getLease().Terms.Voters = nil, []string{"peer"}
 	})
+	f.catchUp(true)
+}
+
+func TestRestartedVoterNeitherConfirmsNorExtendsARevokedLease(t *testing.T) {
+	f := newFixture()
+	f.revokeLease()
+	f.restartAsVoter()
+	require.False(t, f.sendReport().Expired, "the previous process may have promised")
+	require.False(t, f.renewLease(), "the previous process may have confirmed")
+}
+
+func TestVoterWithAForeignStoreAcknowledgesButConfirmsNothing(t *testing.T) {
+	f := newFixture()
+	f.isStoreForeign = true
+	f.restartAsVoter()
 	require.True(t, f.renewLease())
 	for _, f.isStoreForeign = range []bool{true, false} {
 		f.advanceClock(promiseDuration)
