@@ -10,5 +10,5 @@ Independent model-run tests of membership changes and of the operator's tools fo
 | A true `attest destroyed --region` gave two holders | Nodes had a new region in the file, but the old one in the directory | The leader rejects a region about which the two disagree, and `status` warns `region_differs` | `TestRegionIsNotAttestedWhileTheFileHasMovedOneOfItsNodes` |
 | A replica had missed a reload, and rejected a new member | Nothing compared the files | Each role reports a hash of its tables, and `status` warns `configuration_differs` | `TestReportWarnsOnceForEachRootCause` |
 
-Cost: `member remove` takes up to 18 s after another change. A group of three still tolerates no further failure during that time, but the replacement no longer looks complete.
+Cost: `member remove` takes up to 18 s after another change. For a witness, or a region's sole acceptor, it waits 18 s more for the previous terms. A group of three still tolerates no further failure during that time, but the replacement no longer looks complete.
 Without a global majority, a regional removal returns with a diagnostic instead of waiting.

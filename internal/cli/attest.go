@@ -18,7 +18,8 @@ It is rejected while one of them answers. If one is only partitioned, or ever
 runs again with its data, A LOCK CAN HAVE TWO HOLDERS. It cannot be undone.`
 
 	stoppedRisk = `Make certain that no unreachable machine runs one of these nodes, and that none starts
-one in the next minute. They may return after that. Install the current configuration first.
+one in the next minute. A missing node may return after that, but a replaced machine must not.
+Install the current configuration first.
 A group that waits for them then recovers, and LOSES ALL OF ITS LOCKS.
 If such a machine is only partitioned or paused, A LOCK CAN HAVE TWO HOLDERS.`
 

@@ -72,7 +72,7 @@ func removeMember(ctx context.Context, call *invocation, group string) error {
 			printDiagnostic(call.stderr, "the leases count node %s as a failed acceptor until the global group is available: %v", call.args[0], err)
 			return "", nil
 		}
-		if slices.Contains(quorum.ListRenewingAcceptors(current), quorum.AcceptorID{Node: call.args[0], Group: group}) {
+		if slices.Contains(quorum.ListAcceptorsInUse(current), quorum.AcceptorID{Node: call.args[0], Group: group}) {
 			return "the terms of the leases to omit node " + call.args[0], nil
 		}
 		return "", err

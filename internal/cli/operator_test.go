@@ -54,6 +54,7 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 		{"namespace delete ns", newDirectoryResponse("east", &meridianv1.Move{Id: 5}), newDirectoryResponse("", nil), 0, "is deleted"},
 		{"region drain east", inEast, inWest, 0, "is drained"},
 		{"member add b --group east", newStatus("a", "a"), newStatus("a", "a", "b"), 0, "b is a voting member"},
+		{"member remove v --global", newTermsResponse("x", "v"), newTermsResponse("x"), 0, "the terms of the leases to omit node v"},
 		{"member remove w --global", newTermsResponse("w"), newTermsResponse("x"), 0, "the terms of the leases to omit node w"},
 		{"member transfer-leadership --global", newStatus("a"), newStatus("b"), 0, "b is the leader"},
 	} {
@@ -67,8 +68,8 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 }
 
 // newTermsResponse returns a directory whose only namespace is renewed at voter.
-func newTermsResponse(voter string) *meridianv1.AdminResponse {
-	lease := &meridianv1.Lease{Terms: &meridianv1.LeaseTerms{Voters: []string{voter}}}
+func newTermsResponse(voter string, previousVoters ...string) *meridianv1.AdminResponse {
+	lease := &meridianv1.Lease{Terms: &meridianv1.LeaseTerms{Voters: []string{voter}}, PreviousTerms: &meridianv1.LeaseTerms{Voters: previousVoters}}
 	return &meridianv1.AdminResponse{Directory: &meridianv1.Directory{
 		Groups: []*meridianv1.Group{{Name: "east", Leases: []*meridianv1.Lease{lease}}}, Namespaces: []*meridianv1.Namespace{{Group: "east"}},
 	}}

@@ -28,14 +28,18 @@ func CanReplicaConfirm(lease *meridianv1.Lease, group *meridianv1.Group, node st
 	return group.GetDestroyed() || slices.Contains(group.GetMembers().GetNodes(), node) && !NamesPredecessor(group, lease.Terms, lease.PreviousTerms)
 }
 
-// ListRenewingAcceptors returns, with repetitions, the acceptors in the current terms of the unrevoked leases that have namespaces.
-func ListRenewingAcceptors(current *meridianv1.Directory) (acceptors []AcceptorID) {
+// ListAcceptorsInUse returns, with repetitions, the acceptors in the current terms of the unrevoked leases that have namespaces.
+// It adds each voter that is a whole set of their previous terms, because a takeover may need its confirmation.
+func ListAcceptorsInUse(current *meridianv1.Directory) (acceptors []AcceptorID) {
 	for _, group := range current.GetGroups() {
 		for _, lease := range group.Leases {
 			if !lease.Revoked && slices.ContainsFunc(current.Namespaces, func(namespace *meridianv1.Namespace) bool {
 				return namespace.Group == group.Name && namespace.Policy == lease.Policy
 			}) {
 				acceptors = append(acceptors, ListAcceptors(lease.Terms)...)
+				for _, voter := range lease.PreviousTerms.GetVoters() {
+					acceptors = append(acceptors, AcceptorID{Node: voter})
+				}
 			}
 		}
 	}

@@ -43,14 +43,14 @@ func (b *builder) checkRecordedRegions() {
 
 // checkRemovedAcceptors finds removed members that renewals still count as failed.
 func (b *builder) checkRemovedAcceptors() {
-	for _, id := range quorum.ListRenewingAcceptors(b.directory) {
+	for _, id := range quorum.ListAcceptorsInUse(b.directory) {
 		leader := b.leaders[id.Group]
 		if id.Group == globalLog {
 			leader = b.getGlobalLeaderStatus()
 		}
 		if members := leader.GetConsensus(); members != nil && !slices.Contains(members.Voters, id.Node) && !slices.Contains(members.Learners, id.Node) {
 			b.addWarning(SeverityWarning, "removal_incomplete", id.Node, fmt.Sprintf("node %s is removed, but the leases still count it as a failed acceptor", id.Node),
-				"stop no other node; with a global majority, this ends within one delegation duration")
+				"stop no other node; with a global majority, this ends within about two delegation durations")
 		}
 	}
 }
