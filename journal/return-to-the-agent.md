@@ -3,9 +3,11 @@
 An independent model-run test of the Go client paused the agent's gateway for 2 s. A holder that also listed gateways was no longer released on exit.
 Its new handshake through the agent ended with the agent's own failover, so it took a gateway, and stayed until that connection failed.
 
-All four clients now try their agent every second while they are on a gateway, as they follow a redirect. That also covers a restart of the agent,
-and an agent that starts late. Keeping the handshake alive in the agent would have covered neither, and was not built.
+This is open. In a first attempt, all four clients tried their agent every second while they were on a gateway. A second independent test found two worse bugs in that:
 
-Cost: one local connection attempt a second for each such client.
+- A session belongs to an identity. If the agent's differed from the client's, the start of the agent ended all of the client's locks.
+- Each attempt of the TypeScript client read its TLS files synchronously, so a stalled file system blocked a process whose connection was healthy.
 
-Test: `ReturnToAgent` of the conformance suite.
+The attempt was reverted, because the original bug only makes a crashed holder's locks wait for their TTL. A safe return needs the handshake to report the connection's identity.
+
+Expected failure: `TestReleaseOnExitResumesAfterAnAgentOutage`.

@@ -15,7 +15,13 @@ import (
 // The agent restarts between the two acquisitions, so the client must bind the first session again.
 func checkAgentReleasesOnExit(f *fixture) {
 	const ttl = 15 * time.Second
-	socketPath, keptPath := f.createSocketPath(), f.path+"/kept"
+	if runtime.GOOS != "linux" {
+		f.t.Skip("release on exit needs Linux")
+	}
+	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a socket.
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { os.RemoveAll(directory) })
+	socketPath, keptPath := filepath.Join(directory, "socket"), f.path+"/kept"
 	stopAgent := f.startAgent(socketPath)
 	f.driver = startDriver(f.t, f.driverArguments, []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath})
 	released := command.Command{Operation: command.CreateSession, DurationMs: ttl.Milliseconds(), ReleaseOnExit: true}
@@ -34,43 +40,13 @@ func checkAgentReleasesOnExit(f *fixture) {
 	releasedElection, keptElection := leadElection(f.path+"-released", ttl, true), leadElection(f.path+"-kept", longTTL, false)
 
 	f.killProcess()
-	_, err := f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath, releasedElection})
+	_, err = f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath, releasedElection})
 	require.NoError(f.t, err)
 	for _, path := range []string{keptPath, keptElection} {
 		state, err := f.observer.Get(f.t.Context(), path)
 		require.NoError(f.t, err)
 		require.True(f.t, state.Held, "%s was released on exit by default", path)
 	}
-}
-
-// The client starts on a gateway, whose connection never fails.
-func checkReturnToAgent(f *fixture) {
-	const ttl, returnTimeout = 15 * time.Second, 8 * time.Second
-	socketPath := f.createSocketPath()
-	settings, err := f.cluster.GetClientSettings(region)
-	require.NoError(f.t, err)
-	settings.Endpoints = append(settings.Endpoints, "unix:"+socketPath)
-	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
-	session := f.sendCommand(command.Command{Operation: command.CreateSession, DurationMs: ttl.Milliseconds(), ReleaseOnExit: true})
-	session.requireSuccess().callMethod(command.Acquire, f.path).requireSuccess()
-	f.startAgent(socketPath)
-	time.Sleep(returnTimeout)
-	require.True(f.t, f.readState().Held)
-
-	f.killProcess()
-	killedAt := time.Now()
-	f.acquireAsCompetitor()
-	require.Less(f.t, time.Since(killedAt), ttl*2/3, "the lock expired instead of being released on exit")
-}
-
-func (f *fixture) createSocketPath() string {
-	if runtime.GOOS != "linux" {
-		f.t.Skip("release on exit needs Linux")
-	}
-	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a socket.
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { os.RemoveAll(directory) })
-	return filepath.Join(directory, "socket")
 }
 
 func (f *fixture) startAgent(socketPath string) (stop func()) {

@@ -27,7 +27,6 @@ var scenarios = map[string]func(*fixture){
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,
-	"ReturnToAgent":                    checkReturnToAgent,
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,
 	"InvalidInput":                     checkInvalidInput,

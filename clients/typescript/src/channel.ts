@@ -16,8 +16,6 @@ const MAX_REDIAL_DELAY_MS = 500;
 const REDIRECT_CLOSE_DELAY_MS = 1000;
 /** Ends the attempt before the gateway's next redirect, which names no address. */
 const NAMED_REDIRECT_TIMEOUT_MS = 1500;
-/** How often a client on a gateway tries its host agent, which alone releases locks on exit. */
-const AGENT_RETRY_INTERVAL_MS = 1000;
 /** Releases, cancellations and closes are exempt from this bound. */
 const MAX_UNFINISHED_CALLS = 1 << 17;
 
@@ -114,7 +112,6 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     if ("host" in address) {
       const host = { id: this.#hostId, dialedAddress: this.config.onlyListedEndpoints ? "" : formatAddress(address) };
       connection.sendRequest({ id: PING_ID, operation: Operation.DESCRIBE_HOST, host });
-      this.#scheduleReturnToAgent(connection);
     }
     connection.on("response", (response) => {
       this.responseCount++;
@@ -132,15 +129,6 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     });
     for (const call of this.calls) call.transmit();
     this.emit("connect");
-  }
-
-  #scheduleReturnToAgent(current: Connection): void {
-    const agent = this.config.endpoints.find((endpoint) => endpoint.startsWith("unix:"));
-    if (!agent) return;
-    const timer = setInterval(() => {
-      if (this.#connection !== current) clearInterval(timer);
-      else if (!this.#isDialing) void this.#followRedirect(agent);
-    }, AGENT_RETRY_INTERVAL_MS).unref();
   }
 
   /** Makes one pass while the current connection keeps working. After a failure, the gateway repeats its event. */

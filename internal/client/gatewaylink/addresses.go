@@ -76,11 +76,8 @@ func (r *addressResolver) listAddresses(ctx context.Context) ([]gatewayAddress, 
 	return append(agents, addresses...), errors.Join(errs...)
 }
 
-// resolveEndpoint returns the addresses of an endpoint that need not be configured, unless it is a host agent's.
+// resolveEndpoint returns the addresses of an endpoint that need not be configured.
 func (r *addressResolver) resolveEndpoint(ctx context.Context, endpoint string) ([]gatewayAddress, error) {
-	if agent := (gatewayAddress{endpoint, endpoint}); agent.isLocal() && slices.Contains(r.config.Endpoints, endpoint) {
-		return []gatewayAddress{agent}, nil
-	}
 	var resolver endpointResolver
 	err := resolver.refreshAddresses(ctx, &r.config, endpoint)
 	return slices.DeleteFunc(resolver.addresses, gatewayAddress.isLocal), err

@@ -69,7 +69,6 @@ func (l *Link) adoptConnection(next *connection) {
 	l.recordFootprints(next)
 	go l.readResponses(next)
 	go l.writeRequests(next)
-	l.scheduleReturnToAgent(next)
 }
 
 // dropConnection closes the connection and dials a new one, unless the client is

@@ -2,34 +2,12 @@ package gatewaylink
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
 // redirectTimeout ends the attempt at a named gateway, which a firewall may hide, before
 // the old gateway follows it with the advice to search.
 const redirectTimeout = 1500 * time.Millisecond
-
-// agentRetryInterval is how often a client on a gateway tries its host agent.
-const agentRetryInterval = time.Second
-
-// scheduleReturnToAgent tries the first listed host agent for as long as current, a gateway's
-// connection, is in use. Only an agent releases locks on exit.
-func (l *Link) scheduleReturnToAgent(current *connection) {
-	endpoints := l.dialer.config.Endpoints
-	index := slices.IndexFunc(endpoints, func(endpoint string) bool { return gatewayAddress{endpoint: endpoint}.isLocal() })
-	if index < 0 || current.address.isLocal() {
-		return
-	}
-	time.AfterFunc(agentRetryInterval, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if l.connection == current {
-			l.startRedirect(endpoints[index])
-			l.scheduleReturnToAgent(current)
-		}
-	})
-}
 
 // startRedirect follows a gateway's advice, unless a dial is in progress. The caller holds the mutex.
 func (l *Link) startRedirect(endpoint string) {

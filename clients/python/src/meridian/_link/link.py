@@ -18,8 +18,6 @@ MIN_REDIAL_DELAY = 0.02
 MAX_REDIAL_DELAY = 0.5
 NAMED_REDIRECT_TIMEOUT = 1.5
 """Ends the attempt before the gateway's next redirect, which names no address."""
-AGENT_RETRY_INTERVAL = 1.0
-"""How often a client on a gateway tries its host agent, which alone releases locks on exit."""
 REDIRECT_CLOSE_DELAY = 1.0
 """Lets the waiters queue on the new connection before the old gateway reports them as disconnected."""
 
@@ -62,17 +60,8 @@ class Link:
     def _handle_response(self, response: wire.Response) -> None:
         if response.event != wire.EVENT_REDIRECT:
             self._channel.handle_response(response)
-        else:
-            self._start_redirect(response.gateway_address)
-
-    def _start_redirect(self, address: str) -> None:
-        if not self._dial_task or self._dial_task.done():
-            self._dial_task = asyncio.create_task(self._follow_redirect(address))
-
-    def _retry_agent(self, current: Connection, agent: str) -> None:
-        if self._connection is current:
-            self._start_redirect(agent)
-            self._channel.loop.call_later(AGENT_RETRY_INTERVAL, self._retry_agent, current, agent)
+        elif not self._dial_task or self._dial_task.done():
+            self._dial_task = asyncio.create_task(self._follow_redirect(response.gateway_address))
 
     def _handle_state_change(self) -> None:
         connection = self._connection
@@ -136,8 +125,6 @@ class Link:
                 id=self._host_id, dialed_address="" if self._config.only_listed_endpoints else str(address)
             )
             connection.send_request(wire.Request(id=PING_ID, operation=wire.OPERATION_DESCRIBE_HOST, host=host))
-            if agents := [endpoint for endpoint in self._config.endpoints if endpoint.startswith("unix:")]:
-                self._channel.loop.call_later(AGENT_RETRY_INTERVAL, self._retry_agent, connection, agents[0])
         self._channel.set_connected(connection.send_request, None if address.port else read_process_name())
         if connection.close_cause or connection.is_suspect:  # A degraded connection has waited for the pass to end.
             self._channel.loop.call_soon(connection.handle_liveness_change)

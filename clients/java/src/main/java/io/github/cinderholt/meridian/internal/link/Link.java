@@ -29,9 +29,6 @@ public final class Link implements Connection.Listener {
   /** Ends the attempt before the gateway's next redirect, which names no address. */
   private static final long NAMED_REDIRECT_TIMEOUT_MS = 1500;
 
-  /** How often a client on a gateway tries its host agent, which alone releases locks on exit. */
-  private static final long AGENT_RETRY_INTERVAL_MS = 1000;
-
   private final Channel channel;
   private final Scheduler scheduler;
   private final ClientConfig config;
@@ -146,19 +143,6 @@ public final class Link implements Connection.Listener {
     }
   }
 
-  private void scheduleReturnToAgent(Connection current, String agent) {
-    scheduler.schedule(
-        AGENT_RETRY_INTERVAL_MS,
-        () -> {
-          if (connection == current) {
-            scheduleReturnToAgent(current, agent);
-            if (pass == null && !current.isSuspect()) {
-              startRedirect(agent);
-            }
-          }
-        });
-  }
-
   private void followRedirect(Connection next, boolean isNamed) {
     Response pong = next.getFirstPong();
     if (pong.getGatewayDegraded() || isNamed && !pong.getMessage().equals(region)) {
@@ -240,10 +224,6 @@ public final class Link implements Connection.Listener {
               .setOperation(Operation.OPERATION_DESCRIBE_HOST)
               .setHost(host)
               .build());
-      config.endpoints().stream()
-          .filter(endpoint -> endpoint.startsWith(Addresses.UNIX_PREFIX))
-          .findFirst()
-          .ifPresent(agent -> scheduleReturnToAgent(next, agent));
     }
     channel.setConnected(next::sendRequest, next.isToAgent() ? processName : null);
     firstConnection.succeed(null);
