@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import time
 
 import pytest
@@ -61,21 +60,22 @@ def test_suspend_ends_the_grant_before_its_timer(run_with_client, path, monkeypa
     run_with_client(run_scenario)
 
 
-def test_lost_campaign_is_canceled_until_it_returns(run_with_client, path):
+def test_lost_campaign_stops_in_wait_for_and_finishes_its_cleanup(run_with_client, path):
     async def run_scenario(client):
-        has_returned = asyncio.Event()
+        has_cleaned_up = asyncio.Event()
+        deadline = time.monotonic() + TIMEOUT
 
         async def run_campaign(campaign):
             await campaign.wait_for_leadership()
             time.sleep(1)  # noqa: ASYNC251
             try:
-                with contextlib.suppress(asyncio.CancelledError):  # So does wait_for in Python 3.11.
-                    await has_returned.wait()
-                await has_returned.wait()
+                while time.monotonic() < deadline:
+                    await asyncio.wait_for(asyncio.Lock().acquire(), TIMEOUT)
             finally:
-                has_returned.set()
+                await asyncio.sleep(1)
+                has_cleaned_up.set()
 
         await client.start_elector(meridian.ElectorConfig(path, ["a"], label="worker", ttl=1), run_campaign)
-        await asyncio.wait_for(has_returned.wait(), TIMEOUT)
+        await asyncio.wait_for(has_cleaned_up.wait(), TIMEOUT)
 
     run_with_client(run_scenario)

@@ -1,7 +1,6 @@
 """Executes the commands of test/conformance/command, one JSON object per line of standard input."""
 
 import asyncio
-import contextlib
 import dataclasses
 import json
 import math
@@ -44,9 +43,7 @@ class ElectorHandle:
             await term.finished.wait()
         finally:
             term.stop_requested.set()
-            while not term.finished.is_set() and not sys.stdin.closed:
-                with contextlib.suppress(asyncio.CancelledError):
-                    await term.finished.wait()
+            await term.finished.wait()
 
 
 def describe_output(output: object) -> Message:
@@ -141,7 +138,6 @@ async def serve_commands() -> None:
         driver = Driver(client)
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             driver.start_command(json.loads(line))
-        sys.stdin.close()
 
 
 if __name__ == "__main__":

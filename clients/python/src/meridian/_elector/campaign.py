@@ -6,10 +6,9 @@ from typing import Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
+from meridian._elector.cancellation import cancel_task
 from meridian._fork import ForkDetector, create_fork_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
-
-CANCELLATION_INTERVAL = 0.5
 
 
 class CampaignOwner(Protocol):
@@ -56,14 +55,14 @@ class CampaignState:
         self.stop_cause = cause
         for task in (self._acquisition, self.callback_task):
             if task:
-                task.cancel()
+                cancel_task(task)
 
     def revoke_grant(self) -> None:
         """Releases the grant at the last deadline that the application can have read."""
         if self.grant and not self.is_revoked:
             self.is_revoked = True
             asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self._start_release)
-            self._stop_lost_term(_create_revocation_error())
+            self.request_stop(_create_revocation_error())
 
     def release_grant(self) -> None:
         if not self.is_revoked:
@@ -83,15 +82,8 @@ class CampaignState:
             self._owner.report_change()
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
-        if not self.is_revoked:
-            self._stop_lost_term(cause)
+        self.request_stop(cause)
         self._owner.report_change()
-
-    def _stop_lost_term(self, cause: MeridianError) -> None:
-        """Cancels the callback until it returns. In Python 3.11, asyncio.wait_for can discard a cancellation."""
-        self.stop_cause = self.stop_cause or cause
-        if self.callback_task and self.callback_task.cancel():
-            self.callback_task.get_loop().call_later(CANCELLATION_INTERVAL, self._stop_lost_term, cause)
 
 
 class Leadership:
