@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.github.cinderholt.meridian.MeridianException.Code;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,48 @@ class StopNoticeTest extends ServerFixture {
     } finally {
       channel.unblocked.complete(null);
     }
+  }
+
+  @Test
+  void blockedStagesDelayNoInterruptionAtThreadLimit() throws Exception {
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    CompletableFuture<Void> interrupted = new CompletableFuture<>();
+    Runnable work =
+        () -> {
+          while (!Thread.interrupted() && !unblocked.isDone()) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          interrupted.complete(null);
+        };
+    // The workers of earlier clients are not subject to the limit.
+    client.close();
+    waitUntil(StopNoticeTest::stopIdleWorkers);
+    try (ThreadLimit limit = new ThreadLimit()) {
+      client = MeridianClient.connect(server.getConfig());
+      Session session = client.createSession();
+      Grant grant = session.acquire(path + "-plain");
+      for (int index = 0; index < 100; index++) {
+        grant.onEnd().thenRun(unblocked::join);
+      }
+      final Elector elector = startElector(Duration.ofSeconds(10), work, "a");
+      leaders.take();
+      limit.setReached(true);
+      session.close();
+      elector.setElections(List.of());
+      interrupted.get(20, TimeUnit.SECONDS);
+    } finally {
+      unblocked.complete(null);
+    }
+  }
+
+  @Test
+  void stackOverflowInValidityCheckEndsNoGrant() throws Exception {
+    Grant grant = client.createSession().acquire(path);
+    for (int index = 0; index < 20; index++) {
+      assertThrows(StackOverflowError.class, () -> checkRecursively(grant));
+      Thread.sleep(30);
+    }
+    grant.release();
   }
 
   @Test
@@ -98,6 +142,20 @@ class StopNoticeTest extends ServerFixture {
       assertEquals(grant.getToken(), limited.get(path).token());
       assertTrue(grant.isValid());
     }
+  }
+
+  private static boolean checkRecursively(Grant grant) {
+    return grant.isValid() && checkRecursively(grant);
+  }
+
+  /** Returns whether no worker of the callback pool is left. */
+  private static boolean stopIdleWorkers() {
+    List<Thread> workers =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().equals("meridian-callback"))
+            .toList();
+    workers.forEach(Thread::interrupt);
+    return workers.isEmpty();
   }
 
   private Elector startElector(Duration ttl, Runnable work, String... elections)

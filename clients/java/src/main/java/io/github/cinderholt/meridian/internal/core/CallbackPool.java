@@ -3,6 +3,7 @@ package io.github.cinderholt.meridian.internal.core;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -12,53 +13,75 @@ import java.util.function.Consumer;
  * workers, so that a burst does not occupy the thread that renews. It needs no mutex.
  */
 final class CallbackPool {
+  /** Completes the application's futures, and so runs their dependent stages. */
+  static final CallbackPool COMPLETIONS = new CallbackPool("callback");
+
+  /** Interrupts campaigns, which must not wait for a stage even at the thread limit. */
+  static final CallbackPool INTERRUPTIONS = new CallbackPool("interrupter");
+
   private static final long IDLE_TIMEOUT_SECONDS = 60;
   private static final int MAX_STARTING_WORKERS = 16;
-  private static final BlockingQueue<Runnable> TASKS = new LinkedBlockingQueue<>();
-  private static final Consumer<Runnable> ADD_TASK = TASKS::add;
+
+  private final String threadName;
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Consumer<Runnable> addTask = tasks::add;
 
   /** Counts the workers that are starting or waiting for a task. */
-  private static final AtomicInteger IDLE_COUNT = new AtomicInteger();
+  private final AtomicInteger idleCount = new AtomicInteger();
 
-  private CallbackPool() {}
+  private final AtomicBoolean isWorkerReserved = new AtomicBoolean();
 
-  static void execute(Runnable task) {
-    Watchdog.retryUntilMemoryIsFree(ADD_TASK, task);
+  private CallbackPool(String threadName) {
+    this.threadName = threadName;
+  }
+
+  void execute(Runnable task) {
+    Watchdog.retryUntilMemoryIsFree(addTask, task);
+    startWorker(1);
+  }
+
+  /** Starts a worker if none is idle, and makes the last one outlast its next idle timeout. */
+  void reserveWorker() {
+    isWorkerReserved.set(true);
     startWorker(1);
   }
 
   /** Starts one worker if fewer than {@code minIdleCount} are idle, and a thread can start. */
-  static void startWorker(int minIdleCount) {
-    if (IDLE_COUNT.get() < minIdleCount) {
-      IDLE_COUNT.incrementAndGet();
+  private void startWorker(int minIdleCount) {
+    if (idleCount.get() < minIdleCount) {
+      idleCount.incrementAndGet();
       try {
-        Scheduler.createThread("callback", CallbackPool::runTasks).start();
+        Scheduler.createThread(threadName, this::runTasks).start();
       } catch (OutOfMemoryError error) {
-        IDLE_COUNT.decrementAndGet();
+        idleCount.decrementAndGet();
       }
     }
   }
 
-  private static void runTasks() {
+  private void runTasks() {
     for (Runnable task = takeTask(); task != null; task = takeTask()) {
       // Two starts for each task let the number of threads that are starting grow in a burst.
       startWorker(1);
-      startWorker(Math.min(TASKS.size(), MAX_STARTING_WORKERS));
+      startWorker(Math.min(tasks.size(), MAX_STARTING_WORKERS));
       task.run();
       Thread.interrupted(); // The task may have set the status.
-      IDLE_COUNT.incrementAndGet();
+      idleCount.incrementAndGet();
     }
-    startWorker(Math.min(TASKS.size(), 1));
+    startWorker(Math.min(tasks.size(), 1));
   }
 
   /** Returns null if the worker must end. */
-  private static Runnable takeTask() {
+  private Runnable takeTask() {
     try {
-      return TASKS.poll(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      Runnable task;
+      do {
+        task = tasks.poll(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      } while (task == null && idleCount.get() == 1 && isWorkerReserved.getAndSet(false));
+      return task;
     } catch (InterruptedException error) {
       return null;
     } finally {
-      IDLE_COUNT.decrementAndGet();
+      idleCount.decrementAndGet();
     }
   }
 }

@@ -29,7 +29,7 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
   private final Queue<Proclamation> proclamations = new ArrayDeque<>(0);
 
-  private MeridianException endCause;
+  private volatile MeridianException endCause;
   private Outcome<Void> release;
 
   HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
@@ -66,6 +66,11 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   @Override
   public Duration getRemaining() {
+    // A StackOverflowError under the mutex would end all of the client's grants.
+    long remainingMs = namespaceSession.getRemainingMs();
+    if (remainingMs > 0 && endCause == null && namespaceSession.getEndCause() == null) {
+      return Duration.ofMillis(remainingMs);
+    }
     return Duration.ofMillis(
         scheduler.callLocked(
             () -> checkValidity() == null ? namespaceSession.getRemainingMs() : 0));

@@ -135,7 +135,7 @@ public final class Outcome<T> {
   public CompletableFuture<T> toFuture() {
     ExposedFuture<T> exposed = new ExposedFuture<>(() -> scheduler.runLocked(withdrawal));
     Runnable delivery = () -> exposed.deliverResult(result, failure);
-    future.whenComplete((value, error) -> CallbackPool.execute(delivery));
+    future.whenComplete((value, error) -> CallbackPool.COMPLETIONS.execute(delivery));
     return exposed;
   }
 

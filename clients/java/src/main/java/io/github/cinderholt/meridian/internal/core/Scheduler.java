@@ -89,9 +89,9 @@ public final class Scheduler {
     return timer;
   }
 
-  /** Runs {@code task}, which may block, on another thread after the release of the mutex. */
-  public void deferTask(Runnable task) {
-    deferWakeup(() -> CallbackPool.execute(task));
+  /** Runs {@code interruption}, which may block, on another thread after the mutex's release. */
+  public void deferInterruption(Runnable interruption) {
+    deferWakeup(() -> CallbackPool.INTERRUPTIONS.execute(interruption));
   }
 
   /** Returns a task that passes whatever {@code task} throws to the {@link Watchdog}. */
@@ -122,7 +122,8 @@ public final class Scheduler {
   /** Replaces the threads of timers and callbacks if they have ended. Needs no mutex. */
   void restartThreads() {
     try {
-      CallbackPool.startWorker(1);
+      CallbackPool.INTERRUPTIONS.reserveWorker();
+      CallbackPool.COMPLETIONS.reserveWorker();
       timers.prestartCoreThread();
     } catch (OutOfMemoryError error) {
       // The next call tries again.

@@ -197,7 +197,7 @@ final class RunningCampaign implements Campaign {
 
   private void replaceStopCause(MeridianException cause) {
     // An interruption waits for the thread's current operation on a FileChannel.
-    scheduler.deferTask(this::deliverInterruption);
+    scheduler.deferInterruption(this::deliverInterruption);
     isInterruptionPending.set(true);
     stopCause = cause;
     stopRequested.countDown();
