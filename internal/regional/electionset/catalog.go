@@ -56,9 +56,10 @@ type election struct {
 	// target is the member that should lead. isPinned says that an operator chose it.
 	target *member
 	// targetIndex is the election's in target.targets.
-	targetIndex int
-	targetedAt  clock.Instant
-	isPinned    bool
+	targetIndex  int
+	targetedAt   clock.Instant
+	isPinned     bool
+	hasTargetLed bool
 	// standby stays queued, so that a crash needs no planner. It is the best of the
 	// members whose standbyVersion is at most this one.
 	standby        *member

@@ -57,6 +57,8 @@ type member struct {
 	heldCount, queuedCount, preparedCount int
 	// preparedAt is when a pass last saw that the member had finished a preparation, or had none left.
 	preparedAt clock.Instant
+	// longestStall is the longest time for which it has had campaigns but no prepared one, since it last had one.
+	longestStall time.Duration
 	// standbyVersion is renewed when standbyTier or catalog changes.
 	standbyTier    int
 	standbyVersion uint64

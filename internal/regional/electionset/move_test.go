@@ -110,6 +110,22 @@ func TestOperatorsMoveOutlastsBalancing(t *testing.T) {
 	require.Equal(t, []int{3, 1}, f.listLoads())
 }
 
+func TestOperatorsSuccessorLeadsAfterAnEarlyRelease(t *testing.T) {
+	f, elections := startFleet(t, 3, 1)
+	queue := slices.Clone(f.queues[elections[0]])
+	successor := f.instances[slices.IndexFunc(f.instances, func(i *instance) bool { return !slices.Contains(queue, i) })]
+	f.warmUp = 3 * time.Second
+	move := &meridianv1.ElectionMove{Election: elections[0], Successor: successor.poll.Label, Revoke: true}
+	require.NoError(t, f.registry.MoveElection(f.now, f, &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: move}))
+	f.runFor(time.Second)
+	f.endCampaign(queue[0], elections[0])
+	f.runFor(settleTime)
+	require.True(t, f.isLeader(successor, elections[0]))
+
+	f.endCampaign(successor, elections[0])
+	require.Zero(t, f.countHandovers(), "handovers back to a successor whose term has ended")
+}
+
 func TestHolderLearnsOfARevocationOnlyWhenItIsDue(t *testing.T) {
 	f, elections := startFleet(t, 1, 1)
 	f.addInstances(1, elections)

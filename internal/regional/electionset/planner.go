@@ -31,8 +31,8 @@ type pass struct {
 	evenShare float64
 	// isShareReserved limits the recipients of balancing to an even share.
 	isShareReserved bool
-	// preparedMembers has the available members that have a prepared campaign, and are not stalled.
-	preparedMembers []*member
+	// unstalledMembers has the available members that are not stalled, and are idle or have a prepared campaign.
+	unstalledMembers []*member
 }
 
 // runPass returns the delay that the pass adds to later ones of the same identity.
@@ -152,6 +152,8 @@ func (p *pass) reviseTarget(e *election, previousHolder *member) {
 	keepsTarget := e.acceptsLeader(e.target)
 	switch {
 	case e.holder == e.target && keepsTarget:
+		e.hasTargetLed = true
+	case keepsTarget && e.isPinned && !e.hasTargetLed: // Another member has won before the operator's choice was prepared.
 	case (!keepsTarget || e.holder != previousHolder) && e.acceptsLeader(e.holder):
 		// A standby that has just taken over is not asked to hand back.
 		p.setTarget(e, e.holder, p.now)
@@ -178,7 +180,7 @@ func (s *set) setTarget(e *election, target *member, now clock.Instant) {
 	}
 	e.target.removeTarget(e)
 	target.addTarget(e)
-	e.target, e.targetedAt, e.standbyVersion, e.isPinned = target, now, 0, false
+	e.target, e.targetedAt, e.standbyVersion, e.isPinned, e.hasTargetLed = target, now, 0, false, false
 	s.needsBalancing, s.changedAt = true, now
 	s.markElection(e)
 }

@@ -140,6 +140,21 @@ func TestHungPreparationsDelayNoFailover(t *testing.T) {
 	}
 }
 
+func TestIdleMemberLeadsIfOtherPreparationsHang(t *testing.T) {
+	for warmUp, timeout := range map[time.Duration]time.Duration{0: 10 * time.Second, 4 * time.Second: 28 * time.Second} {
+		for healthyIndex := range 5 {
+			f, elections := startFleet(t, 1, 1)
+			f.warmUp = warmUp
+			for index := range 5 {
+				f.addInstances(1, elections).isNeverReady = index != healthyIndex
+			}
+			f.removeInstance(f.instances[0])
+			f.runFor(timeout)
+			require.Zero(t, f.countQueuesShorterThan(1), "elections without a leader (warmUp %s, healthyIndex %d)", warmUp, healthyIndex)
+		}
+	}
+}
+
 func TestHungMemberIsNotTheOnlyStandby(t *testing.T) {
 	f, elections := startFleet(t, 1, 48)
 	for _, isNeverReady := range []bool{true, true, false} {

@@ -132,8 +132,11 @@ func (p *pass) observePreparations() {
 		if m.preparedCount = m.heldCount + m.queuedCount; m.preparedCount > previousCount || m.preparedCount >= len(m.campaignIndexes) {
 			m.preparedAt = p.now
 		}
-		if m.isAvailable && m.preparedCount > 0 && !p.isStalled(m) {
-			p.preparedMembers = append(p.preparedMembers, m)
+		if m.longestStall = max(m.longestStall, p.now.Sub(m.preparedAt)); m.preparedCount > 0 {
+			m.longestStall = 0
+		}
+		if m.isAvailable && (m.preparedCount > 0 || len(m.campaignIndexes) == 0) && !p.isStalled(m) {
+			p.unstalledMembers = append(p.unstalledMembers, m)
 		}
 	}
 }
@@ -141,29 +144,31 @@ func (p *pass) observePreparations() {
 func (p *pass) isStalled(m *member) bool { return m != nil && p.now.Sub(m.preparedAt) >= stallTimeout }
 
 // selectTemporaryStandby returns a third campaigner if e depends on stalled members, or else nil. A hung
-// preparation cannot be distinguished from a long one, so none is canceled, and the choice does not change.
+// preparation cannot be distinguished from a long one, so members that have prepared nothing take turns of growing length.
 func (p *pass) selectTemporaryStandby(e *election) (best *member) {
 	isEligible := func(m *member) bool { return m != e.target && m != e.standby && m != e.holder && e.isCandidate(m) }
-	if current := e.campaigners[2]; isEligible(current) {
-		return current
-	}
-	if !p.isStalled(e.standby) || !p.hasBudget() {
+	current, isLeaderless := e.campaigners[2], !e.isHeld && p.isStalled(e.target)
+	if isEligible(current) {
+		if current.preparedCount > 0 || !p.isStalled(current) || !p.hasBudget() {
+			return current
+		}
+	} else if !p.isStalled(e.standby) || !p.hasBudget() || !isLeaderless && e.standby.preparedCount > 0 {
 		return nil
 	}
-	if isLeaderless := !e.isHeld && p.isStalled(e.target); !isLeaderless && e.standby.preparedCount > 0 {
-		return nil
-	}
-	p.comparisonCount += len(p.preparedMembers)
-	for _, m := range p.preparedMembers {
+	p.comparisonCount += len(p.unstalledMembers)
+	for _, m := range p.unstalledMembers {
 		if isEligible(m) && (best == nil || e.compareTemporaryStandbys(m, best) > 0) {
 			best = m
 		}
+	}
+	if isEligible(current) && (best == nil || p.now.Sub(current.preparedAt) < stallTimeout+2*best.longestStall) {
+		return current
 	}
 	return best
 }
 
 // compareTemporaryStandbys is positive if a is better than b.
 func (e *election) compareTemporaryStandbys(a, b *member) int {
-	return cmp.Or(cmp.Compare(e.getAvoidance(b), e.getAvoidance(a)), cmp.Compare(b.standbyTier, a.standbyTier),
-		cmp.Compare(a.rank, b.rank), cmp.Compare(e.hashMember(a), e.hashMember(b)))
+	return cmp.Or(cmp.Compare(min(a.preparedCount, 1), min(b.preparedCount, 1)), cmp.Compare(b.longestStall, a.longestStall), cmp.Compare(e.getAvoidance(b), e.getAvoidance(a)),
+		cmp.Compare(b.standbyTier, a.standbyTier), cmp.Compare(a.rank, b.rank), cmp.Compare(e.hashMember(a), e.hashMember(b)))
 }
