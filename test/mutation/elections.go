@@ -9,6 +9,7 @@ func init() {
 		{"abandoned-session-ends-grants", "client/clientcore/elector.go", "found && len(e.campaigns) > 0", "found && false"},
 		{"poll-of-own-session", "regional/lockstate/electionsets.go", "t.sessions.get(index).identity != c.identity", "false"},
 		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if true {"},
+		{"close-waits-for-revocations", "client/clientcore/elector.go", " && len(e.revokedCampaigns) == 0", ""},
 		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},
 		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.NotBefore)", "true"},

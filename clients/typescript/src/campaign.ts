@@ -30,8 +30,10 @@ export type ErrorHandler = (error: unknown, election: string) => void;
 export class Campaign {
   /** The label that the release names. */
   successor = "";
-  /** Set once the work has started. */
+  /** Set from the start of the work until its end. */
   grant: Grant | undefined;
+  /** Resolves once the release of a revoked grant has started. */
+  #revocation: Promise<void> | undefined;
   readonly #lifetime = new AbortController();
   readonly #work = new AbortController();
 
@@ -40,8 +42,15 @@ export class Campaign {
     private readonly onError: ErrorHandler = logError,
   ) {}
 
-  /** Resolves to whether a callback failed, once all have settled. Rejects with the error of acquire. */
-  async run(prepare: Prepare, acquire: (signal: AbortSignal) => Promise<Grant>, onWin: () => void): Promise<boolean> {
+  /**
+   * Resolves to whether a callback failed, once all have settled and a revoked grant is released. Rejects with the error
+   * of acquire.
+   */
+  async run(
+    prepare: Prepare,
+    acquire: (signal: AbortSignal) => Promise<Grant>,
+    onChange: () => void,
+  ): Promise<boolean> {
     const { signal } = this.#lifetime;
     try {
       const lead = await this.#runCallback(signal, () => prepare(this.election, signal));
@@ -50,7 +59,7 @@ export class Campaign {
       const grant = await acquire(signal);
       if (!signal.aborted) {
         this.grant = grant;
-        onWin();
+        onChange();
         await this.#runWork(lead, grant);
       }
       grant.isValid(); // A deadline that has passed unnoticed now aborts the work.
@@ -65,6 +74,11 @@ export class Campaign {
       throw error;
     } finally {
       this.#lifetime.abort();
+      if (this.#revocation) {
+        this.grant = undefined;
+        onChange();
+        await this.#revocation;
+      }
     }
   }
 
@@ -78,11 +92,14 @@ export class Campaign {
     if (!this.grant?.isValid()) return;
     const deadline = this.grant.getRemainingMs() + readClock() + CLOCK_RESOLUTION_MS;
     const sendRelease = Grant.revoke(this.grant);
-    const timer = setInterval(() => {
-      if (readClock() <= deadline) return;
-      clearInterval(timer);
-      sendRelease(this.successor).catch(() => undefined);
-    }, REVOCATION_CHECK_INTERVAL_MS).unref();
+    this.#revocation = new Promise((resolve) => {
+      const timer = setInterval(() => {
+        if (readClock() <= deadline) return;
+        clearInterval(timer);
+        sendRelease(this.successor).catch(() => undefined);
+        resolve();
+      }, REVOCATION_CHECK_INTERVAL_MS).unref();
+    });
   }
 
   async #runWork(lead: Lead, grant: Grant): Promise<void> {

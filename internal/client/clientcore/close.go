@@ -45,6 +45,9 @@ func (c *Core) Abort() {
 			c.endNamespaceSession(a, errDeadlinePassed)
 		}
 	}
+	for _, e := range c.electors {
+		e.advanceRevocations()
+	}
 }
 
 // closeGroup collects the results of the closures that one caller waits for.

@@ -75,6 +75,8 @@ type Core struct {
 	renewals map[uint64]renewal
 	// electors has those that have started polling, until their sessions are closed.
 	electors []*Elector
+	// revocationDueAt is at most the earliest deadline of the electors' revoked grants.
+	revocationDueAt clock.Instant
 }
 
 // New returns a core that has no connection yet. Session IDs come from random.
@@ -89,6 +91,7 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		watches:               watchMonitor{calls: callList{linkIndex: namespaceSessionLink}},
 		namespaceSessionsByID: map[uint64]*namespaceSession{},
 		maintenanceAt:         clock.Never,
+		revocationDueAt:       clock.Never,
 		renewals:              map[uint64]renewal{},
 	}
 	c.addShard(0)
@@ -108,12 +111,18 @@ func (c *Core) Advance(now clock.Instant) {
 	if c.now >= c.watches.getNextDeadline() {
 		c.checkWatches()
 	}
+	if c.now >= c.revocationDueAt {
+		c.revocationDueAt = clock.Never
+		for _, e := range c.electors {
+			e.advanceRevocations()
+		}
+	}
 	c.retryDueCalls()
 }
 
 // NextDeadline returns when Advance must next be called, or clock.Never.
 func (c *Core) NextDeadline() clock.Instant {
-	deadline := min(c.maintenanceAt, c.watches.getNextDeadline())
+	deadline := min(c.maintenanceAt, c.revocationDueAt, c.watches.getNextDeadline())
 	if c.awaiting.head != nil {
 		deadline = min(deadline, c.awaiting.head.dueAt)
 	}

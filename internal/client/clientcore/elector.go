@@ -141,8 +141,9 @@ func (e *Elector) Abandon() {
 	}
 }
 
+// closeIfIdle also waits for the deadlines of revoked grants, because the close would free their elections.
 func (e *Elector) closeIfIdle() {
-	if e.state == electorStopping && len(e.campaigns) == 0 {
+	if e.state == electorStopping && len(e.campaigns) == 0 && len(e.revokedCampaigns) == 0 {
 		e.state = electorClosed
 		e.session.Close(e.newHandler(e.handleSessionClosed))
 	}

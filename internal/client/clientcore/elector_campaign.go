@@ -78,9 +78,21 @@ func (e *Elector) applyAssignment(assignment *meridianv1.ElectionAssignment) {
 		c.revokedUntil, e.revokedCampaigns = c.Acquisition().revokeGrant(), append(e.revokedCampaigns, c)
 	}
 	for _, c := range e.revokedCampaigns {
+		for _, handover := range assignment.GetHandovers() {
+			if e.getElection(handover.Index) == c.election {
+				c.successor = handover.Successor
+			}
+		}
+	}
+	e.advanceRevocations()
+}
+
+func (e *Elector) advanceRevocations() {
+	for _, c := range e.revokedCampaigns {
 		e.advanceRevocation(c)
 	}
 	e.revokedCampaigns = slices.DeleteFunc(e.revokedCampaigns, func(c *campaign) bool { return c.Acquisition().phase != phaseRevoked })
+	e.closeIfIdle()
 }
 
 // getElection returns "" for an index beyond the list.
@@ -180,7 +192,7 @@ func (e *Elector) advanceRevocation(c *campaign) {
 	if now >= c.revokedUntil {
 		a.sendRelease(c.successor, nil)
 	} else {
-		e.poll.sendWithin(c.revokedUntil.Sub(now))
+		e.session.core.revocationDueAt = min(e.session.core.revocationDueAt, c.revokedUntil)
 	}
 }
 

@@ -215,6 +215,21 @@ func TestRevokedGrantIsReleasedAtItsLastDeadline(t *testing.T) {
 	h.False(grant.namespaceSession.isEnded, "the session's other grants must continue")
 }
 
+func TestShutdownWaitsForTheDeadlineOfARevokedGrant(t *testing.T) {
+	h := newElectorHarness(t)
+	h.answerPoll(&meridianv1.ElectionAssignment{RevokedTokens: []int64{h.term.acquisition.Token()}})
+	h.term.finish()
+	h.core.Close(newResult())
+	h.advanceTime(time.Second)
+	h.Empty(h.takeRequests())
+
+	h.core.Abort()
+	h.drainCore()
+	h.drainCore()
+	h.ErrorIs(h.done.err, ErrClosed)
+	h.Empty(h.takeRequests())
+}
+
 func TestAbandonedElectorLeavesItsSessionToExpire(t *testing.T) {
 	h := newElectorHarness(t)
 	h.expectRequest(operationPoll)

@@ -17,7 +17,7 @@ class CampaignOwner(Protocol):
 
 
 class CampaignState:
-    """The elector's side of a campaign. It lasts until the application's callback has returned."""
+    """The elector's side of a campaign. It lasts until the callback has returned and a revoked grant is released."""
 
     def __init__(self, owner: CampaignOwner, election: str) -> None:
         self.election = election
@@ -26,6 +26,8 @@ class CampaignState:
         self.successor = ""
         self.stop_cause: MeridianError | None = None
         self.is_revoked = False
+        self.revocation_deadline: asyncio.Future[None] | None = None
+        """Completes at the last deadline of a revoked grant."""
         self.callback_task: asyncio.Task[None] | None = None
         self._owner = owner
         self._acquisition: asyncio.Task[None] | None = None
@@ -61,7 +63,10 @@ class CampaignState:
         """Releases the grant at the last deadline that the application can have read."""
         if self.grant and not self.is_revoked:
             self.is_revoked = True
-            asyncio.get_running_loop().call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self._start_release)
+            loop = asyncio.get_running_loop()
+            self.revocation_deadline = loop.create_future()
+            self.revocation_deadline.add_done_callback(lambda _: self._start_release())
+            loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
             self.request_stop(_create_revocation_error())
 
     def release_grant(self) -> None:

@@ -87,6 +87,8 @@ class ElectorState:
     def describe_state(self, poll: ElectionSetPoll) -> None:
         declined = set(self._declined)
         for election, campaign in self._campaigns.items():
+            if campaign.callback_task and campaign.callback_task.done():
+                continue
             if campaign.grant and campaign.grant.is_valid():
                 poll.leader_count += 1
             elif campaign.grant:
@@ -146,7 +148,14 @@ class ElectorState:
         if not campaign.stop_cause and (not campaign.grant or campaign.grant.is_valid()):
             self._declined.add(election)
             self._loop.call_later(DECLINE_DURATION, self._declined.discard, election)
-        del self._campaigns[election]
+        if campaign.revocation_deadline:
+            campaign.revocation_deadline.add_done_callback(lambda _: self._remove_campaign(campaign))
+            self.report_change()
+        else:
+            self._remove_campaign(campaign)
+
+    def _remove_campaign(self, campaign: CampaignState) -> None:
+        del self._campaigns[campaign.election]
         campaign.request_stop(NotHeldError("the campaign's callback has returned"))
         campaign.release_grant()
         self.report_change()

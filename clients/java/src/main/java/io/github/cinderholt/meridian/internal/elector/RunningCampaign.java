@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * A campaign and its thread. It lasts until the handler has returned. The methods of {@link
- * Campaign} need no mutex.
+ * A campaign and its thread. It lasts until the handler has returned and a revoked grant has been
+ * released. The methods of {@link Campaign} need no mutex.
  */
 final class RunningCampaign implements Campaign {
   private static final System.Logger LOGGER = System.getLogger(Elector.class.getName());
@@ -50,6 +50,8 @@ final class RunningCampaign implements Campaign {
   private volatile MeridianException stopCause;
   private volatile Term term;
   private volatile boolean hasGrantEnded;
+  private boolean hasReturned;
+  private boolean isReleaseScheduled;
   private String successor = "";
 
   RunningCampaign(SetMember member, Scheduler scheduler, String election, Handler handler) {
@@ -57,7 +59,7 @@ final class RunningCampaign implements Campaign {
     this.scheduler = scheduler;
     this.election = election;
     leadership = new Outcome<>(scheduler);
-    finish = campaign -> scheduler.runLocked(() -> member.finishCampaign(campaign));
+    finish = campaign -> scheduler.runLocked(campaign::handleReturn);
     thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
   }
 
@@ -129,6 +131,9 @@ final class RunningCampaign implements Campaign {
     MeridianException cause = term == null ? null : term.grant.checkValidity();
     if (cause != null) {
       handleGrantEnd(cause);
+      if (isReleaseScheduled) { // A failure may have lost the timer.
+        scheduler.schedule(0, this::releaseRevokedGrant);
+      }
     }
   }
 
@@ -138,6 +143,10 @@ final class RunningCampaign implements Campaign {
 
   boolean hasStartedWork() {
     return term != null;
+  }
+
+  boolean hasReturned() {
+    return hasReturned;
   }
 
   boolean hasGrantEnded() {
@@ -160,8 +169,8 @@ final class RunningCampaign implements Campaign {
       MeridianException cause =
           new MeridianException(Code.LOCK_LOST, "an operator has revoked the election");
       term.revoke(cause);
-      HeldGrant grant = term.grant;
-      scheduler.schedule(grant.getTimeToDeadlineMs(), () -> grant.startRelease(successor));
+      scheduler.schedule(term.grant.getTimeToDeadlineMs(), this::releaseRevokedGrant);
+      isReleaseScheduled = true;
       replaceStopCause(cause);
     }
   }
@@ -169,6 +178,25 @@ final class RunningCampaign implements Campaign {
   void releaseGrant() {
     if (term != null && !term.isRevoked()) {
       term.grant.startRelease(successor);
+    }
+  }
+
+  private void releaseRevokedGrant() {
+    if (isReleaseScheduled) {
+      term.grant.startRelease(successor);
+      if (hasReturned) {
+        member.finishCampaign(this);
+      }
+      isReleaseScheduled = false;
+    }
+  }
+
+  private void handleReturn() {
+    hasReturned = true;
+    if (isReleaseScheduled) {
+      member.reportChange();
+    } else {
+      member.finishCampaign(this);
     }
   }
 

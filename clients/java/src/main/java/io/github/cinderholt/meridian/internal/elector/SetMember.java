@@ -138,6 +138,9 @@ public final class SetMember implements Elector {
   void describeState(ElectionSetPoll.Builder request) {
     Set<String> allDeclined = new HashSet<>(declined);
     for (RunningCampaign campaign : campaigns.values()) {
+      if (campaign.hasReturned()) {
+        continue;
+      }
       if (campaign.hasGrantEnded()) {
         allDeclined.add(campaign.getElection());
       } else if (campaign.hasStartedWork()) {
