@@ -8,7 +8,7 @@ func init() {
 		{"elector-abandons-session", "client/clientcore/elector.go", "e.done = nil", "e.done = nil; e.session.Close(nil)"},
 		{"abandoned-session-ends-grants", "client/clientcore/elector.go", "found && len(e.campaigns) > 0", "found && false"},
 		{"poll-of-own-session", "regional/lockstate/electionsets.go", "t.sessions.get(index).identity != c.identity", "false"},
-		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if true {"},
+		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if now >= c.revokedUntil || true {"},
 		{"close-waits-for-revocations", "client/clientcore/elector.go", " && len(e.revokedCampaigns) == 0", ""},
 		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},
