@@ -57,8 +57,9 @@ type namespaceHistory struct {
 	maxRevision int64
 	// tokenFloor is below the tokens of the current table and above those of
 	// every table that was dropped.
-	tokenFloor       int64
-	hasForcedRelease bool
+	tokenFloor int64
+	// forcedHolders has the name of each client for one of whose grants a forced release was sent.
+	forcedHolders []string
 }
 
 func (s *simulation) getHistory(namespace string) *namespaceHistory {
@@ -134,7 +135,9 @@ func (g *grant) recordEnd(cause error) {
 		return
 	}
 	s.countEvent("lost grants")
-	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !g.isRevoked && !s.getHistory(g.Namespace).hasForcedRelease && !s.hasDiscardedHistory {
+	// A recovering global log reports the end of every session at once.
+	mayEndEarly := g.isRevoked || slices.Contains(s.getHistory(g.Namespace).forcedHolders, g.holderName) || s.global.hasDiscardedHistory
+	if remainder := g.deadline.Sub(c.clock.read()); remainder > earlyLossMargin && !mayEndEarly {
 		s.failCheck(checkDurability, "%s was lost %s before its deadline: %v", g, remainder, cause)
 	}
 }

@@ -46,7 +46,7 @@ func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
 	_, limit := directory.GetTokenRange(namespace)
 	history.tokenFloor = max(history.tokenFloor, int64(limit))
 	for _, g := range history.listProtectedGrants() {
-		if s.hasDiscardedHistory && g.token > int64(limit) {
+		if s.global.hasDiscardedHistory && g.token > int64(limit) {
 			continue // Without a single sequence of directories, the new owner's grants may precede this check.
 		}
 		s.failCheck(checkHandover, "the table of %s in group %s was dropped during %s", namespace.Name, namespace.Group, g)

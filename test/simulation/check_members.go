@@ -30,6 +30,9 @@ type groupHistory struct {
 	// mayLoseEntries is set once an unproven leader was elected while a member had a damaged
 	// disk. hasLostEntries is set once two timelines have then conflicted.
 	mayLoseEntries, hasLostEntries bool
+	// hasDiscardedHistory is set once an operator has emptied or rolled back disks of this group. It
+	// may then have several logs, so only clients' observations can be compared.
+	hasDiscardedHistory bool
 }
 
 // entryKey identifies the entries that must be equal.
@@ -48,9 +51,19 @@ func (h *groupHistory) getEntryKey(position raftlog.Position) entryKey {
 // acceptLostEntries limits the comparison of g's members to those of one timeline.
 func (s *simulation) acceptLostEntries(g *group) {
 	s.countEvent("entries lost with an old disk and a missing member")
-	g.hasLostEntries, s.hasDiscardedHistory = true, g == s.global
+	g.hasLostEntries, g.hasDiscardedHistory = true, g == s.global
 	clear(g.termsByIndex)
 	clear(g.digestsByIndex)
+}
+
+func (n *node) recordDiscardedHistory() {
+	for _, g := range n.groups {
+		g.hasDiscardedHistory = true
+	}
+}
+
+func (s *simulation) hasDiscardedHistory() bool {
+	return slices.ContainsFunc(s.groups, func(g *group) bool { return g.hasDiscardedHistory })
 }
 
 func newGroupHistory() groupHistory {
@@ -66,7 +79,7 @@ func (g *group) observeLeaderHistory(r *role) {
 
 // checkMember runs after each step of a replica or voter.
 func (s *simulation) checkMember(r *role) {
-	if s.hasDiscardedHistory {
+	if r.group.hasDiscardedHistory {
 		if r.voter != nil && r.member.IsLeader() {
 			next := r.voter.Directory()
 			if s.alwaysChecksHandovers && next.GetIndex() > s.directory.GetIndex() && directory.Includes(next, directory.GetPosition(s.directory)) {

@@ -94,6 +94,9 @@ func (g *group) describeMembers() (descriptions []string) {
 
 func (s *simulation) checkMembersConverged() error {
 	for _, g := range s.groups {
+		if g.hasDiscardedHistory {
+			clear(g.digestsByIndex)
+		}
 		leader := g.findLeader()
 		for r := range g.iterateRoles {
 			if !g.isMember(r.node) || leader == nil && s.isUnusedSpare(g) {

@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
@@ -156,7 +158,8 @@ func (n *node) handleFailure(err error) {
 		s.requireNoError(founding.CreateStore(n.disk, n.config, n.Node))
 		return
 	}
-	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && !s.needsRestore {
+	rejectsRestore := s.needsRestore && (errors.Is(err, storage.ErrIdentityMismatch) || strings.Contains(err.Error(), "were initialized from different"))
+	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && !rejectsRestore {
 		s.failCheck(checkNoFailure, "%s: %v", n, err)
 	}
 	s.tracef("%s fails: %v", n, err)

@@ -38,7 +38,7 @@ func (p restorePlan) isComplete() bool {
 func (s *simulation) restoreCluster(plan restorePlan) {
 	s.tracef("operator restores the cluster: %+v", plan)
 	s.countEvent("restores")
-	s.hasDiscardedHistory, s.needsRestore = true, true
+	s.needsRestore = true
 	if plan.raisesGeneration {
 		edited := *s.config
 		edited.Generation++
@@ -61,6 +61,7 @@ func (s *simulation) restoreNode(n *node, plan restorePlan, startAt time.Duratio
 		startAt += s.random.drawDuration(0, s.getRecoveryTime())
 	}
 	n.kill(startAt)
+	n.recordDiscardedHistory()
 	if s.random.drawBool(0.3) {
 		n.cutPower(startAt)
 	}
@@ -114,8 +115,8 @@ func (s *simulation) saveClusterImage() (image clusterImage) {
 func (s *simulation) rollBackDisks(nodes []*node, image clusterImage, isRebooted bool) {
 	s.tracef("operator rolls back the disks of %v, reboot %t", nodes, isRebooted)
 	s.countEvent("rollbacks of a majority")
-	s.hasDiscardedHistory = true
 	for _, n := range nodes {
+		n.recordDiscardedHistory()
 		restartAt := s.now + s.random.drawLogDuration(time.Millisecond, time.Second)
 		if n.kill(restartAt); isRebooted {
 			n.cutPower(restartAt)

@@ -164,7 +164,7 @@ func (c *client) holdWithLongestTTL(namespace string) {
 			c.sessions[0] = c.openSession(s.getLongestTTL())
 		}
 		c.acquire(&clientcore.Acquisition{Namespace: namespace, Name: longHeldLock, Wait: true}, func(*grant) {
-			if s.hasDiscardedHistory {
+			if s.hasDiscardedHistory() {
 				s.countEvent("grants after a mistake")
 			}
 		})
@@ -190,8 +190,5 @@ func (s *simulation) finishMistakes() {
 	s.runFor(2 * time.Second)
 	s.faultsEndAt, s.livenessTimeout = s.now, s.livenessTimeout+2*s.getRecoveryTime()
 	s.removeRules(s.network.rules...)
-	for _, g := range s.groups {
-		clear(g.digestsByIndex)
-	}
 	s.checkRecovery()
 }

@@ -96,10 +96,7 @@ type simulation struct {
 	// faultsEndAt is when the last random fault and the workload end.
 	faultsEndAt     time.Duration
 	livenessTimeout time.Duration
-	// hasDiscardedHistory is set once an operator has emptied or rolled back a majority's
-	// disks. A group then has several logs, so only clients' observations can be compared.
-	hasDiscardedHistory bool
-	// alwaysChecksHandovers checks each directory that descends from the previous one even then.
+	// alwaysChecksHandovers checks each directory that descends from the previous one, even if the voters have discarded history.
 	alwaysChecksHandovers bool
 	// needsRestore is set while the cluster may wait for the operator to correct a mistake.
 	needsRestore bool

@@ -148,7 +148,8 @@ func (c *client) forceRelease() {
 	if g == nil || s.random.drawBool(0.8) {
 		return
 	}
-	s.getHistory(g.Namespace).hasForcedRelease = true
+	history := s.getHistory(g.Namespace)
+	history.forcedHolders = append(history.forcedHolders, g.holderName)
 	request := &meridianv1.Request{
 		Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: g.Namespace, Name: g.Name, Token: g.Token(),
 	}
