@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
@@ -92,6 +93,24 @@ func (c *testCluster) rebootNodes(targets ...string) {
 	require.NoError(c.t, c.Kill(targets...))
 	require.NoError(c.t, c.EmulateReboot(targets...))
 	require.NoError(c.t, c.StartNodes(c.ctx, targets...))
+}
+
+// allowLocks returns the devcluster.Options.EditConfig that gives identity the lock right in usEast.
+func allowLocks(identity string) func(*config.Config) {
+	return func(cfg *config.Config) {
+		cfg.Access = append(cfg.Access, config.AccessRule{Identity: identity, Namespaces: oneRegion, Rights: []string{"lock"}})
+	}
+}
+
+// isGrantedWithin reports whether the free lock at path is granted before timeout.
+func (c *testCluster) isGrantedWithin(path string, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	_, err := c.newSession().Acquire(ctx, path, client.WithWaitForAvailability())
+	if err != nil {
+		require.ErrorIs(c.t, err, context.DeadlineExceeded)
+	}
+	return err == nil
 }
 
 // isHeldFor reports whether grant stays valid for duration.

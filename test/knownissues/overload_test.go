@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -14,7 +15,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -22,10 +22,8 @@ import (
 
 // This test is not parallel, so that it starves no other cluster.
 func TestOverloadIsRejectedPromptly(t *testing.T) {
-	const identity, connectionCount, maxDelay = "bulk", 16, 100 * time.Millisecond
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
-		cfg.Access = append(cfg.Access, config.AccessRule{Identity: identity, Namespaces: oneRegion, Rights: []string{"lock"}})
-	}})
+	const identity, maxRoundCount, maxDelay = "bulk", 12, 100 * time.Millisecond
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: allowLocks(identity)})
 	leader, err := c.FindLeader(c.ctx, usEast)
 	require.NoError(t, err)
 	settings, err := c.GetClientSettings(leader)
@@ -35,6 +33,20 @@ func TestOverloadIsRejectedPromptly(t *testing.T) {
 	tlsConfig, err := client.LoadTLS(settings.CAFile, pki.GetCertificatePath(directory, identity), pki.GetKeyPath(directory, identity))
 	require.NoError(t, err)
 
+	// A starved machine can need several rounds to overload the group.
+	var p99 time.Duration
+	for roundIndex := 0; roundIndex < maxRoundCount && p99 <= maxDelay; roundIndex++ {
+		if delays := c.overloadGroup(settings.Endpoints[0], tlsConfig); len(delays) > 0 {
+			p99 = delays[len(delays)*99/100]
+		}
+	}
+	require.NotZero(t, p99, "the group was not overloaded")
+	expectFailure(t, p99 <= maxDelay, "the p99 of the rejections (%s) is at most %s", p99, maxDelay)
+}
+
+// overloadGroup returns the sorted delays of the rejections, while another identity takes ten locks per second.
+func (c *testCluster) overloadGroup(endpoint string, tlsConfig *tls.Config) []time.Duration {
+	const connectionCount = 16
 	neighbor := c.newSession()
 	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 	defer cancel()
@@ -42,20 +54,15 @@ func TestOverloadIsRejectedPromptly(t *testing.T) {
 	delaysByConnection := make([][]time.Duration, connectionCount)
 	for index := range delaysByConnection {
 		tasks.Go(func() (err error) {
-			delaysByConnection[index], err = measureRejectionDelays(ctx, settings.Endpoints[0], tlsConfig, uint64(index+1))
+			delaysByConnection[index], err = measureRejectionDelays(ctx, endpoint, tlsConfig, rand.Uint64())
 			return err
 		})
 	}
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if grant, err := neighbor.TryAcquire(ctx, "us-east/interactive"); err == nil {
-			grant.ReleaseAsync(nil)
-		}
+		neighbor.TryAcquireAsync(ctx, fmt.Sprint("us-east/neighbor-", rand.Uint64()), func(*client.Grant, error) {})
 	}
-	require.NoError(t, tasks.Wait())
-	delays := slices.Sorted(slices.Values(slices.Concat(delaysByConnection...)))
-	require.NotEmpty(t, delays, "the group was not overloaded")
-	p99 := delays[len(delays)*99/100]
-	expectFailure(t, p99 <= maxDelay, "the p99 of %d rejections (%s) is at most %s", len(delays), p99, maxDelay)
+	require.NoError(c.t, tasks.Wait())
+	return slices.Sorted(slices.Values(slices.Concat(delaysByConnection...)))
 }
 
 // measureRejectionDelays acquires and cancels free locks on one pipelined connection until ctx ends.

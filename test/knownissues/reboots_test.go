@@ -1,13 +1,11 @@
 package knownissues
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -42,19 +40,13 @@ func TestLockSurvivesAWitnessRebootDuringASplit(t *testing.T) {
 	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on the side with the global majority survives")
 }
 
-func TestCompleteRegionServesAfterAPowerFailureWithTwoDeadReplicasElsewhere(t *testing.T) {
+func TestCompleteRegionServesAfterAPowerFailureWithADeadReplicaElsewhere(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: threeRegions, ReplicaCount: 5})
+	c := startCluster(t, devcluster.Options{Regions: threeRegions})
 	c.acquireLock("us-east/book")
 	require.NoError(t, c.Kill(c.ListSites()...))
-	c.rebootNodes(c.Config().SelectNodes(func(node *config.Node) bool { return node.Name != "sa-east-4" && node.Name != "sa-east-5" })...)
+	c.rebootNodes(c.Config().SelectNodes(func(node *config.Node) bool { return node.Name != "sa-east-3" })...)
 
 	// With twice the bound, a slow machine cannot cause the expected failure.
-	ctx, cancel := context.WithTimeout(c.ctx, 2*recoveryTimeout)
-	defer cancel()
-	_, err := c.newSession().Acquire(ctx, "us-east/other", client.WithWaitForAvailability())
-	if err != nil {
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-	}
-	expectFailure(t, err == nil, "a region with all of its replicas grants a lock within %s", 2*recoveryTimeout)
+	expectFailure(t, c.isGrantedWithin("us-east/other", 2*recoveryTimeout), "a region with all of its replicas grants a lock within %s", 2*recoveryTimeout)
 }

@@ -32,6 +32,18 @@ func TestPartialPowerFailureEndsOnTime(t *testing.T) {
 	expectSimulatedFailure(t, simulation.PartialPowerFailure)
 }
 
+func TestRestoreBesideAnUnlistedMajorityGivesOneHolder(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority)
+}
+
+func TestRestoreAfterFastClocksRaisesTokens(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RestoreAfterFastClocks)
+}
+
+func TestLockSurvivesASplitAtTheEndOfAMove(t *testing.T) {
+	expectSimulatedFailure(t, simulation.SplitAtOwnershipRelease)
+}
+
 func TestDelaySpikeKeepsTheOrderOfWaiters(t *testing.T) {
 	expectSimulatedFailure(t, simulation.WaiterBehindDelaySpike)
 }

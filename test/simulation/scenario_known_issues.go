@@ -10,11 +10,14 @@ const CheckKnownIssue = "known issue"
 
 // These scenarios are the expected failures of test/knownissues.
 var (
-	LeaderChangeOnSlowDisks = Scenario{"leader-change-on-slow-disks", runLeaderChangeOnSlowDisks}
-	PartialPowerFailure     = Scenario{"partial-power-failure", runPartialPowerFailure}
-	WaiterBehindDelaySpike  = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
+	RestoreBesideUnlistedMajority = Scenario{"restore-beside-unlisted-majority", runRestoreBesideUnlistedMajority}
+	LeaderChangeOnSlowDisks       = Scenario{"leader-change-on-slow-disks", runLeaderChangeOnSlowDisks}
+	PartialPowerFailure           = Scenario{"partial-power-failure", runPartialPowerFailure}
+	RestoreAfterFastClocks        = Scenario{"restore-after-fast-clocks", runRestoreAfterFastClocks}
+	SplitAtOwnershipRelease       = Scenario{"split-at-ownership-release", runSplitAtOwnershipRelease}
+	WaiterBehindDelaySpike        = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
 
-	KnownIssues = []Scenario{LeaderChangeOnSlowDisks, PartialPowerFailure, WaiterBehindDelaySpike}
+	KnownIssues = []Scenario{RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, PartialPowerFailure, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike}
 )
 
 // startDefaultTimingScript starts regionCount regions, each with three machines that have every role.
@@ -27,11 +30,40 @@ func (s *simulation) startDefaultTimingScript(regionCount int) {
 	s.waitUntil(s.checkMembersVote)
 }
 
+// discardGrantHistory keeps the general checks from reporting a known issue as an unexpected violation.
+func (s *simulation) discardGrantHistory() { delete(s.namespaces, scriptNamespace) }
+
 // finishKnownIssue reports the known issue only after all other checks have passed.
 func (s *simulation) finishKnownIssue(isCorrect bool, format string, values ...any) {
 	s.finishScript()
 	if !isCorrect {
 		s.failCheck(CheckKnownIssue, format, values...)
+	}
+}
+
+// runRestoreBesideUnlistedMajority replaces the only replica of a group. While its successor serves behind a
+// partition, every other node returns to an image from before that, with a configuration that omits the successor.
+//
+// Expected: the restored side does not grant the lock while the other side's holder has it.
+func runRestoreBesideUnlistedMajority(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.needsWallClocks, s.hasSpares, s.witnessCount = []string{"pinned"}, true, true, 2
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.addSpare(g)
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
+	s.removeMembers(g, g.nodes[:1])
+	s.runFor(scriptDuration)
+	held, servingSide := s.holdLock("a", scriptDuration), newNodeSet(append(s.listGateways("a"), g.getSpare())...)
+	s.isolateNodes(servingSide)
+	restored := s.selectNodes(allNodes.without(servingSide).contains)
+	s.rollBackDisks(restored, image, true)
+	reloadConfig(restored, s.buildConfigWithout(g.getSpare().Name))
+	s.discardGrantHistory()
+	waiter := s.addWaiter("b")
+	s.runFor(s.getRecoveryTime())
+	if s.requireHeld(held); waiter.grant != nil {
+		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
 	}
 }
 
@@ -70,6 +102,47 @@ func runPartialPowerFailure(s *simulation) {
 	s.holdLock("d", probeTTL)
 	elapsed, limit := s.now-restartedAt, s.timing.MaxClockDrift.Stretch(maxRecoveryTime)
 	s.finishKnownIssue(elapsed <= limit, "the first grant took %s, expected at most %s", elapsed, limit)
+}
+
+// runRestoreAfterFastClocks lets the cluster recover from a power failure while its wall clocks are an
+// hour fast. It then corrects them, and restores an earlier backup.
+//
+// Expected: the lock's token rises.
+func runRestoreAfterFastClocks(s *simulation) {
+	s.livenessTimeout += 2 * time.Minute
+	s.configureScript(1, 1, 1)
+	s.needsWallClocks = true
+	s.startScript()
+	backup := s.directory
+	for _, n := range s.nodes {
+		n.wallClockError = time.Hour
+		n.cutPower(s.now + exchangeTime)
+	}
+	previous := s.waitForGrant(s.addContender("a"))
+	s.runFor(time.Second)
+	for _, n := range s.nodes {
+		n.wallClockError = 0
+	}
+	s.restoreCluster(restorePlan{backup: backup})
+	s.discardGrantHistory()
+	next := s.waitForGrant(s.addContender("a"))
+	s.finishKnownIssue(next.token > previous.token, "%s follows %s", next, previous)
+}
+
+// runSplitAtOwnershipRelease splits the source of a move and one other region from the rest, while
+// the source's ownership release is in flight.
+//
+// Expected: the source's holder keeps its lock.
+func runSplitAtOwnershipRelease(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.witnessCount, s.timing.DelegationDuration = 2, probeTTL
+	s.startScript()
+	held := s.holdLock("a", probeTTL)
+	s.moveUntilOwnershipRelease()
+	s.requireHeld(held)
+	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("c")))
+	s.runFor(2 * probeTTL)
+	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the split", held)
 }
 
 // runWaiterBehindDelaySpike releases a lock during a spike of 2 s on the link to its first waiter's region.

@@ -1,0 +1,31 @@
+package knownissues
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/fence/pgfence"
+	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
+)
+
+func TestFenceIgnoresTheTableOfARoleWithoutRights(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	connection, err := pgx.Connect(ctx, postgrestest.StartForTest(t).URL)
+	require.NoError(t, err)
+	defer connection.Close(ctx)
+	_, err = connection.Exec(ctx, "CREATE ROLE holder; CREATE ROLE analyst; CREATE SCHEMA AUTHORIZATION holder; CREATE SCHEMA AUTHORIZATION analyst; SET ROLE holder")
+	require.NoError(t, err)
+	require.NoError(t, pgfence.CreateTable(ctx, connection))
+	require.NoError(t, pgfence.Advance(ctx, connection, "orders/book", 5))
+
+	_, err = connection.Exec(ctx, `SET ROLE analyst; CREATE TABLE meridian_fence (lock_name text PRIMARY KEY, token bigint);
+		GRANT INSERT ON meridian_fence TO PUBLIC; SET ROLE holder`)
+	require.NoError(t, err)
+	if err = pgfence.Advance(ctx, connection, "orders/book", 6); err != nil {
+		require.ErrorContains(t, err, "analyst.meridian_fence")
+	}
+	expectFailure(t, err == nil, "the holder's write passes the fence")
+}

@@ -1,0 +1,58 @@
+package knownissues
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+func TestNewProcessGroupEndsWithAllOfItsSupervisors(t *testing.T) {
+	t.Parallel()
+	// A scan can find the group just before the signals.
+	const attemptCount = 5
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	hasEnded := true
+	for index := 0; index < attemptCount && hasEnded; index++ {
+		hasEnded = c.runLockedScript(fmt.Sprint("us-east/job-", index), 1024, `sleep 1; setsid --fork --wait sh -c "$kill_supervisors; exec cat"`)
+	}
+	expectFailure(t, hasEnded, "the command has ended when its lock is granted again")
+}
+
+func TestGroupsBeyondTheDescriptorLimitEndWithAllOfTheirSupervisors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	hasEnded := c.runLockedScript("us-east/job", 64, `for _ in {1..40}; do setsid cat <&0 & done; sleep 3; eval "$kill_supervisors"`)
+	expectFailure(t, hasEnded, "the command has ended when its lock is granted again")
+}
+
+// runLockedScript runs script under `meridian lock`, and reports whether its processes have ended before the
+// next grant of path. The script must execute $kill_supervisors.
+func (c *testCluster) runLockedScript(path string, descriptorLimit int, script string) (hasEnded bool) {
+	const prologue = `read -r _ _ _ reaper _ </proc/$PPID/stat; read -r _ _ _ supervisor _ </proc/$reaper/stat
+		[[ /proc/$supervisor/exe -ef $0 ]] || exit 1
+		kill_supervisors="echo started; kill -STOP $supervisor $reaper $PPID; kill -KILL $PPID $reaper $supervisor"; `
+	command := exec.CommandContext(c.ctx, "prlimit", fmt.Sprint("--nofile=", descriptorLimit), meridianBinary, "lock", path, "--", "bash", "-c", prologue+script, meridianBinary)
+	command.Env = c.newCommand().Env
+	_, err := command.StdinPipe()
+	require.NoError(c.t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, command.Start())
+	defer func() { _ = command.Wait() }() // Closes the input of cat.
+	_, err = fmt.Fscanf(output, "started\n")
+	require.NoError(c.t, err)
+
+	c.acquireLock(path)
+	require.NoError(c.t, output.(*os.File).SetReadDeadline(time.Now().Add(time.Second)))
+	if _, err = io.ReadAll(output); err != nil {
+		require.ErrorIs(c.t, err, os.ErrDeadlineExceeded)
+	}
+	return err == nil
+}
