@@ -38,13 +38,3 @@ func TestJavaReportsAMassLossOnTime(t *testing.T) {
 	require.NoError(t, err)
 	expectFailure(t, delayMilliseconds <= maxDelayMilliseconds, "the delay of the last notice (%d ms) is at most %d ms", delayMilliseconds, maxDelayMilliseconds)
 }
-
-func TestPythonHandoverOutlastsADiscardedCancellation(t *testing.T) {
-	drivertest.BuildDriver(t, "python")
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	var hasStopped bool
-	_, err := fmt.Fscanln(c.startProgram("../../clients/python/.venv/bin/python", "testdata/handover.py"), &hasStopped)
-	require.NoError(t, err)
-	expectFailure(t, hasStopped, "the campaign stops before the shutdown timeout")
-}
