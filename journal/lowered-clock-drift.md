@@ -6,6 +6,8 @@
 
 **Cause.** A node keeps a peer's setting until that peer sends again. A former leader that restarts as a follower sends other regions nothing.
 
-**Fix.** Every node sends an empty envelope to each replica and voter every 10 s. Expiring the entries instead would drop the setting of a node that is merely cut off.
+**Fix.** Every 10 s, a node asks the peers whose setting differs from its own.
 
-**Test.** `TestAnnouncementLowersTheDriftOfAPeerThatReceivesNothingElse`.
+**Rejected.** Announcing the setting to every replica and voter opened connections between all nodes. Expiring the entries would drop the setting of a node that is merely cut off.
+
+**Test.** `TestQueryLowersTheDriftOfAPeerThatSendsNothingElse`.

@@ -6,9 +6,11 @@
 
 **Cause.** Its leader requested promises for a whole duration after the last answer, and each new leader for another.
 
-**Fix.** A leader changes to dry runs 2.5 s after the last answer of a quorum arrived, and a new leader starts with one. An answered dry run is followed by a renewal at once.
+**Fix.** A leader changes to dry runs 2.5 s after the last answer of a quorum arrived. A follower estimates that time from its copy of the deadline, so an election does not restart it. An answered dry run is followed by a renewal at once.
 The timeout counts from the arrival, not the send time, so a long round trip does not prevent renewals.
 
-**Cost.** A new leader's first renewal, and the first after a cut of more than 2.5 s, take one more round trip.
+**Rejected.** Starting every leader with a dry run costs a round trip when a short lease has the least margin.
+
+**Cost.** The first renewal after 2.5 s without an answer takes one more round trip.
 
 **Test.** `TestUnansweredLeaderSoonRequestsNoPromise`.

@@ -45,7 +45,8 @@ type leaseTracker struct {
 
 type leaseState struct {
 	deadline clock.Instant
-	// quorumAt is the latest send time that a renewal quorum has answered, and answeredAt is when that answer arrived in this leadership.
+	// quorumAt is the latest send time that a renewal quorum has answered, and answeredAt is when that answer arrived.
+	// A follower estimates answeredAt from its copy of the deadline.
 	quorumAt, answeredAt clock.Instant
 	// retryUntil ends the retry period. A quorum of promises clears it.
 	retryUntil clock.Instant
@@ -58,7 +59,7 @@ type leaseState struct {
 func (l *leaseTracker) startLeading(now clock.Instant) {
 	l.requestedAt = 0
 	for i := range l.byPolicy {
-		l.byPolicy[i].answeredAt, l.byPolicy[i].retryUntil = 0, now.Add(leaseRetryPeriod)
+		l.byPolicy[i].retryUntil = now.Add(leaseRetryPeriod)
 	}
 }
 
@@ -247,6 +248,10 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		state, expiry := r.getLeaseState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
 		if sender.Group == r.group && !reply.FromAcceptor {
 			state.deadline = max(state.deadline, expiry)
+			age := clock.FromMilliseconds(lease.Terms.DurationMs) - r.environment.Config().Timing.MaxClockDrift.Stretch(expiry.Sub(sentAt))
+			if grant.DurationMs > 0 {
+				state.answeredAt = max(state.answeredAt, sentAt.Add(-max(age, 0)))
+			}
 		} else if state.recordAnswer(lease.Terms, sender, sentAt, expiry) {
 			if state.needsDryRun(r.environment.Now()) {
 				r.leases.requestedAt = 0

@@ -73,3 +73,16 @@ func TestUnansweredLeaderSoonRequestsNoPromise(t *testing.T) {
 	n.isAnswering = true
 	require.Positive(t, n.countRenewals(time.Second+2*actor.TickInterval))
 }
+
+func TestRecentCopyOfADeadlineReplacesTheDryRun(t *testing.T) {
+	for copiedMs, isRenewing := range map[uint32]bool{8_000: false, 13_000: true} {
+		n := startLeaseTestNode(t, 15_000)
+		n.isAnswering = false
+		n.countRenewals(5 * time.Second)
+		request := n.replica.newLeaseRequest(n.replica.state.Group().Leases)
+		request.Leases[0].DurationMs = copiedMs
+		n.replica.receiveLeaseReply(&peerpb.Envelope{From: n.name, FromRole: meridianv1.Role_ROLE_REPLICA},
+			&peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt, GlobalLogId: request.GlobalLogId, Leases: request.Leases})
+		require.Equal(t, isRenewing, n.countRenewals(2*time.Second) > 0, copiedMs)
+	}
+}

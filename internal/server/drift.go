@@ -18,7 +18,7 @@ import (
 // the peer protocol, and equals the default setting, which therefore costs no bytes.
 const impliedDrift clock.Drift = 0.1
 
-const driftAnnouncementInterval = 10 * time.Second
+const driftQueryInterval = 10 * time.Second
 
 // driftTracker raises this node's max_clock_drift to the highest setting among the
 // nodes that it hears from. Otherwise the cluster would be only as safe as its lowest
@@ -61,23 +61,27 @@ func (t *driftTracker) writeSetting(envelope *peerpb.Envelope) {
 	}
 }
 
-// announceSetting sends the setting of node to every replica and voter until ctx ends. Some of
-// them may have heard an earlier process of node, and receive nothing else from this one.
-func (t *driftTracker) announceSetting(ctx context.Context, node string, send func(*peerpb.Envelope)) {
-	for ticks := time.Tick(driftAnnouncementInterval); ; {
+// queryDifferingPeers asks the peers with another setting for their current one, until ctx ends.
+// A peer that has restarted with a lower setting may send node nothing else.
+func (t *driftTracker) queryDifferingPeers(ctx context.Context, node string, send func(*peerpb.Envelope)) {
+	for ticks := time.Tick(driftQueryInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		for _, peer := range t.getEffectiveConfig().Nodes {
-			if peer.Name != node && (peer.Voter || peer.Group != "") {
-				envelope := &peerpb.Envelope{From: node, To: peer.Name}
-				t.writeSetting(envelope)
-				send(envelope)
-			}
+		for peer := range t.state.Load().differingPeers {
+			query := &peerpb.Envelope{From: node, To: peer, Body: &peerpb.Envelope_DriftQuery{DriftQuery: &peerpb.DriftQuery{}}}
+			t.writeSetting(query)
+			send(query)
 		}
 	}
+}
+
+func (t *driftTracker) buildReply(query *peerpb.Envelope) *peerpb.Envelope {
+	reply := &peerpb.Envelope{From: query.To, To: query.From}
+	t.writeSetting(reply)
+	return reply
 }
 
 // readSetting must precede the delivery of envelope, so that its answer uses the result.

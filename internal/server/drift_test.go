@@ -43,13 +43,13 @@ func TestRollingRestartRaisesDriftAtFirstNodeAndLowersItAtLast(t *testing.T) {
 	require.Equal(t, clock.Drift(0.01), trackers["c"].getEffectiveConfig().Timing.MaxClockDrift, "after the removal of node a")
 }
 
-func TestAnnouncementLowersTheDriftOfAPeerThatReceivesNothingElse(t *testing.T) {
+func TestQueryLowersTheDriftOfAPeerThatSendsNothingElse(t *testing.T) {
 	cfg := &config.Config{Nodes: []config.Node{{Name: "a", Group: "east"}, {Name: "b", Group: "west"}}, Timing: config.DefaultTiming()}
 	sender, recipient := newDriftTracker(cfg, slog.New(slog.DiscardHandler)), newDriftTracker(cfg, slog.New(slog.DiscardHandler))
 	recipient.readSetting(&peerpb.Envelope{From: "a", MaxClockDrift: 0.3})
 	synctest.Test(t, func(t *testing.T) {
-		go sender.announceSetting(t.Context(), "a", recipient.readSetting)
-		time.Sleep(2 * driftAnnouncementInterval)
+		go recipient.queryDifferingPeers(t.Context(), "b", func(query *peerpb.Envelope) { recipient.readSetting(sender.buildReply(query)) })
+		time.Sleep(2 * driftQueryInterval)
 		require.Equal(t, cfg.Timing, recipient.getEffectiveConfig().Timing)
 	})
 }

@@ -40,6 +40,8 @@ type Server struct {
 	// roles is replaced, never modified. rolesMutex serializes the changes after Start.
 	roles      atomic.Pointer[[]*role]
 	rolesMutex sync.Mutex
+	// isStarted guards transport in deliverEnvelope, which can run before that field is set.
+	isStarted atomic.Bool
 
 	// lifetime ends with the cause of a failure, or at Stop.
 	lifetime context.Context
@@ -66,7 +68,8 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 	if err := s.startHTTP(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
-	go s.drift.announceSetting(s.lifetime, name, s.transport.Send)
+	s.isStarted.Store(true)
+	go s.drift.queryDifferingPeers(s.lifetime, name, s.transport.Send)
 	if s.credentials != nil {
 		// Stop does not wait for these, because they can block on the disk.
 		go s.monitorCredentials()
@@ -140,6 +143,9 @@ func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
 		if recipient.kind == envelope.ToRole && (recipient.group == "" || actor.IsForGroup(envelope, s.node, recipient.group)) {
 			recipient.loop.Deliver(envelope)
 		}
+	}
+	if envelope.GetDriftQuery() != nil && s.isStarted.Load() {
+		s.transport.Send(s.drift.buildReply(envelope))
 	}
 	if list := envelope.GetRevocationList(); list != nil && s.credentials != nil {
 		s.receiveRevocations(envelope.From, list)

@@ -295,6 +295,7 @@ type Envelope struct {
 	//	*Envelope_SessionAgeQuery
 	//	*Envelope_SessionAgeReply
 	//	*Envelope_RevocationList
+	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -659,6 +660,15 @@ func (x *Envelope) GetRevocationList() *RevocationList {
 	return nil
 }
 
+func (x *Envelope) GetDriftQuery() *DriftQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_DriftQuery); ok {
+			return x.DriftQuery
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -777,6 +787,10 @@ type Envelope_RevocationList struct {
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
 }
 
+type Envelope_DriftQuery struct {
+	DriftQuery *DriftQuery `protobuf:"bytes,93,opt,name=drift_query,json=driftQuery,proto3,oneof"`
+}
+
 func (*Envelope_Replication) isEnvelope_Body() {}
 
 func (*Envelope_Batch) isEnvelope_Body() {}
@@ -833,6 +847,45 @@ func (*Envelope_SessionAgeReply) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
+func (*Envelope_DriftQuery) isEnvelope_Body() {}
+
+// DriftQuery requests an envelope without a body, for its max_clock_drift.
+type DriftQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DriftQuery) Reset() {
+	*x = DriftQuery{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DriftQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DriftQuery) ProtoMessage() {}
+
+func (x *DriftQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DriftQuery.ProtoReflect.Descriptor instead.
+func (*DriftQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
 // RevocationList has the serial numbers in the sender's revoked.txt, in upper-case hexadecimal.
 type RevocationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +896,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +908,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +921,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RevocationList) GetSerials() []string {
@@ -890,7 +943,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +955,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +968,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VersionReport) GetLatestVersion() uint32 {
@@ -960,7 +1013,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1025,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1038,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetId() uint64 {
@@ -1063,7 +1116,7 @@ type BatchReply struct {
 
 func (x *BatchReply) Reset() {
 	*x = BatchReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1128,7 @@ func (x *BatchReply) String() string {
 func (*BatchReply) ProtoMessage() {}
 
 func (x *BatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1141,7 @@ func (x *BatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchReply.ProtoReflect.Descriptor instead.
 func (*BatchReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BatchReply) GetBatchIds() []uint64 {
@@ -1136,7 +1189,7 @@ type BatchCost struct {
 
 func (x *BatchCost) Reset() {
 	*x = BatchCost{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1201,7 @@ func (x *BatchCost) String() string {
 func (*BatchCost) ProtoMessage() {}
 
 func (x *BatchCost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1214,7 @@ func (x *BatchCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCost.ProtoReflect.Descriptor instead.
 func (*BatchCost) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BatchCost) GetBatchId() uint64 {
@@ -1196,7 +1249,7 @@ type LockChange struct {
 
 func (x *LockChange) Reset() {
 	*x = LockChange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1261,7 @@ func (x *LockChange) String() string {
 func (*LockChange) ProtoMessage() {}
 
 func (x *LockChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1274,7 @@ func (x *LockChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockChange.ProtoReflect.Descriptor instead.
 func (*LockChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockChange) GetNamespace() string {
@@ -1290,7 +1343,7 @@ type LeaderQuery struct {
 
 func (x *LeaderQuery) Reset() {
 	*x = LeaderQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1355,7 @@ func (x *LeaderQuery) String() string {
 func (*LeaderQuery) ProtoMessage() {}
 
 func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1368,7 @@ func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderQuery.ProtoReflect.Descriptor instead.
 func (*LeaderQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderQuery) GetSentAt() int64 {
@@ -1373,7 +1426,7 @@ type LeaderInfo struct {
 
 func (x *LeaderInfo) Reset() {
 	*x = LeaderInfo{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1438,7 @@ func (x *LeaderInfo) String() string {
 func (*LeaderInfo) ProtoMessage() {}
 
 func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1451,7 @@ func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderInfo.ProtoReflect.Descriptor instead.
 func (*LeaderInfo) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderInfo) GetGroup() string {
@@ -1486,7 +1539,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1551,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1564,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DirectoryQuery) GetKnownIndex() uint64 {
@@ -1556,7 +1609,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1621,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1634,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseRequest) GetGroup() string {
@@ -1651,7 +1704,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1716,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1729,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaseReply) GetBootId() uint64 {
@@ -1742,7 +1795,7 @@ type FailedElectionSet struct {
 
 func (x *FailedElectionSet) Reset() {
 	*x = FailedElectionSet{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1807,7 @@ func (x *FailedElectionSet) String() string {
 func (*FailedElectionSet) ProtoMessage() {}
 
 func (x *FailedElectionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1820,7 @@ func (x *FailedElectionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedElectionSet.ProtoReflect.Descriptor instead.
 func (*FailedElectionSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FailedElectionSet) GetNamespace() string {
@@ -1810,7 +1863,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1875,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1888,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -1877,7 +1930,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1942,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1955,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -1958,7 +2011,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2023,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2036,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -2022,7 +2075,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2087,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2100,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -2118,7 +2171,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2183,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2196,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LoadReport) GetRequestsPerSecond() uint32 {
@@ -2170,7 +2223,7 @@ type NamespaceLoad struct {
 
 func (x *NamespaceLoad) Reset() {
 	*x = NamespaceLoad{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2235,7 @@ func (x *NamespaceLoad) String() string {
 func (*NamespaceLoad) ProtoMessage() {}
 
 func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2248,7 @@ func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
 func (*NamespaceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceLoad) GetName() string {
@@ -2227,7 +2280,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2292,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2305,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -2314,7 +2367,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2379,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2392,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -2406,7 +2459,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2471,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2484,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2506,7 +2559,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2571,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2584,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2593,7 +2646,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2658,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2671,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2669,7 +2722,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2734,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2747,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2722,7 +2775,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xef\x11\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xad\x12\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2769,8 +2822,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"loadReport\x12M\n" +
 	"\x11session_age_query\x18\x82\x01 \x01(\v2\x1e.meridian.peer.SessionAgeQueryH\x00R\x0fsessionAgeQuery\x12M\n" +
 	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12H\n" +
-	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationListB\x06\n" +
-	"\x04body\"*\n" +
+	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
+	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
+	"driftQueryB\x06\n" +
+	"\x04body\"\f\n" +
+	"\n" +
+	"DriftQuery\"*\n" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
@@ -2964,117 +3021,119 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
 	(BatchOutcome)(0),             // 2: meridian.peer.BatchOutcome
 	(NamespaceReportKind)(0),      // 3: meridian.peer.NamespaceReportKind
 	(*Envelope)(nil),              // 4: meridian.peer.Envelope
-	(*RevocationList)(nil),        // 5: meridian.peer.RevocationList
-	(*VersionReport)(nil),         // 6: meridian.peer.VersionReport
-	(*Batch)(nil),                 // 7: meridian.peer.Batch
-	(*BatchReply)(nil),            // 8: meridian.peer.BatchReply
-	(*BatchCost)(nil),             // 9: meridian.peer.BatchCost
-	(*LockChange)(nil),            // 10: meridian.peer.LockChange
-	(*LeaderQuery)(nil),           // 11: meridian.peer.LeaderQuery
-	(*LeaderInfo)(nil),            // 12: meridian.peer.LeaderInfo
-	(*DirectoryQuery)(nil),        // 13: meridian.peer.DirectoryQuery
-	(*LeaseRequest)(nil),          // 14: meridian.peer.LeaseRequest
-	(*LeaseReply)(nil),            // 15: meridian.peer.LeaseReply
-	(*FailedElectionSet)(nil),     // 16: meridian.peer.FailedElectionSet
-	(*LeaseGrant)(nil),            // 17: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 18: meridian.peer.AcceptorReport
-	(*RoundTrip)(nil),             // 19: meridian.peer.RoundTrip
-	(*PromiseReport)(nil),         // 20: meridian.peer.PromiseReport
-	(*LoadReport)(nil),            // 21: meridian.peer.LoadReport
-	(*NamespaceLoad)(nil),         // 22: meridian.peer.NamespaceLoad
-	(*NamespaceReport)(nil),       // 23: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 24: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 25: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 26: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 27: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 28: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 29: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 30: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 31: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 32: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 33: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 34: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 35: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 36: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 37: meridian.peer.PlacementReport
-	(*SessionAgeQuery)(nil),       // 38: meridian.peer.SessionAgeQuery
-	(*SessionAgeReply)(nil),       // 39: meridian.peer.SessionAgeReply
-	(*v1.LockState)(nil),          // 40: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 41: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 42: meridian.peer.Challenge
-	(v1.Policy)(0),                // 43: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 44: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 45: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 46: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 47: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 48: meridian.v1.Response
+	(*DriftQuery)(nil),            // 5: meridian.peer.DriftQuery
+	(*RevocationList)(nil),        // 6: meridian.peer.RevocationList
+	(*VersionReport)(nil),         // 7: meridian.peer.VersionReport
+	(*Batch)(nil),                 // 8: meridian.peer.Batch
+	(*BatchReply)(nil),            // 9: meridian.peer.BatchReply
+	(*BatchCost)(nil),             // 10: meridian.peer.BatchCost
+	(*LockChange)(nil),            // 11: meridian.peer.LockChange
+	(*LeaderQuery)(nil),           // 12: meridian.peer.LeaderQuery
+	(*LeaderInfo)(nil),            // 13: meridian.peer.LeaderInfo
+	(*DirectoryQuery)(nil),        // 14: meridian.peer.DirectoryQuery
+	(*LeaseRequest)(nil),          // 15: meridian.peer.LeaseRequest
+	(*LeaseReply)(nil),            // 16: meridian.peer.LeaseReply
+	(*FailedElectionSet)(nil),     // 17: meridian.peer.FailedElectionSet
+	(*LeaseGrant)(nil),            // 18: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 19: meridian.peer.AcceptorReport
+	(*RoundTrip)(nil),             // 20: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 21: meridian.peer.PromiseReport
+	(*LoadReport)(nil),            // 22: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 23: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 24: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 25: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 26: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 27: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 28: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 29: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 30: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 31: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 32: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 33: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 34: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 35: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 36: meridian.peer.WallClockReply
+	(*GatewayReport)(nil),         // 37: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 38: meridian.peer.PlacementReport
+	(*SessionAgeQuery)(nil),       // 39: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 40: meridian.peer.SessionAgeReply
+	(*v1.LockState)(nil),          // 41: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 42: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 43: meridian.peer.Challenge
+	(v1.Policy)(0),                // 44: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 45: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 46: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 47: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 48: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 49: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	29, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	29, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	30, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	30, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
-	7,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
-	8,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
-	11, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
-	12, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
-	13, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	31, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
-	14, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
-	15, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	18, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	23, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	25, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	26, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	27, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	28, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	24, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
-	6,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	32, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	33, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	34, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	35, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	31, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
-	36, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	37, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	21, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	38, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
-	39, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
-	5,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	1,  // 31: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 32: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	10, // 33: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	9,  // 34: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	40, // 35: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	40, // 36: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	41, // 37: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	42, // 38: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	17, // 39: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 40: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	16, // 41: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
-	43, // 42: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	20, // 43: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	44, // 44: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	19, // 45: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	45, // 46: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	43, // 47: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	22, // 48: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 49: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	46, // 50: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	47, // 51: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	48, // 52: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	31, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	8,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
+	9,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
+	12, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
+	13, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
+	14, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
+	32, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	15, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
+	16, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
+	19, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	24, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	26, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	27, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	28, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	29, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	25, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	7,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
+	33, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	34, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	35, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	36, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	32, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
+	37, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	38, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	22, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	39, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	40, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	6,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 31: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 32: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 33: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	11, // 34: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	10, // 35: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	41, // 36: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	41, // 37: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	42, // 38: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	43, // 39: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 40: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 41: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 42: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
+	44, // 43: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 44: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	45, // 45: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 46: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	46, // 47: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	44, // 48: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 49: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 50: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	47, // 51: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	48, // 52: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	49, // 53: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3115,6 +3174,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_SessionAgeQuery)(nil),
 		(*Envelope_SessionAgeReply)(nil),
 		(*Envelope_RevocationList)(nil),
+		(*Envelope_DriftQuery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3122,7 +3182,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
