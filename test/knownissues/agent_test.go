@@ -1,0 +1,50 @@
+package knownissues
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+func TestReleaseOnExitResumesAfterAnAgentOutage(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("release on exit needs Linux")
+	}
+	t.Parallel()
+	const path, returnTimeout, releaseTimeout = "us-east/election", 5 * time.Second, 3 * time.Second
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	directory, err := os.MkdirTemp("", "agent") //nolint:usetesting // The path of t.TempDir may be too long for a socket.
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	socketPath := filepath.Join(directory, "socket")
+	settings, err := c.GetClientSettings(usEast)
+	require.NoError(t, err)
+	settings.Endpoints = append(settings.Endpoints, "unix:"+socketPath)
+	observer := c.newClient()
+	isHeld := func() bool {
+		state, err := observer.Get(c.ctx, path)
+		require.NoError(t, err)
+		return state.Held
+	}
+	c.acquireLock("us-east/available")
+
+	leader := c.newCommand("elect", path, "leader")
+	leader.Env = append(leader.Env, settings.FormatEnvironment()...)
+	require.NoError(t, leader.Start())
+	require.True(t, isMetWithin(stepTimeout, isHeld))
+	agent := c.newCommand("agent", "--socket", socketPath)
+	require.NoError(t, agent.Start())
+	t.Cleanup(func() { _, _ = agent.Process.Kill(), agent.Wait() })
+	require.True(t, isMetWithin(stepTimeout, func() bool { _, err := os.Stat(socketPath); return err == nil }))
+	time.Sleep(returnTimeout)
+
+	require.NoError(t, leader.Process.Kill())
+	require.Error(t, leader.Wait())
+	expectFailure(t, isMetWithin(releaseTimeout, func() bool { return !isHeld() }), "the election is free within %s of its leader's exit", releaseTimeout)
+}
