@@ -12,5 +12,6 @@ func init() {
 		{"delayed-call-of-ended-session", "regional/lockstate/tombstones.go", "return isPresent", "return isPresent && false"},
 		{"delayed-call-within-retention", "regional/lockstate/tombstones.go", "expiredIndex: ages.nextIndex", "expiredIndex: endIndex - minTombstoneCount"},
 		{"delayed-call-after-long-pause", "gateway/routing/router.go", "r.recordActivity(r.environment.Now())", ""},
+		{"delayed-call-with-evicted-id", "gateway/rpcadapter/requestids.go", "max(lastID, a.lastEvictedID)", "lastID"},
 	}...)
 }

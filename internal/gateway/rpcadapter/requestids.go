@@ -2,6 +2,7 @@ package rpcadapter
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -31,6 +32,8 @@ type requestIDAllocator struct {
 	lastIDsBySession map[session]uint64
 	// lastIDsByBlock has the highest raised ID for each value of ID / idBlockSize.
 	lastIDsByBlock map[uint64]uint64
+	// lastEvictedID is the highest ID of the blocks that were evicted ahead of the clock. Later raised IDs exceed it.
+	lastEvictedID uint64
 }
 
 func newRequestIDAllocator() *requestIDAllocator {
@@ -60,7 +63,10 @@ func (a *requestIDAllocator) allocateID(request *meridianv1.Request, now time.Ti
 // allocateRaisedID requires lastID >= a.lastClockID, so a block that the clock
 // has passed is never used again.
 func (a *requestIDAllocator) allocateRaisedID(lastID uint64) (uint64, error) {
-	id := (lastID + 1) | 1
+	if len(a.lastIDsByBlock) >= maxIDBlocks {
+		a.evictBlocks()
+	}
+	id := (max(lastID, a.lastEvictedID) + 1) | 1
 	for a.lastIDsByBlock[id/idBlockSize] >= id {
 		id = a.lastIDsByBlock[id/idBlockSize] + 2
 	}
@@ -68,16 +74,17 @@ func (a *requestIDAllocator) allocateRaisedID(lastID uint64) (uint64, error) {
 		return 0, newStatusError(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"the session's request IDs have reached their limit (%d); stop renewing it and open another session", protocol.MaxRequestID)
 	}
-	if a.lastIDsByBlock[id/idBlockSize] == 0 && len(a.lastIDsByBlock) >= maxIDBlocks {
-		maps.DeleteFunc(a.lastIDsByBlock, func(_, blockLastID uint64) bool { return blockLastID < a.lastClockID })
-		if len(a.lastIDsByBlock) >= maxIDBlocks {
-			return 0, newStatusError(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
-				"the session's last request ID (%d) is ahead of this gateway's clock (%d), and the identity has reached the limit of %d blocks of such IDs",
-				lastID, a.lastClockID, maxIDBlocks)
-		}
-	}
 	a.lastIDsByBlock[id/idBlockSize] = id
 	return id, nil
+}
+
+// evictBlocks deletes the blocks that the clock has passed, or else the lower half. The IDs of a
+// session that uses several gateways at once can advance faster than the clock indefinitely.
+func (a *requestIDAllocator) evictBlocks() {
+	if lastIDs := slices.Sorted(maps.Values(a.lastIDsByBlock)); lastIDs[0] > a.lastClockID {
+		a.lastEvictedID = lastIDs[len(lastIDs)/2]
+	}
+	maps.DeleteFunc(a.lastIDsByBlock, func(_, lastID uint64) bool { return lastID <= max(a.lastClockID, a.lastEvictedID) })
 }
 
 // raiseLastID makes the later IDs of the session of request exceed lastID.

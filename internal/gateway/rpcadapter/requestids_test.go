@@ -58,28 +58,42 @@ func TestRaisedSessionDoesNotAffectAnother(t *testing.T) {
 }
 
 func TestRaisedIDStateIsBounded(t *testing.T) {
-	ids := newRequestIDAllocator()
-	allocateInBlock := func(blockIndex uint64, now time.Time) (request *meridianv1.Request, err error) {
-		request = &meridianv1.Request{SessionId: blockIndex}
-		ids.raiseLastID(request, bootID+blockIndex*idBlockSize)
-		request.Id, err = ids.allocateID(request, now)
-		return request, err
+	ids, isAllocated := newRequestIDAllocator(), map[uint64]bool{}
+	allocateAbove := func(request *meridianv1.Request, lastID uint64) {
+		id, err := ids.allocateID(request, startTime)
+		require.NoError(t, err)
+		require.Greater(t, id, lastID)
+		require.False(t, isAllocated[id], "ID %d is repeated", id)
+		require.LessOrEqual(t, len(ids.lastIDsByBlock), maxIDBlocks)
+		require.LessOrEqual(t, len(ids.lastIDsBySession), maxRaisedSessions)
+		request.Id, isAllocated[id] = id, true
 	}
-	var evicted *meridianv1.Request
-	var err error
+	// The second half of the sessions returns to the evicted blocks of the first.
+	const blockCount = 2 * maxIDBlocks
+	requests := make([]*meridianv1.Request, 2*blockCount)
+	for index := range uint64(len(requests)) {
+		requests[index] = &meridianv1.Request{SessionId: index}
+		lastID := bootID + (1+index%blockCount)*idBlockSize
+		ids.raiseLastID(requests[index], lastID)
+		allocateAbove(requests[index], lastID)
+	}
+	evicted := requests[len(requests)-maxRaisedSessions-1]
+	require.NotContains(t, ids.lastIDsBySession, getSessionKey(evicted))
+	allocateAbove(evicted, evicted.Id)
+
+	unraised := &meridianv1.Request{SessionId: math.MaxUint64}
+	allocateAbove(unraised, bootID)
+	require.Equal(t, ids.lastClockID, unraised.Id)
+}
+
+func TestBlocksBehindTheClockAreEvictedFirst(t *testing.T) {
+	ids := newRequestIDAllocator()
 	for index := range uint64(maxIDBlocks) {
-		evicted, err = allocateInBlock(index+1, startTime)
+		_, err := ids.allocateID(&meridianv1.Request{Id: bootID + (1+index)*idBlockSize}, startTime)
 		require.NoError(t, err)
 	}
-	_, err = allocateInBlock(maxIDBlocks+1, startTime)
-	require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, getStatus(err))
-	require.NotContains(t, ids.lastIDsBySession, getSessionKey(evicted))
-
-	id, err := ids.allocateID(evicted, startTime)
+	const lastID = bootID + 100*idBlockSize
+	id, err := ids.allocateID(&meridianv1.Request{SessionId: 1, Id: lastID}, startTime.Add(time.Minute))
 	require.NoError(t, err)
-	require.Greater(t, id, evicted.Id)
-	_, err = ids.allocateID(&meridianv1.Request{SessionId: math.MaxUint64}, startTime)
-	require.NoError(t, err)
-	_, err = allocateInBlock(maxIDBlocks+1, startTime.Add(time.Minute))
-	require.NoError(t, err)
+	require.Equal(t, lastID+3, id)
 }
